@@ -1,0 +1,26 @@
+"""Versioned weight distribution from an RL learner to a fleet of rollout workers.
+
+Exports are imported on first use, so that a server process loads only the modules of its role.
+"""
+
+import importlib
+from typing import TYPE_CHECKING, Any
+
+from weightcast.errors import *  # noqa: F403
+
+if TYPE_CHECKING:
+    from weightcast.config import TlsConfig as TlsConfig
+
+# Exported name -> defining module. Each entry also has an import above, for type checkers.
+_EXPORT_MODULES = {
+    "TlsConfig": "weightcast.config",
+}
+
+__version__ = "0.1.0"
+__all__ = [*_EXPORT_MODULES, *(name for name in dir() if name.endswith("Error"))]
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _EXPORT_MODULES:
+        raise AttributeError(f"module 'weightcast' has no attribute {name!r}")
+    return getattr(importlib.import_module(_EXPORT_MODULES[name]), name)
