@@ -1,0 +1,126 @@
+"""Settings that every process shares: the origin list, the three secrets and TLS."""
+
+import os
+import ssl
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Literal
+
+from weightcast.errors import ConfigurationError
+
+KIB = 1 << 10
+MIB = 1 << 20
+GIB = 1 << 30
+
+MAX_VERSION_LAG = 3
+MIN_SECRET_LENGTH = 16
+
+SecretName = Literal["fleet_token", "publish_token", "api_key"]
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Split `HOST:PORT` or `[IPV6]:PORT`. An empty host means loopback."""
+    host, separator, port = address.rpartition(":")
+    if not (separator and port.isdecimal() and 0 < int(port) < 65536):
+        raise ConfigurationError(f"address {address!r} is not HOST:PORT with a port of 1 to 65535")
+    return host.strip("[]") or "127.0.0.1", int(port)
+
+
+@dataclass(frozen=True)
+class TlsConfig:
+    """PEM files. A process that only dials needs `ca_file` alone."""
+
+    ca_file: str | None = None
+    certificate_file: str | None = None
+    key_file: str | None = None
+
+    @cached_property
+    def client_context(self) -> ssl.SSLContext:
+        try:
+            return ssl.create_default_context(cafile=self.ca_file)
+        except OSError as error:
+            raise ConfigurationError(f"cannot load TLS ca_file={self.ca_file}: {error}") from error
+
+    @cached_property
+    def server_context(self) -> ssl.SSLContext:
+        if self.certificate_file is None:
+            raise ConfigurationError(
+                "TLS is enabled but WEIGHTCAST_TLS_CERTIFICATE_FILE is not set; a server needs it"
+            )
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        context.num_tickets = 0  # Bulk connections are read in one direction only.
+        try:
+            context.load_cert_chain(self.certificate_file, self.key_file)
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot load TLS certificate_file={self.certificate_file} "
+                f"with key_file={self.key_file}: {error}"
+            ) from error
+        return context
+
+
+@dataclass(frozen=True)
+class ClusterConfig:
+    """How to reach a cluster. A process holds only the secrets that its role needs."""
+
+    origins: tuple[str, ...]
+    fleet_token: str | None = field(default=None, repr=False)
+    publish_token: str | None = field(default=None, repr=False)
+    api_key: str | None = field(default=None, repr=False)
+    tls: TlsConfig | None = None
+
+    @property
+    def majority_count(self) -> int:
+        return len(self.origins) // 2 + 1
+
+    def require_origins(self) -> tuple[str, ...]:
+        if not self.origins:
+            raise ConfigurationError(
+                "no origins are configured: set WEIGHTCAST_ORIGINS or pass --origins HOST:PORT,..."
+            )
+        return self.origins
+
+    def require_secret(self, name: SecretName) -> str:
+        variable = f"WEIGHTCAST_{name.upper()}"
+        secret: str | None = getattr(self, name)
+        if not secret:
+            raise ConfigurationError(f"{variable} is not set")
+        if len(secret) < MIN_SECRET_LENGTH:
+            raise ConfigurationError(
+                f"{variable} has {len(secret)} characters; the minimum is {MIN_SECRET_LENGTH}"
+            )
+        if name == "publish_token" and secret in (self.fleet_token, self.api_key):
+            raise ConfigurationError(
+                f"{variable} equals another secret, so rollout hosts would be able to publish"
+            )
+        return secret
+
+
+def load_config(
+    origins: str | Sequence[str] | None = None,
+    *,
+    fleet_token: str | None = None,
+    publish_token: str | None = None,
+    api_key: str | None = None,
+    tls: TlsConfig | None = None,
+) -> ClusterConfig:
+    """Read the `WEIGHTCAST_*` environment variables; arguments override them."""
+    if origins is None:
+        origins = os.environ.get("WEIGHTCAST_ORIGINS", "")
+    if isinstance(origins, str):
+        origins = origins.split(",")
+    addresses = tuple(address.strip() for address in origins if address.strip())
+    if len({parse_address(address) for address in addresses}) != len(addresses):
+        raise ConfigurationError(f"the origin list {','.join(addresses)} repeats an address")
+    tls_files = [
+        os.environ.get(f"WEIGHTCAST_TLS_{name}_FILE") or None
+        for name in ("CA", "CERTIFICATE", "KEY")
+    ]
+    return ClusterConfig(
+        origins=addresses,
+        fleet_token=fleet_token or os.environ.get("WEIGHTCAST_FLEET_TOKEN"),
+        publish_token=publish_token or os.environ.get("WEIGHTCAST_PUBLISH_TOKEN"),
+        api_key=api_key or os.environ.get("WEIGHTCAST_API_KEY"),
+        tls=tls or (TlsConfig(*tls_files) if any(tls_files) else None),
+    )

@@ -1,0 +1,61 @@
+"""Every exception that weightcast raises. Errors keep their class when they cross a connection."""
+
+
+class WeightcastError(Exception):
+    """Base class. The message names the cause and is fit to show to a user."""
+
+
+class ConfigurationError(WeightcastError):
+    """A setting is missing or invalid, or a port or directory is already in use."""
+
+
+class LimitExceededError(WeightcastError):
+    """An input is larger or more frequent than a stated limit."""
+
+
+class InsufficientSpaceError(WeightcastError):
+    """A file system or the archive has no space for a version."""
+
+
+class InvalidWeightsError(WeightcastError):
+    """The weights to publish are missing, unreadable or malformed."""
+
+
+class SchemaChangeError(InvalidWeightsError):
+    """Tensor names, shapes or dtypes differ from the previous version's."""
+
+
+class ChecksumMismatchError(WeightcastError):
+    """Bytes do not decode to the content that their digest names."""
+
+
+class VersionUnavailableError(WeightcastError):
+    """The version does not exist, or its weights are no longer stored."""
+
+
+class NotReadyError(WeightcastError):
+    """The cluster is not initialized, or the process has not finished recovery."""
+
+
+class OperationTimeoutError(WeightcastError):
+    """An operation did not finish within its timeout."""
+
+
+class ConnectionFailedError(WeightcastError):
+    """A peer is unreachable, or the connection to it was closed."""
+
+
+class AuthenticationError(ConnectionFailedError):
+    """A token or certificate was rejected, or does not permit the operation."""
+
+
+class ProtocolError(ConnectionFailedError):
+    """A peer sent a malformed message or uses another protocol version."""
+
+
+class PublishOutcomeUnknownError(WeightcastError):
+    """The version may or may not be published. Retry with the same request_id."""
+
+
+class PublisherFencedError(WeightcastError):
+    """A newer publisher has taken over. This publisher can never publish again."""

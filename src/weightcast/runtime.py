@@ -1,0 +1,88 @@
+"""What every long-running process needs: the event loop, signals, a clock and a directory lock."""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+import os
+import resource
+import signal
+import time
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import Any, TypeVar
+
+import uvloop
+
+from weightcast.errors import ConfigurationError
+
+ResultT = TypeVar("ResultT")
+
+
+def get_boot_seconds() -> float:
+    """Return a clock that all processes of a host share, never jumps, and counts suspension."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def raise_descriptor_limit() -> None:
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def run_service(serve: Callable[[asyncio.Event], Coroutine[Any, Any, ResultT]]) -> ResultT:
+    """Run `serve(stop)` on a new event loop. SIGTERM and SIGINT set `stop`."""
+    logging.basicConfig(
+        level=os.environ.get("WEIGHTCAST_LOG_LEVEL", "INFO").upper(),
+        format="%(asctime)s %(levelname)s %(name)s %(message)s",
+    )
+    raise_descriptor_limit()
+
+    async def run_with_signals() -> ResultT:
+        stop = asyncio.Event()
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
+        return await serve(stop)
+
+    return uvloop.run(run_with_signals())
+
+
+async def run_until_stopped(stop: asyncio.Event, *coroutines: Coroutine[Any, Any, object]) -> None:
+    """Run the coroutines until `stop` is set or one raises; cancel the rest, then re-raise."""
+    stop_task = asyncio.create_task(stop.wait())
+    pending: set[asyncio.Task[object]] = {stop_task, *map(asyncio.create_task, coroutines)}
+    try:
+        while not stop_task.done():
+            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                task.result()
+    finally:
+        for task in pending:
+            task.cancel()
+        await asyncio.gather(*pending, return_exceptions=True)
+
+
+async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> bool:
+    """Return whether `event` was set within `timeout_seconds`."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_seconds):
+            await event.wait()
+    return event.is_set()
+
+
+def lock_directory(directory: Path) -> int:
+    """Create `directory` and lock it until the returned descriptor is closed or the process ends."""
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        descriptor = os.open(directory / "process.lock", os.O_RDWR | os.O_CREAT, 0o600)
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot use data directory {directory}: {error.strerror}"
+        ) from error
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError as error:
+        os.close(descriptor)
+        raise ConfigurationError(
+            f"data directory {directory} is in use by another process"
+        ) from error
+    return descriptor

@@ -1,0 +1,84 @@
+"""One-directional blocking sockets for chunk payloads, each used by one thread.
+
+A ticket from an authenticated connection opens one. Its ID travels first, in clear text, so that
+the listener can route the socket; its secret follows inside TLS when TLS is enabled.
+"""
+
+import contextlib
+import hmac
+import socket
+
+import msgspec
+
+from weightcast.config import ClusterConfig, parse_address
+from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, configure_socket
+from weightcast.transport.handshake import BULK_MARKER
+
+TICKET_PART_SIZE = 16
+
+
+class BulkTicket(msgspec.Struct, frozen=True):
+    ticket_id: bytes
+    secret: bytes
+
+
+def receive_exactly(bulk_socket: socket.socket, buffer: memoryview) -> None:
+    """Fill `buffer`. On a plain socket this is one system call, without the GIL."""
+    flags = socket.MSG_WAITALL if type(bulk_socket) is socket.socket else 0
+    while buffer:
+        received_size = bulk_socket.recv_into(buffer, 0, flags)
+        if received_size == 0:
+            raise ConnectionResetError("the peer closed the bulk connection")
+        buffer = buffer[received_size:]
+
+
+def interrupt_socket(bulk_socket: socket.socket) -> None:
+    """Make the call that another thread is blocked in fail."""
+    with contextlib.suppress(OSError):
+        socket.socket.shutdown(bulk_socket, socket.SHUT_RDWR)  # Bypasses the TLS state.
+
+
+def dial_bulk(address: str, config: ClusterConfig, ticket: BulkTicket) -> socket.socket:
+    """Blocks; raises OSError."""
+    host, port = parse_address(address)
+    with contextlib.ExitStack() as cleanup:
+        bulk_socket = cleanup.enter_context(
+            socket.create_connection((host, port), DIAL_TIMEOUT_SECONDS)
+        )
+        _configure_bulk_socket(bulk_socket)
+        bulk_socket.sendall(BULK_MARKER + ticket.ticket_id)
+        if config.tls:
+            bulk_socket = cleanup.enter_context(
+                config.tls.client_context.wrap_socket(bulk_socket, server_hostname=host)
+            )
+        bulk_socket.sendall(ticket.secret)
+        cleanup.pop_all()
+    bulk_socket.settimeout(None)
+    return bulk_socket
+
+
+def accept_bulk(
+    bulk_socket: socket.socket, config: ClusterConfig, ticket: BulkTicket
+) -> socket.socket:
+    """Finish opening a socket that the listener matched to `ticket`. Blocks; raises OSError."""
+    with contextlib.ExitStack() as cleanup:
+        cleanup.enter_context(bulk_socket).settimeout(DIAL_TIMEOUT_SECONDS)
+        _configure_bulk_socket(bulk_socket)
+        if config.tls:
+            bulk_socket = cleanup.enter_context(
+                config.tls.server_context.wrap_socket(bulk_socket, server_side=True)
+            )
+        secret = bytearray(TICKET_PART_SIZE)
+        receive_exactly(bulk_socket, memoryview(secret))
+        if not hmac.compare_digest(secret, ticket.secret):
+            raise PermissionError("the bulk ticket's secret is wrong")
+        cleanup.pop_all()
+    bulk_socket.settimeout(None)
+    return bulk_socket
+
+
+def _configure_bulk_socket(bulk_socket: socket.socket) -> None:
+    configure_socket(bulk_socket)
+    # BBR paces with timers, which costs about three times CUBIC's CPU per byte.
+    with contextlib.suppress(OSError):  # The administrator may not permit CUBIC.
+        bulk_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")

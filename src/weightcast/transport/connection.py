@@ -1,0 +1,257 @@
+"""An authenticated connection on which either end sends one-way messages and makes calls."""
+
+import asyncio
+import hmac
+import inspect
+import itertools
+import logging
+import os
+import socket
+import ssl
+from collections.abc import Awaitable, Callable
+from enum import IntEnum
+from typing import TypeVar, cast
+
+import msgspec
+
+from weightcast import errors
+from weightcast.config import ClusterConfig, parse_address
+from weightcast.errors import (
+    AuthenticationError,
+    ConnectionFailedError,
+    LimitExceededError,
+    OperationTimeoutError,
+    ProtocolError,
+    WeightcastError,
+)
+from weightcast.transport import handshake
+from weightcast.transport.framing import MAX_FRAME_SIZE, FrameDecoder, FrameEncoder
+from weightcast.transport.router import Reply, Role, Router
+
+logger = logging.getLogger(__name__)
+
+DIAL_TIMEOUT_SECONDS = 10.0
+UNACKNOWLEDGED_TIMEOUT_SECONDS = 15
+MAX_UNSENT_BYTES = 8 * MAX_FRAME_SIZE
+MAX_RUNNING_HANDLER_COUNT = 4096
+
+ReplyT = TypeVar("ReplyT", bound=msgspec.Struct)
+
+
+class Empty(msgspec.Struct, frozen=True):
+    """The reply of a handler that returns None."""
+
+
+class _Kind(IntEnum):
+    ONE_WAY = 0
+    CALL = 1
+    REPLY = 2
+    ERROR = 3  # The name is the exception class and the body is its message.
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_envelope = msgspec.msgpack.Decoder(tuple[_Kind, int, str, msgspec.Raw]).decode
+
+
+def configure_socket(tcp_socket: socket.socket) -> None:
+    """Disable Nagle's algorithm, and make the kernel close a connection to a vanished peer."""
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option, value in (
+        (socket.TCP_NODELAY, 1),
+        (socket.TCP_KEEPIDLE, 10),
+        (socket.TCP_KEEPINTVL, 2),
+        (socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_SECONDS * 1000),
+    ):
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, option, value)
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self, peer: str, router: Router) -> None:
+        self.peer = peer
+        self.router = router
+        self.role = Role.ANONYMOUS
+        self.is_closed = False
+        self.encoder = FrameEncoder()
+        self.decoder = FrameDecoder()
+        self.transport: asyncio.Transport
+        self._call_ids = itertools.count(1)
+        self._pending_calls: dict[int, asyncio.Future[msgspec.Raw]] = {}
+        self._handler_tasks: set[asyncio.Task[None]] = set()
+        self._close_callbacks: list[Callable[[], object]] = []
+
+    def send(self, message: msgspec.Struct) -> None:
+        """Queue a one-way message. It is lost if the connection is or becomes closed."""
+        self._write(_Kind.ONE_WAY, 0, type(message).__name__, message)
+
+    async def call(
+        self, message: msgspec.Struct, reply_type: type[ReplyT], *, timeout_seconds: float
+    ) -> ReplyT:
+        name = type(message).__name__
+        if self.is_closed:
+            raise ConnectionFailedError(f"the connection to {self.peer} is closed")
+        call_id = next(self._call_ids)
+        future = self._pending_calls[call_id] = asyncio.get_running_loop().create_future()
+        try:
+            self._write(_Kind.CALL, call_id, name, message)
+            async with asyncio.timeout(timeout_seconds):
+                return msgspec.msgpack.decode(await future, type=reply_type)
+        except TimeoutError:
+            raise OperationTimeoutError(
+                f"{self.peer} did not answer {name} within {timeout_seconds:.3g} s"
+            ) from None
+        except (ValueError, RecursionError) as error:
+            raise ProtocolError(f"{self.peer} sent a malformed reply to {name}: {error}") from error
+        finally:
+            del self._pending_calls[call_id]
+
+    def add_close_callback(self, callback: Callable[[], object]) -> None:
+        """Call `callback()` from the event loop once the connection is closed."""
+        if self.is_closed:
+            asyncio.get_running_loop().call_soon(callback)
+        else:
+            self._close_callbacks.append(callback)
+
+    def close(self, reason: WeightcastError | None = None) -> None:
+        """Fail pending calls with `reason`. Running handlers finish; their replies are dropped."""
+        if self.is_closed:
+            return
+        self.is_closed = True
+        if reason is None:
+            self.transport.close()  # Flushes queued messages first.
+        else:
+            self.transport.abort()
+        for future in self._pending_calls.values():
+            if not future.done():
+                future.set_exception(
+                    reason or ConnectionFailedError(f"the connection to {self.peer} was closed")
+                )
+        for callback in self._close_callbacks:
+            asyncio.get_running_loop().call_soon(callback)
+        self._close_callbacks.clear()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        configure_socket(transport.get_extra_info("socket"))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close(ConnectionFailedError(f"lost the connection to {self.peer}: {exc or 'closed'}"))
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            for frame in self.decoder.decode_frames(data):
+                if self.is_closed:
+                    return
+                self._dispatch(*_decode_envelope(frame))
+        except (ProtocolError, ValueError, RecursionError) as error:
+            logger.warning("closing connection: peer=%s error=%r", self.peer, str(error))
+            self.close(ProtocolError(f"{self.peer}: {error}"))
+
+    def _write(self, kind: _Kind, call_id: int, name: str, body: object) -> None:
+        if self.is_closed or self.transport.is_closing():
+            return
+        if (unsent_bytes := self.transport.get_write_buffer_size()) > MAX_UNSENT_BYTES:
+            self.close(ConnectionFailedError(f"{self.peer} is not reading: {unsent_bytes=}"))
+        else:
+            self.transport.write(self.encoder.encode_frame(_encode((kind, call_id, name, body))))
+
+    def _dispatch(self, kind: _Kind, call_id: int, name: str, body: msgspec.Raw) -> None:
+        if kind <= _Kind.CALL:
+            self._handle_message(call_id, name, body)
+        elif (future := self._pending_calls.get(call_id)) is not None and not future.done():
+            if kind is _Kind.REPLY:
+                future.set_result(body)
+            else:
+                future.set_exception(_build_error(name, msgspec.msgpack.decode(body, type=str)))
+
+    def _handle_message(self, call_id: int, name: str, body: msgspec.Raw) -> None:
+        try:
+            route = self.router.routes.get(name)
+            if route is None:
+                raise ProtocolError(f"the process at this address does not handle {name[:64]!r}")
+            if self.role not in route.permitted_roles:
+                raise AuthenticationError(f"{name} needs the {route.permitted_roles[0]} token")
+            if len(self._handler_tasks) >= MAX_RUNNING_HANDLER_COUNT:
+                raise LimitExceededError(f"{MAX_RUNNING_HANDLER_COUNT} calls are already running")
+            try:
+                message = route.decoder.decode(body)
+            except (ValueError, RecursionError) as error:
+                raise ProtocolError(f"malformed {name}: {error}") from error
+            result = route.handler(self, message)
+            if result is not None and inspect.isawaitable(result):
+                task = asyncio.create_task(self._reply_when_done(call_id, name, result))
+                self._handler_tasks.add(task)
+                task.add_done_callback(self._handler_tasks.discard)
+            else:
+                self._send_reply(call_id, result)
+        except Exception as error:
+            self._send_error(call_id, name, error)
+
+    async def _reply_when_done(self, call_id: int, name: str, result: Awaitable[Reply]) -> None:
+        try:
+            self._send_reply(call_id, await result)
+        except Exception as error:
+            self._send_error(call_id, name, error)
+
+    def _send_reply(self, call_id: int, reply: Reply) -> None:
+        if call_id:
+            self._write(_Kind.REPLY, call_id, "", Empty() if reply is None else reply)
+
+    def _send_error(self, call_id: int, name: str, error: Exception) -> None:
+        if not isinstance(error, WeightcastError):
+            logger.error("handler failed: message=%s peer=%s", name, self.peer, exc_info=error)
+        if call_id:
+            self._write(_Kind.ERROR, call_id, type(error).__name__, str(error))
+        elif isinstance(error, WeightcastError):
+            logger.warning("dropped message: peer=%s error=%r", self.peer, str(error))
+
+
+def _build_error(class_name: str, message: str) -> WeightcastError:
+    error_type = vars(errors).get(class_name)
+    if isinstance(error_type, type) and issubclass(error_type, WeightcastError):
+        return error_type(message)
+    return WeightcastError(f"{class_name}: {message}")
+
+
+async def dial(
+    address: str, config: ClusterConfig, role: Role, router: Router | None = None
+) -> Connection:
+    """Connect to `address`; both ends prove the token of `role`. `router` handles its pushes."""
+    token = handshake.get_token(config, role)
+    host, port = parse_address(address)
+    connection = Connection(address, router or Router())
+    tls_context = config.tls.client_context if config.tls else None
+    try:
+        async with asyncio.timeout(DIAL_TIMEOUT_SECONDS):
+            loop = asyncio.get_running_loop()
+            await loop.create_connection(lambda: connection, host, port, ssl=tls_context)
+    except ssl.SSLError as error:
+        raise AuthenticationError(f"TLS handshake with {address} failed: {error}") from error
+    except OSError as error:
+        cause = os.strerror(error.errno) if (error.errno or 0) > 0 else str(error) or "timed out"
+        raise ConnectionFailedError(f"cannot connect to {address}: {cause}") from error
+    try:
+        await _authenticate(connection, token, role)
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+async def _authenticate(connection: Connection, token: str, role: Role) -> None:
+    if not connection.is_closed:
+        connection.transport.write(handshake.CONTROL_MARKER)
+    hello = handshake.Hello(handshake.PROTOCOL_VERSION, role, os.urandom(handshake.NONCE_SIZE))
+    challenge = await connection.call(
+        hello, handshake.Challenge, timeout_seconds=DIAL_TIMEOUT_SECONDS
+    )
+    server_proof = await connection.call(
+        handshake.Proof(handshake.derive_key(token, hello, challenge, "client proof")),
+        handshake.Proof,
+        timeout_seconds=DIAL_TIMEOUT_SECONDS,
+    )
+    expected_proof = handshake.derive_key(token, hello, challenge, "server proof")
+    if not hmac.compare_digest(server_proof.value, expected_proof):
+        raise AuthenticationError(f"{connection.peer} failed to prove the {role} token")
+    connection.encoder.set_key(handshake.derive_key(token, hello, challenge, "client frames"))
+    connection.decoder.set_key(handshake.derive_key(token, hello, challenge, "server frames"))
+    connection.role = role

@@ -1,0 +1,137 @@
+"""Connections that redial whenever they are lost."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Callable, Iterator
+from typing import Self
+
+import msgspec
+
+from weightcast.config import ClusterConfig
+from weightcast.errors import AuthenticationError, ConnectionFailedError, WeightcastError
+from weightcast.runtime import wait_for_event
+from weightcast.transport.connection import Connection, ReplyT, dial
+from weightcast.transport.handshake import get_token
+from weightcast.transport.router import Role, Router
+
+logger = logging.getLogger(__name__)
+
+MIN_REDIAL_DELAY_SECONDS = 0.05
+MAX_REDIAL_DELAY_SECONDS = 1.0
+
+
+class PersistentConnection:
+    """Create it on a running event loop; it starts to dial in the next iteration."""
+
+    def __init__(
+        self, address: str, config: ClusterConfig, role: Role, router: Router | None = None
+    ) -> None:
+        get_token(config, role)
+        if config.tls:
+            config.tls.client_context  # noqa: B018  Raises now if the CA file is unreadable.
+        self.address = address
+        self.last_error: WeightcastError | None = None  # Of the last dial, if it failed.
+        self._connection: Connection | None = None
+        self._connect_callbacks: list[Callable[[Connection], object]] = []
+        self._dial_finished = asyncio.Event()
+        self._task = asyncio.create_task(self._dial_forever(config, role, router))
+
+    @property
+    def connection(self) -> Connection | None:
+        connection = self._connection
+        return None if connection is None or connection.is_closed else connection
+
+    def add_connect_callback(self, callback: Callable[[Connection], object]) -> None:
+        """Call `callback` with each new connection, and now if one is open."""
+        self._connect_callbacks.append(callback)
+        if self.connection is not None:
+            callback(self.connection)
+
+    async def wait_connected(self, timeout_seconds: float) -> Connection:
+        deadline = time.monotonic() + timeout_seconds
+        while self.connection is None:
+            if isinstance(self.last_error, AuthenticationError):
+                raise AuthenticationError(str(self.last_error))
+            if not await wait_for_event(self._dial_finished, deadline - time.monotonic()):
+                raise ConnectionFailedError(
+                    str(self.last_error or f"cannot connect to {self.address}: timed out")
+                )
+        return self.connection
+
+    async def call(
+        self, message: msgspec.Struct, reply_type: type[ReplyT], *, timeout_seconds: float
+    ) -> ReplyT:
+        """Wait for a connection, then call once. A lost connection raises; nothing is resent."""
+        deadline = time.monotonic() + timeout_seconds
+        connection = self.connection or await self.wait_connected(timeout_seconds)
+        remaining_seconds = max(deadline - time.monotonic(), 0)
+        return await connection.call(message, reply_type, timeout_seconds=remaining_seconds)
+
+    def send(self, message: msgspec.Struct) -> None:
+        """Send a one-way message if a connection is open."""
+        if self.connection is not None:
+            self.connection.send(message)
+
+    def close(self) -> None:
+        self._task.cancel()
+        if self.connection is not None:
+            self.connection.close()
+
+    async def _dial_forever(self, config: ClusterConfig, role: Role, router: Router | None) -> None:
+        delay_seconds = MIN_REDIAL_DELAY_SECONDS
+        while True:
+            try:
+                self._connection = await dial(self.address, config, role, router)
+                self.last_error = None
+            except WeightcastError as error:
+                if str(error) != str(self.last_error):
+                    is_routine = type(error) is ConnectionFailedError
+                    level = logging.INFO if is_routine else logging.WARNING
+                    logger.log(level, "dial failed, retrying: error=%r", str(error))
+                self.last_error = error
+            self._dial_finished.set()
+            self._dial_finished = asyncio.Event()
+            if (connection := self.connection) is not None:
+                closed = asyncio.Event()
+                connection.add_close_callback(closed.set)
+                for callback in list(self._connect_callbacks):
+                    callback(connection)
+                connect_time = time.monotonic()
+                await closed.wait()
+                if time.monotonic() - connect_time > MAX_REDIAL_DELAY_SECONDS:
+                    delay_seconds = MIN_REDIAL_DELAY_SECONDS
+            await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
+            delay_seconds = min(2 * delay_seconds, MAX_REDIAL_DELAY_SECONDS)
+
+
+class OriginConnections:
+    """One PersistentConnection per origin, in the order of `config.origins`."""
+
+    def __init__(self, config: ClusterConfig, role: Role, router: Router | None = None) -> None:
+        self.config = config
+        self.router = router or Router()
+        self._connections = [
+            PersistentConnection(address, config, role, self.router)
+            for address in config.require_origins()
+        ]
+
+    def __iter__(self) -> Iterator[PersistentConnection]:
+        return iter(self._connections)
+
+    def __len__(self) -> int:
+        return len(self._connections)
+
+    def __getitem__(self, index: int) -> PersistentConnection:
+        return self._connections[index]
+
+    def close(self) -> None:
+        for connection in self._connections:
+            connection.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        self.close()
