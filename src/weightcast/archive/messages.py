@@ -1,0 +1,124 @@
+"""Messages that upload a version's bytes to the origins and read them back."""
+
+from msgspec import Struct
+
+from weightcast.format.encoding import Encoding
+from weightcast.format.manifest import Manifest
+
+
+class BeginUpload(Struct, frozen=True):
+    """Publisher to origin: pull this upload's chunks. Idempotent; supersedes earlier uploads."""
+
+    manifest: Manifest
+    publisher_epoch: int
+
+
+class FinishUpload(Struct, frozen=True):
+    """Publisher to origin: reply once the upload has `digest` and is fsynced. Idempotent.
+
+    Raises VersionUnavailableError if the origin does not know the upload, for example after a
+    restart: repeat BeginUpload. Raises InsufficientSpaceError if the archive is full.
+    """
+
+    update_id: str
+    digest: str
+
+
+class AbortUpload(Struct, frozen=True):
+    """Publisher to origin: no entry will name this upload. Without it, the upload expires."""
+
+    update_id: str
+
+
+class WatchUploads(Struct, frozen=True):
+    """Agent to origin: push the upload in progress, if any, and every later one."""
+
+
+class UploadStaged(Struct, frozen=True):
+    """Origin to agent: this upload may be downloaded ahead of its commit. Every origin sends it."""
+
+    manifest: Manifest
+    head_version: int = 0  # The sender's head. Far below the agent's head, the notice is stale.
+
+
+class UploadAbandoned(Struct, frozen=True):
+    """Origin to agent: this upload is not expected to commit. A log entry overrides this."""
+
+    update_id: str
+
+
+class ReadManifest(Struct, frozen=True):
+    """The reply is a Manifest."""
+
+    update_id: str
+
+
+class ReadChunkDigests(Struct, frozen=True):
+    update_id: str
+
+
+class ChunkDigestTable(Struct, frozen=True):
+    chunk_digests: bytes
+
+
+class ReadSchema(Struct, frozen=True):
+    """Answered from memory, so only for the head and its predecessor."""
+
+    update_id: str
+
+
+class SchemaTable(Struct, frozen=True):
+    tensors: dict[str, tuple[str, tuple[int, ...]]]  # Name to dtype and shape.
+
+
+class PackSummary(Struct, frozen=True):
+    """Describes one upload as one origin stores it. Also part of the stored format."""
+
+    manifest: Manifest
+    digest: str
+    base_update_id: str | None  # None if no stored chunk is a delta; else the manifest's base.
+    payload_bytes: int
+
+    @property
+    def update_id(self) -> str:
+        return self.manifest.update_id
+
+
+class ReadChain(Struct, frozen=True):
+    update_id: str
+
+
+class PackChain(Struct, frozen=True):
+    """The packs that rebuild an upload: a self-contained one, then each delta in order."""
+
+    packs: tuple[PackSummary, ...]
+
+
+class ReadChunks(Struct, frozen=True):
+    update_id: str
+    indexes: tuple[int, ...]
+
+
+class ArchivedChunk(Struct, frozen=True, array_like=True):
+    index: int
+    encoding: Encoding
+    payload: memoryview
+
+
+class ChunkBatch(Struct, frozen=True):
+    """Omits the requested chunks that are corrupt on this origin or exceed the reply's size."""
+
+    chunks: tuple[ArchivedChunk, ...]
+
+
+class ReadArchiveState(Struct, frozen=True):
+    pass
+
+
+class ArchiveState(Struct, frozen=True):
+    used_bytes: int
+    limit_bytes: int
+    pack_count: int
+    first_kept_version: int  # Earlier versions were dropped to stay within `limit_bytes`.
+    first_protected_version: int  # No request can pin an earlier version.
+    missing_version_count: int  # Kept versions that this origin has yet to refill or repair.
