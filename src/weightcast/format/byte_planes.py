@@ -1,0 +1,106 @@
+"""Entropy coding of integer arrays, one byte position (plane) at a time.
+
+Each plane has its own distribution: the exponent byte of a weight is predictable and its mantissa
+byte is not. A plane is stored as a 4-byte length and a zstd frame, or as itself if that is as small.
+"""
+
+import struct
+import threading
+from typing import Any
+
+import numpy
+import zstandard
+from numpy.typing import NDArray
+
+from weightcast.errors import ChecksumMismatchError
+
+_LENGTH = struct.Struct("<I")
+_SAMPLE_SIZE = 4096
+_MAX_USEFUL_RATIO = 0.95
+# Weights have almost no repeated strings, so the match search is minimal and Huffman coding does
+# the work. Runs of one byte are still found.
+_PARAMETERS = zstandard.ZstdCompressionParameters(
+    strategy=zstandard.STRATEGY_FAST, hash_log=6, min_match=7, window_log=17
+)
+
+
+class _ThreadContexts(threading.local):
+    def __init__(self) -> None:
+        self.compressor = zstandard.ZstdCompressor(compression_params=_PARAMETERS)
+        self.decompressor = zstandard.ZstdDecompressor()
+
+
+_contexts = _ThreadContexts()
+
+
+class PayloadReader:
+    """Reads a payload from start to end. Raises ChecksumMismatchError past the end."""
+
+    def __init__(self, payload: bytes | memoryview) -> None:
+        self._remaining = memoryview(payload)
+
+    @property
+    def is_at_end(self) -> bool:
+        return not self._remaining
+
+    def read_bytes(self, length: int) -> memoryview:
+        if length > len(self._remaining):
+            raise ChecksumMismatchError(
+                f"the payload has {len(self._remaining)} bytes left, expected {length}"
+            )
+        content, self._remaining = self._remaining[:length], self._remaining[length:]
+        return content
+
+
+def encode_planes(values: NDArray[Any], plane_count: int) -> list[bytes | memoryview]:
+    """Encode the `plane_count` low bytes of each value; returns the parts of the payload."""
+    parts: list[bytes | memoryview] = []
+    for plane_index in range(plane_count):
+        plane = _extract_plane(values, plane_index)
+        frame = _contexts.compressor.compress(plane) if _is_compressible(plane) else plane
+        stored = frame if len(frame) < len(plane) else plane
+        parts += (_LENGTH.pack(len(stored)), stored)
+    return parts
+
+
+def decode_planes(reader: PayloadReader, plane_count: int, output: NDArray[Any]) -> None:
+    """Fill `output` with the values that `encode_planes` encoded."""
+    planes = [_read_plane(reader, len(output)) for _ in range(plane_count)]
+    # Widening and shifting are vectorized; strided byte stores are not.
+    numpy.copyto(output, planes.pop())
+    for plane in reversed(planes):
+        numpy.left_shift(output, 8, out=output)
+        numpy.bitwise_or(output, plane, out=output)
+
+
+def estimate_plane_ratio(values: NDArray[Any]) -> float:
+    """Return the expected encoded size of `values` as a fraction of their size, from a sample."""
+    sample = values[:: len(values) // _SAMPLE_SIZE | 1].copy()
+    return sum(map(len, encode_planes(sample, sample.itemsize))) / max(1, sample.nbytes)
+
+
+def _extract_plane(values: NDArray[Any], plane_index: int) -> memoryview:
+    shifted = values >> (8 * plane_index) if plane_index else values
+    return shifted.astype(numpy.uint8).data
+
+
+def _is_compressible(plane: memoryview) -> bool:
+    if len(plane) <= 16 * _SAMPLE_SIZE:
+        return True
+    sample = numpy.frombuffer(plane, numpy.uint8)[:: len(plane) // _SAMPLE_SIZE | 1].tobytes()
+    return len(_contexts.compressor.compress(sample)) < _MAX_USEFUL_RATIO * len(sample)
+
+
+def _read_plane(reader: PayloadReader, length: int) -> NDArray[numpy.uint8]:
+    (stored_length,) = _LENGTH.unpack(reader.read_bytes(_LENGTH.size))
+    stored = reader.read_bytes(stored_length)
+    if stored_length == length:
+        return numpy.frombuffer(stored, numpy.uint8)
+    try:
+        # The declared size determines the allocation, so it is checked first.
+        if length == 0 or (declared_length := zstandard.frame_content_size(stored)) != length:
+            raise ChecksumMismatchError(f"a plane does not have the expected {length=}")
+        plane = _contexts.decompressor.decompress(stored, declared_length)
+    except zstandard.ZstdError as error:
+        raise ChecksumMismatchError(f"a plane does not decompress: {error}") from error
+    return numpy.frombuffer(plane, numpy.uint8)

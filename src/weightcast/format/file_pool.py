@@ -1,0 +1,89 @@
+"""Reuse of mapped files across versions: refilling a touched mapping avoids its page faults."""
+
+import mmap
+import threading
+from collections import deque
+from collections.abc import Callable
+
+from weightcast.format.manifest import Manifest
+from weightcast.format.mapped_file import MappedFile
+from weightcast.format.version_data import VersionData
+
+
+class FilePool:
+    """Keeps the files of at most `max_free_versions` released versions. Thread-safe.
+
+    Every method may block while the kernel allocates or frees memory; call them off the loop.
+    """
+
+    def __init__(
+        self,
+        max_free_versions: int = 1,
+        create_file: Callable[[int], MappedFile] = MappedFile.create_in_memory,
+    ) -> None:
+        self._max_free_versions = max_free_versions
+        self._create_file = create_file
+        self._free_versions: deque[list[MappedFile]] = deque()
+        self._lock = threading.Lock()
+
+    @property
+    def has_free_files(self) -> bool:
+        return bool(self._free_versions)
+
+    def acquire(self, manifest: Manifest) -> VersionData:
+        """Return files of the manifest's sizes, with arbitrary content and empty digests."""
+        with self._lock:
+            free_files = self._free_versions.pop() if self._free_versions else []
+        files_by_size: dict[int, list[MappedFile]] = {}
+        for file in reversed(free_files):
+            files_by_size.setdefault(file.size, []).append(file)
+        reused_files = [
+            files_by_size[spec.size].pop() if files_by_size.get(spec.size) else None
+            for spec in manifest.files
+        ]
+        for unused_files in files_by_size.values():
+            _close_files(unused_files)
+        files = []
+        try:
+            for spec, reused_file in zip(manifest.files, reused_files, strict=True):
+                files.append(reused_file or self._create_file(spec.size))
+        except BaseException:
+            _close_files(files + [file for file in reused_files[len(files) :] if file])
+            raise
+        return VersionData(manifest, files)
+
+    def release(self, data: VersionData) -> None:
+        """Take back the files of `data`, which nothing may read or write any more."""
+        with self._lock:
+            self._free_versions.append(list(data.files))
+            is_full = len(self._free_versions) > self._max_free_versions
+            oldest_files = self._free_versions.popleft() if is_full else []
+        _close_files(oldest_files)
+
+    def prepare(self, manifest: Manifest) -> None:
+        """Unless files are free, allocate and touch a set, so that the next `acquire` is fast."""
+        if self.has_free_files:
+            return
+        data = self.acquire(manifest)
+        for file in data.files:
+            _touch_pages(file.view)
+        self.release(data)
+
+    def close(self) -> None:
+        """Close the free files, and from now on every file that is released."""
+        with self._lock:
+            self._max_free_versions = 0
+            free_versions, self._free_versions = self._free_versions, deque()
+        for files in free_versions:
+            _close_files(files)
+
+
+def _close_files(files: list[MappedFile]) -> None:
+    for file in files:
+        file.close()
+
+
+def _touch_pages(view: memoryview) -> None:
+    import numpy  # Unlike a memoryview, it releases the GIL during the page faults.
+
+    numpy.frombuffer(view, numpy.uint8)[:: mmap.PAGESIZE] = 0

@@ -1,0 +1,70 @@
+"""The process-wide thread pool for copying, hashing and coding, which all release the GIL."""
+
+import os
+import threading
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor, wait
+from functools import cache
+from typing import TypeVar
+
+from weightcast.format.digest import hash_chunk
+from weightcast.format.version_data import VersionData
+
+# More threads contend for the GIL and for memory bandwidth without adding throughput.
+MAX_THREAD_COUNT = 8
+
+ItemT = TypeVar("ItemT")
+
+
+def get_thread_count() -> int:
+    return min(MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))
+
+
+@cache
+def get_thread_pool() -> ThreadPoolExecutor:
+    """Return the pool. A task on it must not wait for another task on it."""
+    return ThreadPoolExecutor(get_thread_count(), thread_name_prefix="weightcast-chunk")
+
+
+os.register_at_fork(after_in_child=get_thread_pool.cache_clear)
+
+
+def run_in_parallel(function: Callable[[ItemT], object], items: Iterable[ItemT]) -> None:
+    """Call `function` on each item, starting them in order, on the calling thread and the pool.
+
+    The first exception cancels the remaining items and is re-raised. No call is still running
+    when this returns or raises. It may be called from a pool thread.
+    """
+    pending_items = list(items)
+    iterator = iter(pending_items)  # A list iterator hands each item to exactly one thread.
+    failed = threading.Event()
+
+    def process_items() -> None:
+        try:
+            for item in iterator:
+                if failed.is_set():
+                    return
+                function(item)
+        except BaseException:
+            failed.set()
+            raise
+
+    futures = []
+    try:
+        for _ in range(min(get_thread_count(), len(pending_items)) - 1):
+            futures.append(get_thread_pool().submit(process_items))
+        process_items()
+    finally:
+        started_futures = [future for future in futures if not future.cancel()]
+        wait(started_futures)
+    for future in started_futures:
+        future.result()
+
+
+def hash_all_chunks(data: VersionData) -> None:
+    """Fill the chunk digest table of `data` from its content. Blocks; call it off the loop."""
+
+    def hash_one_chunk(index: int) -> None:
+        data.set_chunk_digest(index, hash_chunk(data.get_chunk(index)))
+
+    run_in_parallel(hash_one_chunk, range(data.layout.chunk_count))
