@@ -1,0 +1,70 @@
+"""Removes a local cluster when its launcher exits for any reason, SIGKILL included.
+
+The reaper leads the process group that the cluster's processes join. It reads the resources to
+remove from standard input, one JSON array `[kind, name]` per line, and acts at end of file.
+This module runs as a script and imports the standard library only.
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from typing import Literal
+
+EXIT_TIMEOUT_SECONDS = 60
+REMOVE_ATTEMPT_COUNT = 20
+
+
+class Reaper:
+    def __init__(self) -> None:
+        self._process = subprocess.Popen(
+            [sys.executable, "-I", "-S", __file__],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            process_group=0,
+        )
+        self.process_group = self._process.pid
+
+    def register_resource(self, kind: Literal["directory", "namespace"], name: str) -> None:
+        assert self._process.stdin is not None
+        self._process.stdin.write(json.dumps([kind, name]).encode() + b"\n")
+        self._process.stdin.flush()
+
+    def close(self) -> None:
+        """Kill the process group and remove every registered resource."""
+        if self._process.returncode is None:
+            self._process.communicate(timeout=EXIT_TIMEOUT_SECONDS)  # Waits for the forked child.
+
+
+def remove_directory(path: str) -> None:
+    # A process that is being killed can still create a file after a directory was listed.
+    for _ in range(REMOVE_ATTEMPT_COUNT):
+        shutil.rmtree(path, ignore_errors=True)
+        if not os.path.exists(path):
+            return
+        time.sleep(0.1)
+
+
+def main() -> None:
+    # The kernel sends SIGHUP to an orphaned process group that has a stopped member.
+    for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.SIG_IGN)
+    resources = [json.loads(line) for line in sys.stdin]
+    process_group = os.getpid()
+    if os.fork():
+        os.wait()
+        return
+    os.setsid()  # Leaves the group, in order to survive the next call.
+    os.killpg(process_group, signal.SIGKILL)
+    for kind, name in resources:
+        if kind == "directory":
+            remove_directory(name)
+        else:
+            subprocess.run(["ip", "netns", "delete", name], stderr=subprocess.DEVNULL, check=False)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,31 @@
+"""Helpers for tests that run real processes. The `start_cluster` fixture is in conftest.py."""
+
+import asyncio
+import inspect
+import time
+from collections.abc import Callable
+from typing import Any
+
+from weightcast.cluster.local import LocalCluster
+
+StartCluster = Callable[..., LocalCluster]
+
+
+def wait_until(predicate: Callable[[], Any], timeout_seconds: float = 60.0) -> Any:
+    """Poll `predicate` and return its first true result."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, f"{predicate} stayed false for {timeout_seconds=}"
+        time.sleep(0.02)
+    return result
+
+
+async def wait_until_async(predicate: Callable[[], Any], timeout_seconds: float = 60.0) -> Any:
+    """Like `wait_until`, without blocking the event loop. `predicate` may be a coroutine."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        result = predicate()
+        if result := (await result if inspect.isawaitable(result) else result):
+            return result
+        assert time.monotonic() < deadline, f"{predicate} stayed false for {timeout_seconds=}"
+        await asyncio.sleep(0.01)
