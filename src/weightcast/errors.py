@@ -59,3 +59,31 @@ class PublishOutcomeUnknownError(WeightcastError):
 
 class PublisherFencedError(WeightcastError):
     """A newer publisher has taken over. This publisher can never publish again."""
+
+
+class GenerationError(WeightcastError):
+    """A request produced no finished output. `code` is the HTTP API's error code."""
+
+    default_code = "internal_error"
+
+    def __init__(self, message: str, code: str | None = None) -> None:
+        super().__init__(message)
+        self.code = code or self.default_code
+
+
+class InvalidRequestError(GenerationError):
+    """The request is malformed or unauthorized; repeating it cannot succeed."""
+
+    default_code = "invalid_request"
+
+
+class RequestRefusedError(GenerationError):
+    """The request was not admitted and can be retried."""
+
+    default_code = "not_ready"
+
+
+class RequestAbortedError(GenerationError):
+    """In-flight work cannot continue on its pinned version."""
+
+    default_code = "worker_lost"

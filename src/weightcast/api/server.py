@@ -1,0 +1,203 @@
+"""The HTTP server that workers and gateways share: authentication, errors, completions, streams."""
+
+import asyncio
+import hmac
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import asynccontextmanager, suppress
+from functools import partial
+
+import msgspec
+from aiohttp import web
+from aiohttp.http_exceptions import HttpProcessingError
+
+from weightcast.api.requests import MAX_BODY_BYTES, decode_request_body, parse_completion_request
+from weightcast.api.responses import ResponseFormatter, format_error, get_error_status
+from weightcast.api.resume_token import derive_signing_key, verify_resume_token
+from weightcast.api.trajectory import Trajectory
+from weightcast.config import ClusterConfig
+from weightcast.errors import (
+    GenerationError,
+    InvalidRequestError,
+    RequestAbortedError,
+)
+from weightcast.transport.server import LISTEN_BACKLOG, open_listener
+
+SESSION_HEADER = "X-Weightcast-Session"
+MIN_VERSION_HEADER = "X-Weightcast-Min-Version"
+BODY_TIMEOUT_SECONDS = 60.0
+SLOW_READER_TIMEOUT_SECONDS = 60.0
+SHUTDOWN_TIMEOUT_SECONDS = 2.0
+TARGET_EVENT_TOKEN_COUNT = 512
+
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+# Starts producing the trajectory and returns the function that cancels it.
+StartGeneration = Callable[[Trajectory, Mapping[str, str]], Awaitable[Callable[[], object]]]
+
+_encode_json = msgspec.json.Encoder().encode
+
+
+def create_json_response(body: object, status: int = 200) -> web.Response:
+    return web.Response(body=_encode_json(body), status=status, content_type="application/json")
+
+
+class ApiServer:
+    """Serves the completion routes through `start_generation`; its owner adds the others."""
+
+    def __init__(self, config: ClusterConfig, start_generation: StartGeneration) -> None:
+        self.outcome_counts: Counter[str] = Counter()  # By "finished", "cancelled" or error code.
+        self._config = config
+        self._api_key = config.require_secret("api_key").encode(errors="surrogateescape")
+        self._signing_key = derive_signing_key(config)
+        self._start_generation = start_generation
+        self._active_trajectories: set[Trajectory] = set()
+        self._application = web.Application(client_max_size=MAX_BODY_BYTES)
+        self.add_route("POST", "/v1/completions", partial(self._complete, is_chat=False))
+        self.add_route("POST", "/v1/chat/completions", partial(self._complete, is_chat=True))
+
+    @property
+    def active_count(self) -> int:
+        return len(self._active_trajectories)
+
+    def add_route(
+        self, method: str, path: str, handler: Handler, *, is_public: bool = False
+    ) -> None:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            try:
+                if not is_public:
+                    self._check_api_key(request)
+                return await handler(request)
+            except GenerationError as error:
+                self.outcome_counts[error.code] += 1
+                return create_json_response(format_error(error), get_error_status(error))
+
+        self._application.router.add_route(method, path, handle_request)
+
+    @asynccontextmanager
+    async def listen(self, address: str) -> AsyncIterator[None]:
+        self.add_route("*", "/{path:.*}", _reject_unknown_route, is_public=True)
+        runner = web.AppRunner(
+            self._application,
+            access_log=None,
+            handler_cancellation=True,  # A disconnect cancels the generation.
+            shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
+        )
+        await runner.setup()
+        try:
+            ssl_context = self._config.tls.server_context if self._config.tls else None
+            listener = open_listener(address)
+            await web.SockSite(
+                runner, listener, ssl_context=ssl_context, backlog=LISTEN_BACKLOG
+            ).start()
+            yield
+        finally:
+            await runner.cleanup()
+
+    async def drain(self, timeout_seconds: float, abort_code: str) -> None:
+        """Let requests finish, then abort the rest. The owner must already refuse new ones."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while self._active_trajectories:
+                    await asyncio.sleep(0.02)
+        message = f"the server shut down after draining for {timeout_seconds} s"
+        for trajectory in self._active_trajectories:
+            trajectory.fail(RequestAbortedError(message, code=abort_code))
+
+    def _check_api_key(self, request: web.Request) -> None:
+        scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
+        is_valid = hmac.compare_digest(api_key.encode(errors="surrogateescape"), self._api_key)
+        if scheme.lower() != "bearer" or not is_valid:
+            raise InvalidRequestError(
+                "the header `Authorization: Bearer KEY` is missing or differs from "
+                "WEIGHTCAST_API_KEY",
+                code="invalid_api_key",
+            )
+
+    async def _complete(self, http_request: web.Request, is_chat: bool) -> web.StreamResponse:
+        body = decode_request_body(await _read_body(http_request))
+        request = parse_completion_request(body, is_chat=is_chat)
+        trajectory = Trajectory(request, verify_resume_token(self._signing_key, request))
+        cancel_generation = await self._start_generation(trajectory, http_request.headers)
+        self._active_trajectories.add(trajectory)
+        try:
+            formatter = ResponseFormatter(trajectory, self._signing_key)
+            if request.is_streamed:
+                return await self._stream(http_request, trajectory, formatter)
+            response = create_json_response(formatter.format_response(await trajectory.read_all()))
+            self.outcome_counts["finished"] += 1
+            return response
+        except asyncio.CancelledError:
+            self.outcome_counts["cancelled"] += 1
+            raise
+        finally:
+            self._active_trajectories.discard(trajectory)
+            cancel_generation()
+
+    async def _stream(
+        self, http_request: web.Request, trajectory: Trajectory, formatter: ResponseFormatter
+    ) -> web.StreamResponse:
+        # The headers wait for the first token, so that an earlier error gets its own status.
+        batch = await trajectory.read_batch(TARGET_EVENT_TOKEN_COUNT)
+        response = web.StreamResponse(
+            headers={"Content-Type": "text/event-stream", "Cache-Control": "no-cache"}
+        )
+        try:
+            await response.prepare(http_request)
+            try:
+                while batch.finish_reason is None:
+                    event = _encode_event(formatter.format_event(batch))
+                    await _write_with_timeout(http_request, response.write, event)
+                    batch = await trajectory.read_batch(TARGET_EVENT_TOKEN_COUNT)
+            except GenerationError as error:
+                outcome, ending = error.code, _encode_event(format_error(error))
+            else:
+                outcome, ending = "finished", _encode_event(formatter.format_event(batch))
+                if trajectory.request.includes_usage_event:
+                    ending += _encode_event(formatter.format_usage_event(batch.finish_reason))
+                ending += b"data: [DONE]\n\n"
+            await _write_with_timeout(http_request, response.write_eof, ending)
+        except (ConnectionError, TimeoutError):
+            outcome = "cancelled"
+            if http_request.transport is not None:
+                http_request.transport.abort()  # A truncated stream must not look complete.
+        self.outcome_counts[outcome] += 1
+        return response
+
+
+def _encode_event(event: object) -> bytes:
+    return b"data: %b\n\n" % _encode_json(event)
+
+
+async def _write_with_timeout(
+    http_request: web.Request, write: Callable[[bytes], Awaitable[None]], data: bytes
+) -> None:
+    transport = http_request.transport
+    if transport is not None and transport.get_write_buffer_size() + len(data) < 8192:
+        await write(data)  # Below every flow control limit, so it cannot block; saves a timer.
+        return
+    async with asyncio.timeout(SLOW_READER_TIMEOUT_SECONDS):
+        await write(data)
+
+
+async def _read_body(request: web.Request) -> bytes:
+    try:
+        if request.content.is_eof():
+            return await request.read()
+        async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
+            return await request.read()
+    except web.HTTPRequestEntityTooLarge as error:
+        raise InvalidRequestError(
+            f"the request body is over the limit of {MAX_BODY_BYTES} bytes",
+            code="request_too_large",
+        ) from error
+    except TimeoutError as error:
+        raise InvalidRequestError(
+            f"the request body did not arrive within {BODY_TIMEOUT_SECONDS} s",
+            code="request_timeout",
+        ) from error
+    except (web.RequestPayloadError, HttpProcessingError) as error:
+        raise InvalidRequestError(f"cannot read the request body: {error}") from error
+
+
+async def _reject_unknown_route(request: web.Request) -> web.Response:
+    raise InvalidRequestError(f"no route for {request.method} {request.path}", code="not_found")

@@ -1,0 +1,171 @@
+"""One request's pinned version and output, between the producer of its tokens and their reader."""
+
+import asyncio
+import hashlib
+from array import array
+from collections import deque
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from weightcast.api.requests import CompletionRequest
+from weightcast.engines.interface import GenerationRequest
+from weightcast.errors import GenerationError, RequestRefusedError
+from weightcast.runtime import get_boot_seconds
+
+ENGINE_FINGERPRINT_BYTES = 8
+
+
+def compute_engine_fingerprint(engine_parameters: dict[str, Any]) -> bytes:
+    encoded = msgspec.msgpack.encode(engine_parameters, order="sorted")
+    return hashlib.blake2b(encoded, digest_size=ENGINE_FINGERPRINT_BYTES).digest()
+
+
+class TrajectoryPin(msgspec.Struct, frozen=True):
+    """What every later attempt of a request must match."""
+
+    version: int
+    digest: str
+    created_boot_seconds: float  # On this process's clock.
+    engine_fingerprint: bytes = b""  # Empty in a session's pin, which any engine may serve.
+
+    @property
+    def age_seconds(self) -> float:
+        return get_boot_seconds() - self.created_boot_seconds
+
+
+class TokenBatch(msgspec.Struct, frozen=True):
+    """Consecutive tokens of one output. Only the last batch has a `finish_reason`."""
+
+    first_token_index: int
+    token_ids: list[int]
+    text: str
+    logprobs: list[float] | None
+    finish_reason: str | None
+
+
+class Trajectory:
+    """The producer never waits for the reader, so a slow reader cannot prolong a pin.
+
+    Memory is bounded by `request.max_tokens`. The first `finish` or `fail` is final.
+    """
+
+    def __init__(self, request: CompletionRequest, pin: TrajectoryPin | None = None) -> None:
+        self.request = request
+        self.pin = pin
+        self.engine_parameters: dict[str, Any] = {}
+        self.prompt_token_count = 0
+        self.token_ids = array("I", request.resume.token_ids if request.resume else ())
+        self.is_done = False
+        self._finish_reason: str | None = None
+        self._error: GenerationError | None = None
+        self._read_index = len(self.token_ids)
+        self._unread: deque[tuple[int, str, Sequence[float] | None]] = deque()
+        self._reader: asyncio.Future[None] | None = None
+        self._is_reader_incremental = False
+
+    def create_generation_request(self, *, can_hand_off: bool) -> GenerationRequest:
+        """Return the request that continues this output."""
+        request, pin = self.request, self.pin
+        return GenerationRequest(
+            request.prompt,
+            request.max_tokens,
+            request.seed,
+            request.parameters,
+            request.messages,
+            version=pin.version if pin else None,
+            digest=pin.digest if pin else None,
+            token_ids=tuple(self.token_ids),
+            pin_age_seconds=pin.age_seconds if pin else 0.0,
+            can_hand_off=can_hand_off,
+        )
+
+    def set_source(self, version: int, digest: str, engine_parameters: dict[str, Any]) -> None:
+        """Record what produces the next tokens, or refuse a source that would mix the output."""
+        fingerprint = compute_engine_fingerprint(engine_parameters)
+        pin = self.pin or TrajectoryPin(version, digest, get_boot_seconds())
+        if (version, digest) != (pin.version, pin.digest):
+            raise RequestRefusedError(
+                f"the worker has {version=} with {digest=}, "
+                f"but the request is pinned to version={pin.version} with digest={pin.digest}",
+                code="version_unavailable",
+            )
+        if pin.engine_fingerprint not in (b"", fingerprint):
+            raise RequestRefusedError(
+                f"the worker has {engine_parameters=}, but the output so far used others",
+                code="version_unavailable",
+            )
+        self.pin = TrajectoryPin(version, digest, pin.created_boot_seconds, fingerprint)
+        self.engine_parameters = engine_parameters
+
+    def add_tokens(
+        self, token_ids: Sequence[int], text: str, logprobs: Sequence[float] | None
+    ) -> None:
+        if self.is_done:
+            return
+        self.token_ids.extend(token_ids)
+        self._unread.append((len(token_ids), text, logprobs))
+        if self._is_reader_incremental:
+            self._notify_reader()
+
+    def finish(self, finish_reason: str, prompt_token_count: int) -> None:
+        if not self.is_done:
+            self.prompt_token_count = prompt_token_count
+            self.is_done, self._finish_reason = True, finish_reason
+            self._notify_reader()
+
+    def fail(self, error: GenerationError) -> None:
+        if not self.is_done:
+            self.is_done, self._error = True, error
+            self._notify_reader()
+
+    def get_pin(self) -> TrajectoryPin:
+        assert self.pin is not None, "a trajectory with output has a pin"
+        return self.pin
+
+    async def read_batch(self, target_token_count: int) -> TokenBatch:
+        """Wait for unread tokens and return about `target_token_count` of them at most.
+
+        Raises the producer's error once every token before it has been read.
+        """
+        self._is_reader_incremental = True
+        while not (self._unread or self.is_done):
+            await self._wait_for_producer()
+        if self._error is not None and not self._unread:
+            raise self._error
+        return self._pop_batch(target_token_count)
+
+    async def read_all(self) -> TokenBatch:
+        """Wait until the output has finished and return it, or raise the producer's error."""
+        while not self.is_done:
+            await self._wait_for_producer()
+        if self._error is not None:
+            raise self._error
+        return self._pop_batch(len(self.token_ids) + 1)
+
+    def _pop_batch(self, target_token_count: int) -> TokenBatch:
+        start_index = self._read_index
+        texts: list[str] = []
+        logprobs: list[float] = []
+        while self._unread and self._read_index - start_index < target_token_count:
+            token_count, text, token_logprobs = self._unread.popleft()
+            self._read_index += token_count
+            texts.append(text)
+            if token_logprobs:
+                logprobs.extend(token_logprobs)
+        return TokenBatch(
+            start_index,
+            self.token_ids[start_index : self._read_index].tolist(),
+            "".join(texts),
+            logprobs or None,
+            None if self._unread else self._finish_reason,
+        )
+
+    def _wait_for_producer(self) -> asyncio.Future[None]:
+        self._reader = asyncio.get_running_loop().create_future()
+        return self._reader
+
+    def _notify_reader(self) -> None:
+        if self._reader is not None and not self._reader.done():
+            self._reader.set_result(None)

@@ -1,0 +1,285 @@
+"""The gateway's end of its connections to workers, and the detection of dead and hung workers."""
+
+import asyncio
+import itertools
+import logging
+import random
+from dataclasses import dataclass
+
+import aiohttp
+
+from weightcast.api import link
+from weightcast.api.trajectory import Trajectory
+from weightcast.config import ClusterConfig, parse_address
+from weightcast.errors import (
+    AuthenticationError,
+    ConnectionFailedError,
+    GenerationError,
+    InvalidRequestError,
+    ProtocolError,
+    RequestAbortedError,
+    RequestRefusedError,
+)
+from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
+
+logger = logging.getLogger(__name__)
+
+CHECK_INTERVAL_SECONDS = 0.5
+# Keeps the worker from closing the link, and finds a hung worker before a request does.
+KEEPALIVE_SECONDS = 15.0
+MAX_REDIAL_DELAY_SECONDS = 1.0
+_CONNECTION_ERRORS = (ConnectionFailedError, aiohttp.ClientError, OSError)
+
+
+@dataclass(slots=True)
+class _Attempt:
+    trajectory: Trajectory
+    outcome: asyncio.Future[GenerationError | None]  # None on success.
+    is_probe: bool
+    is_admitted: bool = False
+
+
+class WorkerLink:
+    """Connects on creation, and redials for as long as the worker is in the fleet."""
+
+    def __init__(self, pool: "LinkPool", worker: WorkerRecord) -> None:
+        self._pool = pool
+        self._worker = worker
+        self._attempts: dict[int, _Attempt] = {}
+        self._attempt_ids = itertools.count()
+        self._outbox: list[link.GatewayMessage] = []
+        self._send_event = asyncio.Event()
+        self._is_connected = False
+        self._connection_task: asyncio.Task[None] | None = None
+        # Counted per check instead of read from a clock, so a pause of this process is not blamed
+        # on the worker.
+        self._silent_seconds = 0.0
+        self._unsent_seconds = 0.0
+        self._is_answer_due = True
+        self.task = asyncio.create_task(self._run())
+
+    async def run_attempt(self, trajectory: Trajectory, is_probe: bool) -> GenerationError | None:
+        """Pin `trajectory` and add the worker's tokens to it; return why that ended early.
+
+        A probe only pins.
+        """
+        attempt_id = next(self._attempt_ids)
+        attempt = _Attempt(trajectory, asyncio.get_running_loop().create_future(), is_probe)
+        if is_probe:
+            self._send(link.Probe(attempt_id))
+        else:
+            request = trajectory.create_generation_request(can_hand_off=True)
+            interval_seconds = self._pool.stream_interval_seconds
+            self._send(
+                link.Start(attempt_id, request, trajectory.request.is_streamed, interval_seconds)
+            )
+        self._attempts[attempt_id] = attempt
+        self._worker.own_count += 1
+        try:
+            return await attempt.outcome
+        except asyncio.CancelledError:
+            if self._end_attempt(attempt_id, None):
+                self._send(link.Cancel(attempt_id))
+            raise
+
+    def check_liveness(self) -> None:
+        """Called every CHECK_INTERVAL_SECONDS."""
+        if self._connection_task is None:
+            return
+        timeout_seconds = self._pool.worker_timeout_seconds
+        self._unsent_seconds += CHECK_INTERVAL_SECONDS
+        if self._attempts or self._is_answer_due:
+            self._silent_seconds += CHECK_INTERVAL_SECONDS
+        is_unused = not (self._worker.is_registered or self._attempts)
+        if is_unused or self._silent_seconds > timeout_seconds:
+            self._connection_task.cancel()
+        elif self._silent_seconds > max(timeout_seconds / 2, 2 * CHECK_INTERVAL_SECONDS):
+            self._pool.table.set_reachable(self._worker, False)  # Until it answers.
+        elif not self._is_answer_due and (
+            self._silent_seconds > CHECK_INTERVAL_SECONDS
+            or self._unsent_seconds > KEEPALIVE_SECONDS
+        ):
+            self._is_answer_due = True
+            self._send_event.set()
+
+    def _send(self, message: link.GatewayMessage) -> None:
+        self._outbox.append(message)
+        self._send_event.set()
+
+    async def _run(self) -> None:
+        delay_seconds, previous_cause = 0.05, ""
+        while self._worker.is_registered or self._attempts:
+            self._silent_seconds, self._is_answer_due = 0.0, True
+            task = self._connection_task = asyncio.create_task(self._use_connection())
+            try:
+                await asyncio.wait([task])
+            finally:
+                task.cancel()
+                self._connection_task = None
+            error = None if task.cancelled() else task.exception()
+            cause = str(error or f"no answer for {self._pool.worker_timeout_seconds} s")
+            if self._is_connected:
+                delay_seconds, previous_cause = 0.05, ""
+            if cause != previous_cause and (self._worker.is_registered or self._attempts):
+                logger.warning(
+                    "worker lost: worker=%s request_count=%d cause=%r",
+                    self._worker.address,
+                    len(self._attempts),
+                    cause,
+                    exc_info=None if isinstance(error, _CONNECTION_ERRORS) else error,
+                )
+            self._fail_attempts(f"worker {self._worker.address} was lost: {cause}")
+            await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
+            delay_seconds, previous_cause = min(2 * delay_seconds, MAX_REDIAL_DELAY_SECONDS), cause
+
+    def _fail_attempts(self, message: str) -> None:
+        self._pool.table.set_reachable(self._worker, False)
+        self._pool.last_connection_error = message
+        error = RequestAbortedError if self._is_connected else RequestRefusedError
+        for attempt_id in list(self._attempts):
+            self._end_attempt(attempt_id, error(message, code="worker_lost"))
+        self._outbox.clear()
+        self._is_connected = False
+
+    async def _use_connection(self) -> None:
+        socket = await self._pool.open_socket(self._worker.address)
+        sender = None
+        try:
+            await self._pool.credentials.authenticate(socket, is_worker=False)
+            self._is_connected = True
+            sender = asyncio.create_task(self._send_frames(socket))
+            while True:
+                self._silent_seconds, self._is_answer_due = 0.0, False
+                self._pool.table.set_reachable(self._worker, True)
+                for message in await link.receive_frame(socket, link.worker_frame_decoder):
+                    self._handle_message(message)
+        finally:
+            if sender is not None:
+                sender.cancel()
+            await link.close_socket(socket)
+
+    async def _send_frames(self, socket: link.WebSocket) -> None:
+        try:
+            while True:
+                await self._send_event.wait()
+                self._send_event.clear()
+                self._unsent_seconds = 0.0
+                messages, self._outbox = self._outbox, []
+                for frame in link.encode_frames(messages):
+                    await socket.send_bytes(frame)
+        except _CONNECTION_ERRORS:
+            return  # The receiver reports the closed connection.
+
+    def _handle_message(self, message: link.WorkerMessage) -> None:
+        if isinstance(message, link.Load):
+            self._worker.set_active_count(message.active_count)
+        elif (attempt := self._attempts.get(message.attempt_id)) is None:
+            return
+        elif isinstance(message, link.Tokens):
+            self._handle_tokens(attempt, message)
+        elif isinstance(message, link.Admitted):
+            self._handle_admission(attempt, message)
+        else:
+            error: type[GenerationError] = RequestRefusedError
+            if message.is_invalid:
+                error = InvalidRequestError
+            elif attempt.is_admitted:
+                error = RequestAbortedError
+            self._end_attempt(message.attempt_id, error(message.message, code=message.code))
+
+    def _handle_admission(self, attempt: _Attempt, message: link.Admitted) -> None:
+        try:
+            attempt.trajectory.set_source(
+                message.version, message.digest, message.engine_parameters
+            )
+        except RequestRefusedError as error:
+            self._end_attempt(message.attempt_id, error)
+            self._send(link.Cancel(message.attempt_id))
+            return
+        attempt.is_admitted = True
+        if attempt.is_probe:
+            self._end_attempt(message.attempt_id, None)
+
+    def _handle_tokens(self, attempt: _Attempt, message: link.Tokens) -> None:
+        trajectory = attempt.trajectory
+        if not attempt.is_admitted:
+            raise ProtocolError(f"tokens of attempt_id={message.attempt_id} precede its admission")
+        if len(trajectory.token_ids) + len(message.token_ids) > trajectory.request.max_tokens:
+            raise ProtocolError(f"attempt_id={message.attempt_id} exceeds its max_tokens")
+        trajectory.add_tokens(message.token_ids, message.text, message.logprobs)
+        self._pool.token_count += len(message.token_ids)
+        if message.finish_reason is not None:
+            trajectory.finish(message.finish_reason, message.prompt_token_count)
+            self._end_attempt(message.attempt_id, None)
+
+    def _end_attempt(self, attempt_id: int, error: GenerationError | None) -> bool:
+        attempt = self._attempts.pop(attempt_id, None)
+        if attempt is None:
+            return False
+        self._worker.own_count -= 1
+        if not attempt.outcome.done():
+            attempt.outcome.set_result(error)
+        return True
+
+
+class LinkPool:
+    """One link per worker, opened by the first request that goes there."""
+
+    def __init__(
+        self, config: ClusterConfig, table: WorkerTable, worker_timeout_seconds: float
+    ) -> None:
+        self.table = table
+        self.worker_timeout_seconds = worker_timeout_seconds
+        self.credentials = link.LinkCredentials(config)
+        self.stream_interval_seconds = 0.0
+        self.token_count = 0
+        self.last_connection_error = ""
+        self._tls_context = config.tls.client_context if config.tls else None
+        self._links: dict[WorkerRecord, WorkerLink] = {}
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout()
+        )
+
+    def get_link(self, worker: WorkerRecord) -> WorkerLink:
+        worker_link = self._links.get(worker)
+        if worker_link is None:
+            worker_link = self._links[worker] = WorkerLink(self, worker)
+            worker_link.task.add_done_callback(lambda _: self._links.pop(worker))
+        return worker_link
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            for worker_link in self._links.values():
+                worker_link.check_liveness()
+
+    async def close(self) -> None:
+        tasks = [worker_link.task for worker_link in self._links.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        await self._session.close()
+
+    async def open_socket(self, address: str) -> aiohttp.ClientWebSocketResponse:
+        host, port = parse_address(address)
+        scheme = "https" if self._tls_context else "http"
+        authority = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+        try:
+            return await self._session.ws_connect(
+                f"{scheme}://{authority}{link.LINK_PATH}",
+                headers={
+                    "Authorization": self.credentials.upgrade_authorization,
+                    link.PROTOCOL_HEADER: link.PROTOCOL_VERSION,
+                },
+                ssl=self._tls_context or True,
+                max_msg_size=link.MAX_FRAME_BYTES,
+            )
+        except aiohttp.WSServerHandshakeError as error:
+            if error.status == 401:
+                raise AuthenticationError(
+                    "it has another WEIGHTCAST_FLEET_TOKEN or WEIGHTCAST_API_KEY"
+                ) from error
+            raise ProtocolError(
+                f"it answered link protocol version {link.PROTOCOL_VERSION} with status "
+                f"{error.status}; it may run another release"
+            ) from error
