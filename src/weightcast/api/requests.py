@@ -29,8 +29,7 @@ class Resume(msgspec.Struct, frozen=True):
 class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
     """A validated request."""
 
-    prompt: str | list[int] = ""
-    messages: tuple[dict[str, Any], ...] = ()  # Not empty in a chat request.
+    prompt: str | list[int]
     max_tokens: int  # Includes the tokens in `resume`.
     seed: int = 0
     parameters: dict[str, Any] = {}  # Every field that only the engine interprets.
@@ -41,17 +40,15 @@ class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def is_chat(self) -> bool:
-        return bool(self.messages)
+        return "messages" in self.parameters
 
     def create_generation_request(self) -> GenerationRequest:
         """Return the engine's input for the whole output, ignoring `resume`."""
-        return GenerationRequest(
-            self.prompt, self.max_tokens, self.seed, self.parameters, self.messages
-        )
+        return GenerationRequest(self.prompt, self.max_tokens, self.seed, self.parameters)
 
     def encode_inputs(self) -> bytes:
         """Return a self-delimiting encoding of the fields that determine the output."""
-        return _canonical_encoder.encode((self.prompt, self.messages, self.seed, self.parameters))
+        return _canonical_encoder.encode((self.prompt, self.seed, self.parameters))
 
 
 class _ContentPart(msgspec.Struct):
@@ -80,7 +77,8 @@ class _Body(msgspec.Struct):
     resume: Resume | None = None
 
 
-_NON_ENGINE_FIELDS = frozenset(_Body.__struct_fields__)
+# An engine with a chat template reads `messages` from the parameters.
+_NON_ENGINE_FIELDS = frozenset(_Body.__struct_fields__) - {"messages"}
 
 
 def decode_request_body(data: bytes) -> dict[str, Any]:
@@ -100,8 +98,6 @@ def parse_completion_request(
         raise InvalidRequestError(f"invalid request: {error}") from error
     if is_chat is None:
         is_chat = fields.messages is not None
-    if is_chat and (fields.messages is None or fields.prompt is not None):
-        raise InvalidRequestError("a chat request needs `messages` and takes no `prompt`")
     if fields.n not in (None, 1):
         raise InvalidRequestError(
             f"n={fields.n} is not supported: send one request per sample, in one session"
@@ -116,8 +112,7 @@ def parse_completion_request(
             f"resume.token_ids has {len(fields.resume.token_ids)} tokens, more than {max_tokens=}"
         )
     request = CompletionRequest(
-        prompt="" if is_chat else _parse_prompt(fields),
-        messages=tuple(body["messages"]) if is_chat else (),
+        prompt=_render_messages(fields) if is_chat else _parse_prompt(fields),
         max_tokens=max_tokens,
         seed=seed % (1 << 64),
         parameters={
@@ -153,6 +148,18 @@ def _parse_prompt(fields: _Body) -> str | list[int]:
     return token_ids
 
 
+def _render_messages(fields: _Body) -> str:
+    """Return the prompt for an engine without a chat template."""
+    if fields.messages is None or fields.prompt is not None:
+        raise InvalidRequestError("a chat request needs `messages` and takes no `prompt`")
+    lines = []
+    for message in fields.messages:
+        content = message.content or ""
+        text = content if isinstance(content, str) else "".join(part.text for part in content)
+        lines.append(f"{message.role}: {text}\n")
+    return "".join(lines) + "assistant: "
+
+
 def _check_encodable(request: CompletionRequest) -> None:
     """Reject a request that would fail on the connection that it shares with other requests."""
     try:
@@ -164,7 +171,7 @@ def _check_encodable(request: CompletionRequest) -> None:
             f"the prompt and parameters encode to {input_byte_count} bytes; "
             f"the limit is {2 * MAX_BODY_BYTES}"
         )
-    _check_nesting_depth([request.parameters, *request.messages], MAX_NESTING_DEPTH)
+    _check_nesting_depth(request.parameters, MAX_NESTING_DEPTH)
 
 
 def _check_nesting_depth(value: dict[str, Any] | list[Any], remaining_depth: int) -> None:

@@ -73,7 +73,6 @@ class Trajectory:
             request.max_tokens,
             request.seed,
             request.parameters,
-            request.messages,
             version=pin.version if pin else None,
             digest=pin.digest if pin else None,
             token_ids=tuple(self.token_ids),
