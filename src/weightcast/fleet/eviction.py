@@ -1,0 +1,89 @@
+"""The host's side of retention: which old version to evict, and when. No I/O."""
+
+from collections import deque
+from enum import IntEnum
+
+from weightcast.fleet.messages import RetentionPlan
+from weightcast.versions.state import HostState, ResidentVersion
+
+HANDOFF_SHARE_OF_INTERVAL = 0.5
+MAX_HANDOFF_WINDOW_SECONDS = 30.0
+DEFAULT_HANDOFF_WINDOW_SECONDS = 5.0
+RECENT_ACTIVATION_COUNT = 4
+
+
+class EvictionCost(IntEnum):
+    NONE = 0  # No request or session is known to need the version.
+    HANDOFF = 1  # Its requests can resume on a retainer.
+    RELOAD = 2  # It is retained for sessions or for other hosts' requests.
+    ABORT = 3  # Its requests have no known retainer; they abort unless a host reloads it.
+    RETAINED_ABORT = 4  # The same, and other hosts rely on this copy.
+
+
+def estimate_eviction_cost(resident: ResidentVersion, plan: RetentionPlan) -> EvictionCost:
+    if resident.version in plan.retained_versions and not resident.is_evicting:
+        return EvictionCost.RETAINED_ABORT if resident.pin_count else EvictionCost.RELOAD
+    if not resident.pin_count:
+        return EvictionCost.NONE
+    if resident.is_evicting or resident.version in plan.released_versions:
+        return EvictionCost.HANDOFF
+    return EvictionCost.ABORT
+
+
+def rank_eviction_candidates(
+    state: HostState, plan: RetentionPlan
+) -> list[tuple[EvictionCost, ResidentVersion]]:
+    """Return the versions older than the current one, the cheapest to evict first."""
+    candidates = [
+        (estimate_eviction_cost(resident, plan), resident)
+        for resident in state.versions
+        if resident.version < state.current_version
+    ]
+    return sorted(candidates, key=lambda c: (c[0], not c[1].is_evicting, c[1].pin_count))
+
+
+def select_early_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
+    """Return the versions to start evicting so that the next download finds a free slot.
+
+    These never cost more than a hand-off. Anything else stays until a committed version needs its
+    slot, because its requests may still finish.
+    """
+    kept_versions = {resident.version for resident in state.versions if not resident.is_evicting}
+    excess_count = len(kept_versions.union(plan.retained_versions)) + 1
+    excess_count -= state.max_resident_versions
+    versions = [
+        resident.version
+        for cost, resident in rank_eviction_candidates(state, plan)
+        if cost <= EvictionCost.HANDOFF and not resident.is_evicting
+    ]
+    return versions[: max(excess_count, 0)]
+
+
+def select_reload(state: HostState, plan: RetentionPlan) -> int | None:
+    """Return a retained version that is not resident, if reloading it leaves a slot free."""
+    if len(state.versions) + 2 > state.max_resident_versions:
+        return None
+    missing_versions = set(plan.retained_versions) - {v.version for v in state.versions}
+    return min((v for v in missing_versions if v < state.current_version), default=None)
+
+
+class HandoffWindow:
+    """Sizes the hand-off window from the recent intervals between activations."""
+
+    def __init__(self) -> None:
+        self._intervals: deque[float] = deque(maxlen=RECENT_ACTIVATION_COUNT)
+        self._last_activation_seconds: float | None = None
+
+    def record_activation(self, now_seconds: float) -> None:
+        if self._last_activation_seconds is not None:
+            self._intervals.append(now_seconds - self._last_activation_seconds)
+        self._last_activation_seconds = now_seconds
+
+    def get_remaining_seconds(self, now_seconds: float) -> float:
+        """Return a window that ends well before the next version is expected."""
+        if not self._intervals or self._last_activation_seconds is None:
+            return DEFAULT_HANDOFF_WINDOW_SECONDS
+        interval_seconds = min(self._intervals)
+        remaining_seconds = interval_seconds - (now_seconds - self._last_activation_seconds)
+        window_seconds = HANDOFF_SHARE_OF_INTERVAL * max(remaining_seconds, interval_seconds / 8)
+        return min(window_seconds, MAX_HANDOFF_WINDOW_SECONDS)

@@ -1,0 +1,104 @@
+"""Messages about membership, retention and sessions. None of them affects safety."""
+
+import msgspec
+
+from weightcast.log.entry import ClusterSettings
+from weightcast.versions.state import HostState
+
+
+class RetentionPlan(msgspec.Struct, frozen=True, array_like=True):
+    """One host's share of the fleet-wide plan. A version in neither tuple has no known retainer."""
+
+    sequence: int = 0  # Changes with `retained_versions`; the host acknowledges it by echoing it.
+    retained_versions: tuple[int, ...] = ()  # Keep these; reload any that is not resident.
+    released_versions: tuple[int, ...] = ()  # Another host has acknowledged that it keeps these.
+
+
+class HostReport(msgspec.Struct, frozen=True, array_like=True):
+    address: str
+    zone: str
+    state: HostState
+    plan: RetentionPlan = RetentionPlan()  # The plan that the host is applying.
+    failed_reload_versions: tuple[int, ...] = ()
+
+
+class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
+    """Sent to every origin, so that any of them can take over planning at once."""
+
+    report: HostReport
+    # 0 unless the host takes its assignments from this origin; then it changes with each selection.
+    selection_id: int = 0
+
+
+class RosterSummary(msgspec.Struct, frozen=True, array_like=True):
+    """The reply to Heartbeat and ReadRosterSummary."""
+
+    host_count: int
+    is_settled: bool  # False after a start, until every live host has had time to reconnect.
+
+
+class HostAssignment(msgspec.Struct, frozen=True, array_like=True):
+    """Pushed to a host by the origin that it selected."""
+
+    sources: tuple[str, ...]
+    plan: RetentionPlan
+
+
+class ReadRosterSummary(msgspec.Struct, frozen=True):
+    pass
+
+
+class RosterCursor(msgspec.Struct, frozen=True, array_like=True):
+    roster_id: str = ""  # Differs between origins, and after a restart.
+    sequence: int = 0
+
+
+class ReadRoster(msgspec.Struct, frozen=True):
+    """Returns the changes after `cursor`, waiting up to `wait_seconds` for the first one."""
+
+    cursor: RosterCursor = RosterCursor()
+    wait_seconds: float = 0.0
+
+
+class RosterUpdate(msgspec.Struct, frozen=True):
+    cursor: RosterCursor
+    is_snapshot: bool  # Then `reports` lists every host, and `removed_addresses` recent losses.
+    reports: list[HostReport]
+    removed_addresses: list[str]
+    summary: RosterSummary
+    head_version: int
+    settings: ClusterSettings | None
+    session_counts: dict[int, int]  # Open sessions by version.
+
+
+class RequestVersion(msgspec.Struct, frozen=True):
+    """A gateway is waiting for a host that holds `version`."""
+
+    version: int
+
+
+class VersionPlacement(msgspec.Struct, frozen=True):
+    is_placeable: bool
+
+
+class SessionRecord(msgspec.Struct, frozen=True, array_like=True):
+    session_id: str
+    version: int  # 0 marks a deleted session, and wins over any other record.
+    digest: str
+    age_seconds: float  # When it was sent: machines share no clock.
+
+
+class WriteSession(msgspec.Struct, frozen=True):
+    record: SessionRecord
+
+
+class ReadSession(msgspec.Struct, frozen=True):
+    session_id: str
+
+
+class ReadSessionShard(msgspec.Struct, frozen=True):
+    shard_index: int
+
+
+class SessionRecords(msgspec.Struct, frozen=True):
+    records: list[SessionRecord]

@@ -1,0 +1,240 @@
+"""The retention planner: which hosts keep which old versions. No I/O and no clock.
+
+A host with K slots retains at most K - 2 versions besides the current one and the next download.
+The plan looks one activation ahead by treating the current version as already old, so a host knows
+what to evict at the moment that it activates.
+
+1. Every version in demand gets one retainer before any gets a second. The remaining slots are
+   divided in proportion to fleet-wide pins, which evens out the load after hand-offs.
+2. A retainer gives a version up only while another host has acknowledged retaining it, so two hosts
+   never hand a version to each other and both evict it.
+3. A version in demand that no host holds is reloaded from the archive by one host.
+
+All state comes from heartbeats: a planner that has just started continues from the plans that the
+hosts echo. A wrong or missing plan costs a reload or an explicit abort, never a wrong output.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from weightcast.fleet.messages import HostReport, RetentionPlan
+
+RESERVED_SLOT_COUNT = 2  # The current version and the next download.
+SLOTS_PER_VERSION_FOR_REDUNDANCY = 4  # With fewer, second copies would unbalance the load.
+MAX_FAILED_RELOAD_COUNT = 3  # Hosts that may fail to reload a version before it is given up.
+
+
+class PlanningResult(NamedTuple):
+    changed_addresses: list[str]
+    unplaceable_versions: frozenset[int]  # In demand, held by no host, and with no slot available.
+
+
+class _Host:
+    """A host's last report, indexed for planning, and what the planner has assigned to it."""
+
+    def __init__(self, report: HostReport) -> None:
+        self.plan = report.plan
+        self.confirmed_versions: set[int] = set()  # Retained, resident and acknowledged.
+        self.retained_versions: set[int] = set()
+
+    def update(self, report: HostReport, is_follower: bool, adopts_plan: bool) -> None:
+        state = report.state
+        self.report = report
+        self.is_follower = is_follower
+        self.pin_counts = {v.version: v.pin_count for v in state.versions if not v.is_evicting}
+        self.can_serve = any(not worker.is_draining for worker in state.workers)
+        self.slot_count = max(state.max_resident_versions - RESERVED_SLOT_COUNT, 0) * self.can_serve
+        if adopts_plan or not is_follower:
+            self.plan = report.plan
+            self.retained_versions = set(report.plan.retained_versions)
+        if report.plan.sequence == self.plan.sequence:
+            self.confirmed_versions = set(self.retained_versions)
+        self.confirmed_versions.intersection_update(self.pin_counts)
+
+    def can_reload(self, version: int) -> bool:
+        return (
+            version < self.report.state.current_version
+            and version not in self.report.failed_reload_versions
+            and all(resident.version != version for resident in self.report.state.versions)
+        )
+
+
+class RetentionPlanner:
+    def __init__(self) -> None:
+        self._hosts: dict[str, _Host] = {}
+
+    def update_host(self, report: HostReport, *, is_follower: bool, adopts_plan: bool) -> None:
+        """Only a follower's plan is changed. `adopts_plan` discards what it has not received."""
+        host = self._hosts.get(report.address)
+        if host is None:
+            host, adopts_plan = self._hosts.setdefault(report.address, _Host(report)), True
+        host.update(report, is_follower, adopts_plan)
+
+    def remove_host(self, address: str) -> None:
+        del self._hosts[address]
+
+    def get_plan(self, address: str) -> RetentionPlan:
+        return self._hosts[address].plan
+
+    def update_plans(
+        self, waiting_counts: Mapping[int, int], *, is_roster_complete: bool = True
+    ) -> PlanningResult:
+        """Replan in O(N log N). `waiting_counts` is demand that no host sees, such as sessions.
+
+        While the roster is incomplete, a version may be pinned or held on a host that is not in it
+        yet: nothing is then dropped for lack of demand, reloaded or declared unplaceable.
+        """
+        planning_round = _PlanningRound(self._hosts.values(), waiting_counts, is_roster_complete)
+        unplaceable_versions = planning_round.assign_retainers()
+        confirmed_versions = {v for v, count in planning_round.confirmed_counts.items() if count}
+        changed_addresses = []
+        for address, host in self._hosts.items():
+            if not host.is_follower:
+                continue
+            plan = host.plan
+            retained = tuple(sorted(host.retained_versions))
+            released = tuple(
+                [v for v in host.pin_counts if v in confirmed_versions and v not in retained]
+            )
+            if retained != plan.retained_versions or released != plan.released_versions:
+                sequence = plan.sequence + (retained != plan.retained_versions)
+                host.plan = RetentionPlan(sequence, retained, released)
+                changed_addresses.append(address)
+        return PlanningResult(changed_addresses, unplaceable_versions)
+
+
+class _PlanningRound:
+    def __init__(
+        self, hosts: Iterable[_Host], waiting_counts: Mapping[int, int], is_roster_complete: bool
+    ) -> None:
+        self._hosts = list(hosts)
+        self._is_roster_complete = is_roster_complete
+        self._holders: defaultdict[int, list[_Host]] = defaultdict(list)
+        self._retainer_counts: Counter[int] = Counter()
+        self.confirmed_counts: Counter[int] = Counter()
+        demand = defaultdict(int, waiting_counts)
+        for host in self._hosts:
+            for resident in host.report.state.versions:
+                demand[resident.version] += resident.pin_count
+                if host.can_serve and not resident.is_evicting:
+                    self._holders[resident.version].append(host)
+            if not is_roster_complete:
+                for version in host.retained_versions:
+                    demand[version] += 1
+        self._demand = {version: count for version, count in demand.items() if count > 0}
+        self._slot_count = sum(host.slot_count for host in self._hosts)
+        self._newest_version = max((h.report.state.current_version for h in self._hosts), default=0)
+        for host in self._hosts:
+            self._count_valid_assignments(host)
+        self._quotas = self._compute_quotas()
+
+    def assign_retainers(self) -> frozenset[int]:
+        """Update each follower's `retained_versions`; return the unplaceable versions."""
+        held_versions = sorted(version for version in self._demand if self._holders[version])
+        lost_versions = sorted(
+            version
+            for version in self._demand
+            if not self._holders[version] and version < self._newest_version
+        )
+        for version in held_versions:
+            self._fill_quota(version, self._holders[version], 1)
+        for version in lost_versions if self._is_roster_complete else ():
+            self._fill_quota(version, (h for h in self._hosts if h.can_reload(version)), 1)
+        for version in held_versions:
+            self._fill_quota(version, self._holders[version], self._quotas[version])
+        for host in self._hosts:
+            if host.is_follower and len(host.retained_versions) < host.slot_count:
+                self._fill_spare_slots(host)
+        return frozenset(filter(self._is_unplaceable, lost_versions))
+
+    def _count_valid_assignments(self, host: _Host) -> None:
+        for version in tuple(host.retained_versions):
+            is_valid = version in self._demand and (
+                version in host.pin_counts
+                or (host.can_reload(version) and not self._holders[version])
+            )
+            if is_valid and len(host.retained_versions) <= host.slot_count:
+                self._retainer_counts[version] += 1
+                self.confirmed_counts[version] += version in host.confirmed_versions
+            else:
+                host.retained_versions.discard(version)
+                host.confirmed_versions.discard(version)
+
+    def _compute_quotas(self) -> dict[int, int]:
+        """Divide the slots by demand; what a version's holders cannot take goes to the others."""
+        is_redundant = self._slot_count >= SLOTS_PER_VERSION_FOR_REDUNDANCY * len(self._demand)
+        limits = {version: max(len(self._holders[version]), 1) for version in self._demand}
+        quotas = {version: min(1 + is_redundant, limits[version]) for version in self._demand}
+        spare_count = max(self._slot_count - sum(quotas.values()), 0)
+        remaining_demand = sum(self._demand.values())
+        for version in sorted(quotas, key=lambda v: (limits[v] - quotas[v]) / self._demand[v]):
+            share = round(spare_count * self._demand[version] / remaining_demand)
+            extra_count = min(share, limits[version] - quotas[version])
+            quotas[version] += extra_count
+            spare_count -= extra_count
+            remaining_demand -= self._demand[version]
+        return quotas
+
+    def _fill_quota(self, version: int, hosts: Iterable[_Host], quota: int) -> None:
+        """Add retainers, first those for which the change causes the fewest hand-offs."""
+        if self._retainer_counts[version] >= quota:
+            return
+
+        def rank_host(host: _Host) -> tuple[bool, int]:
+            if len(host.retained_versions) < host.slot_count:
+                return False, -host.pin_counts.get(version, 0)
+            lost_count = min([host.pin_counts.get(v, 0) for v in host.retained_versions])
+            return True, lost_count - host.pin_counts.get(version, 0)
+
+        candidates = [
+            host
+            for host in hosts
+            if host.is_follower and host.slot_count and version not in host.retained_versions
+        ]
+        for host in sorted(candidates, key=rank_host):
+            if len(host.retained_versions) < host.slot_count or self._vacate_slot(host, version):
+                self._assign(host, version)
+                if self._retainer_counts[version] >= quota:
+                    return
+
+    def _vacate_slot(self, host: _Host, claimant_version: int) -> bool:
+        is_first_copy = not self._retainer_counts[claimant_version]
+        for version in sorted(host.retained_versions, key=lambda v: host.pin_counts.get(v, 0)):
+            is_confirmed = version in host.confirmed_versions
+            is_kept_elsewhere = self.confirmed_counts[version] > is_confirmed
+            is_surplus = self._retainer_counts[version] > self._quotas[version]
+            # The newest version needs no retainer until the next activation.
+            is_newest = version >= self._newest_version
+            if (is_kept_elsewhere and (is_first_copy or is_surplus)) or (
+                is_first_copy and is_newest
+            ):
+                host.retained_versions.remove(version)
+                host.confirmed_versions.discard(version)
+                self._retainer_counts[version] -= 1
+                self.confirmed_counts[version] -= is_confirmed
+                return True
+        return False
+
+    def _fill_spare_slots(self, host: _Host) -> None:
+        for version in sorted(host.pin_counts, key=host.pin_counts.__getitem__, reverse=True):
+            is_useful = host.pin_counts[version] and version not in host.retained_versions
+            if is_useful and len(host.retained_versions) < host.slot_count:
+                self._assign(host, version)
+
+    def _assign(self, host: _Host, version: int) -> None:
+        host.retained_versions.add(version)
+        self._retainer_counts[version] += 1
+
+    def _is_unplaceable(self, version: int) -> bool:
+        if self._retainer_counts[version] or not self._is_roster_complete:
+            return False
+        serving_hosts = [host for host in self._hosts if host.can_serve]
+        failed_count = sum(version in host.report.failed_reload_versions for host in serving_hosts)
+        retained_count = sum(
+            count > 0 and v < self._newest_version for v, count in self._retainer_counts.items()
+        )
+        return bool(serving_hosts) and (
+            retained_count >= self._slot_count
+            or failed_count >= min(MAX_FAILED_RELOAD_COUNT, len(serving_hosts))
+        )

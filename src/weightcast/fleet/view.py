@@ -1,0 +1,147 @@
+"""A gateway's copy of the roster: one snapshot, then increments."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from weightcast.errors import WeightcastError
+from weightcast.fleet.messages import (
+    HostReport,
+    ReadRoster,
+    ReadRosterSummary,
+    RequestVersion,
+    RosterCursor,
+    RosterSummary,
+    RosterUpdate,
+    VersionPlacement,
+)
+from weightcast.fleet.origin_selection import select_origin
+from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
+from weightcast.log.entry import ClusterSettings
+from weightcast.runtime import wait_for_event
+from weightcast.transport.persistent import OriginConnections
+
+logger = logging.getLogger(__name__)
+
+POLL_WAIT_SECONDS = 0.5
+RETRY_DELAY_SECONDS = 0.1
+POLL_GAP_SECONDS_PER_HOST = 2e-5  # Batches increments: 0.2 s apart at 10,000 hosts.
+MIN_POLL_GAP_SECONDS = 0.002
+
+
+class FleetView:
+    """Eventually consistent, and kept as it is while no origin answers.
+
+    A host leaves the view when its agent stops, but its workers may still be finishing requests.
+    """
+
+    def __init__(self, origins: OriginConnections) -> None:
+        self.hosts: dict[str, HostReport] = {}  # By agent address.
+        self.head_version = 0
+        self.settings: ClusterSettings | None = None
+        self._origins = origins
+        self._summaries: list[RosterSummary | None] = [None] * len(origins)
+        self._selected_index: int | None = None
+        self._selection_events = [asyncio.Event() for _ in origins]
+        self._cursor = RosterCursor()
+        self._unconfirmed_addresses: set[str] = set()  # Missing from an unsettled origin's roster.
+        self._host_callbacks: list[Callable[[str, HostReport | None], object]] = []
+        self._updated = asyncio.Event()
+
+    def add_host_callback(self, callback: Callable[[str, HostReport | None], object]) -> None:
+        """Call `callback(address, report)` for each change; `report` is None if the host left."""
+        self._host_callbacks.append(callback)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for index in range(len(self._origins)):
+                tasks.create_task(self._poll_origin(index))
+
+    async def wait_for_update(self, timeout_seconds: float) -> bool:
+        """Return whether an origin sent an update, maybe an empty one, in `timeout_seconds`."""
+        return await wait_for_event(self._updated, timeout_seconds)
+
+    async def request_version(self, version: int) -> bool:
+        """Ask for a holder of `version`; repeat about once a second while waiting for it.
+
+        Returns False only if the planner answers that no host can hold the version.
+        """
+        message, selected_index = RequestVersion(version), self._selected_index
+        for index, origin in enumerate(self._origins):
+            if index != selected_index:
+                origin.send(message)
+        if selected_index is None:
+            return True
+        try:
+            placement = await self._origins[selected_index].call(
+                message, VersionPlacement, timeout_seconds=ORIGIN_REPLY_TIMEOUT_SECONDS
+            )
+        except WeightcastError as error:
+            logger.info("cannot reach the planner: version=%d error=%r", version, str(error))
+            return True
+        return placement.is_placeable
+
+    async def _poll_origin(self, index: int) -> None:
+        origin, selected = self._origins[index], self._selection_events[index]
+        timeout_seconds = POLL_WAIT_SECONDS + ORIGIN_REPLY_TIMEOUT_SECONDS
+        while True:
+            summary: RosterSummary | None
+            try:
+                if selected.is_set():
+                    message = ReadRoster(self._cursor, POLL_WAIT_SECONDS)
+                    update = await origin.call(
+                        message, RosterUpdate, timeout_seconds=timeout_seconds
+                    )
+                    if selected.is_set() and message.cursor == self._cursor:
+                        self._apply_update(update)
+                    summary = update.summary
+                else:
+                    summary = await origin.call(
+                        ReadRosterSummary(), RosterSummary, timeout_seconds=timeout_seconds
+                    )
+            except WeightcastError:
+                summary = None
+            self._record_summary(index, summary)
+            if summary is None:
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+            elif selected.is_set():
+                gap_seconds = POLL_GAP_SECONDS_PER_HOST * summary.host_count
+                await asyncio.sleep(max(MIN_POLL_GAP_SECONDS, gap_seconds))
+            else:
+                await wait_for_event(selected, POLL_WAIT_SECONDS)
+
+    def _record_summary(self, index: int, summary: RosterSummary | None) -> None:
+        self._summaries[index] = summary
+        selected_index = select_origin(self._summaries)
+        if selected_index != self._selected_index:
+            if self._selected_index is not None:
+                self._selection_events[self._selected_index].clear()
+            if selected_index is not None:
+                self._selection_events[selected_index].set()
+            self._selected_index = selected_index
+
+    def _apply_update(self, update: RosterUpdate) -> None:
+        self._cursor = update.cursor
+        self.head_version = max(self.head_version, update.head_version)
+        self.settings = update.settings or self.settings
+        if update.is_snapshot:
+            self._unconfirmed_addresses = set(self.hosts)
+        for report in update.reports:
+            self._unconfirmed_addresses.discard(report.address)
+            self._set_host(report.address, report)
+        for address in update.removed_addresses:
+            self._set_host(address, None)
+        while update.summary.is_settled and self._unconfirmed_addresses:
+            self._set_host(self._unconfirmed_addresses.pop(), None)
+        self._updated.set()
+        self._updated = asyncio.Event()
+
+    def _set_host(self, address: str, report: HostReport | None) -> None:
+        if report == self.hosts.get(address):
+            return
+        if report is None:
+            del self.hosts[address]
+        else:
+            self.hosts[address] = report
+        for callback in self._host_callbacks:
+            callback(address, report)
