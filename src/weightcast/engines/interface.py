@@ -1,0 +1,99 @@
+"""The contract between the worker's executor and an inference engine.
+
+The executor owns admission, pins, timeouts and hand-offs. An engine only turns a pinned version
+into a `Model` and a request into tokens. Every method is called on the worker's event loop, and an
+engine calls a sink only on that loop.
+"""
+
+import asyncio
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
+
+import msgspec
+
+if TYPE_CHECKING:
+    from weightcast.versions.pin import VersionPin
+
+
+class GenerationRequest(msgspec.Struct, frozen=True):
+    prompt: str | list[int]
+    max_tokens: int  # Of the whole output, including `token_ids`.
+    seed: int = 0
+    # The other request fields, such as temperature. A chat request has "messages", which an engine
+    # with a chat template uses instead of `prompt`.
+    parameters: dict[str, Any] = {}
+    # Set for in-flight work (a resumed request or a session's turn), which bypasses admission.
+    version: int | None = None
+    digest: str | None = None
+    token_ids: tuple[int, ...] = ()  # The output so far. The sink does not get these again.
+    pin_age_seconds: float = 0.0
+    can_hand_off: bool = False  # The caller resumes elsewhere after an abort, as a gateway does.
+
+
+class GenerationSink(Protocol):
+    """Gets tokens, then exactly one `finish` or `abort`; nothing after a cancellation."""
+
+    def add_tokens(
+        self, token_ids: Sequence[int], text: str, logprobs: Sequence[float] | None
+    ) -> None: ...
+
+    def finish(self, finish_reason: str, prompt_token_count: int) -> None:
+        """`finish_reason` is `length` or `stop`."""
+
+    def abort(self, code: str, message: str) -> None: ...
+
+
+class Output(NamedTuple):
+    token_ids: list[int]
+    text: str
+    logprobs: list[float] | None
+    finish_reason: str
+
+
+Recomputer = Callable[[GenerationRequest], Output]
+"""Computes a request's whole output from one version, ignoring `token_ids`. Audits use it."""
+
+
+class Model(ABC):
+    """One version in an engine. No state that derives from its weights may outlive it."""
+
+    # Everything besides the weights and the request that determines an output. Includes "engine".
+    parameters: dict[str, Any]
+
+    async def load(self) -> None:  # noqa: B027
+        """Return once the engine verifiably serves this version. May be cancelled."""
+
+    @abstractmethod
+    def start(self, request: GenerationRequest, sink: GenerationSink) -> Callable[[], None]:
+        """Begin generating and return a function that cancels; never call `sink` before that.
+
+        Raises InvalidRequestError if the engine cannot run `request`.
+        """
+
+    async def wait_for_failure(self) -> None:
+        """Raise when a loaded model stops serving its version; the executor then reloads it."""
+        await asyncio.Event().wait()
+
+    async def close(self) -> None:  # noqa: B027
+        """Stop reading the version's files. Also called after a failed or cancelled `load`."""
+
+
+class Engine(ABC):
+    # False: a model is usable as soon as `open_model` returns, and `load` is never called.
+    # True: new requests stay on the previous version until `load` has returned.
+    has_slow_load: bool = False
+    # At the limit, the oldest model's requests are handed off before a newer version is opened.
+    # An engine that reloads in place sets 1. None: the host's slots are the only limit.
+    max_loaded_versions: int | None = None
+    # These hand-offs start after a random delay, so that a fleet does not reload all at once.
+    max_handoff_delay_seconds: float = 0.0
+    handoff_window_seconds: float = 5.0
+    load_timeout_seconds: float = 600.0
+
+    @abstractmethod
+    def open_model(self, pin: "VersionPin") -> Model:
+        """Return quickly. The executor holds `pin` until `Model.close` has returned."""
+
+    async def close(self) -> None:  # noqa: B027
+        """Called once at shutdown, after every model is closed."""

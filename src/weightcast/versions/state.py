@@ -1,0 +1,34 @@
+"""What a host and its workers report about themselves."""
+
+import msgspec
+
+
+class ResidentVersion(msgspec.Struct, frozen=True, array_like=True):
+    version: int
+    pin_count: int = 0  # In-flight requests, summed over the host's workers.
+    is_evicting: bool = False
+
+
+class WorkerState(msgspec.Struct, frozen=True, array_like=True):
+    address: str
+    active_count: int = 0
+    capacity: int = 0
+    is_draining: bool = False
+    # The version that new requests get; 0 if none. It trails the host's `current_version` while
+    # a slow engine loads.
+    serving_version: int = 0
+    # Counters since the worker started.
+    step_count: int = 0
+    completed_count: int = 0
+    handoff_count: int = 0
+    abort_counts: dict[str, int] = {}  # By error code; hand-offs are not included.
+
+
+class HostState(msgspec.Struct, frozen=True, array_like=True):
+    current_version: int = 0  # 0 until the first activation.
+    is_admitting: bool = False
+    refusal_code: str = "not_ready"  # Empty while `is_admitting`.
+    max_resident_versions: int = 0
+    resident_bytes: int = 0  # Of every slot: complete, downloading or spare.
+    versions: tuple[ResidentVersion, ...] = ()  # Ascending.
+    workers: tuple[WorkerState, ...] = ()
