@@ -1,7 +1,7 @@
 """Entropy coding of integer arrays, one byte position (plane) at a time.
 
 Each plane has its own distribution: the exponent byte of a weight is predictable and its mantissa
-byte is not. A plane is stored as a 4-byte length and a zstd frame, or as itself if that is as small.
+byte is not. A plane is stored as a 4-byte length, then a zstd frame or, if no larger, itself.
 """
 
 import struct

@@ -1,0 +1,94 @@
+"""Opens a file or a directory for publishing, and detects writes to it meanwhile."""
+
+import os
+import stat
+from collections.abc import Iterator
+from pathlib import Path
+
+from weightcast.errors import InvalidWeightsError, LimitExceededError
+from weightcast.format.manifest import MAX_FILE_COUNT
+from weightcast.format.safetensors import (
+    LENGTH_PREFIX_SIZE,
+    SAFETENSORS_SUFFIX,
+    decode_header,
+    parse_data_offset,
+)
+from weightcast.publisher.source import FileSegment, MemorySegment, SourceFile, read_segment
+from weightcast.runtime import raise_descriptor_limit
+
+_MANY_FILES_COUNT = 64  # Each file takes five descriptors: its own, and two for each snapshot.
+
+
+class InputFiles:
+    """Holds the files open, so that deleting or renaming them does not affect the publish."""
+
+    def __init__(self) -> None:
+        self._opened: dict[int, tuple[Path, os.stat_result]] = {}
+
+    def open_path(self, path: Path) -> list[SourceFile]:
+        """Return the file at `path`, or every file below it. Follows symbolic links."""
+        files = []
+        try:
+            entries = _walk_directory(path, "", ()) if path.is_dir() else [(path.name, path)]
+            for name, file_path in entries:
+                if len(files) == MAX_FILE_COUNT:
+                    raise LimitExceededError(f"{path} has more than {MAX_FILE_COUNT} files")
+                files.append(self._open_file(name, file_path))
+        except OSError as error:
+            failed_path = error.filename or path
+            cause = error.strerror
+            if isinstance(error, FileNotFoundError) and os.path.islink(failed_path):
+                cause = f"its symbolic link target {os.readlink(failed_path)} does not exist"
+            raise InvalidWeightsError(f"cannot read {failed_path}: {cause}") from error
+        except ValueError as error:
+            raise InvalidWeightsError(f"cannot read {str(path)!r}: {error}") from error
+        if not files:
+            raise InvalidWeightsError(f"there is nothing to publish: {path} contains no file")
+        return files
+
+    def verify_unchanged(self) -> None:
+        """Raise if a file was written since it was opened: the copy may mix two checkpoints."""
+        for descriptor, (path, opened_status) in self._opened.items():
+            status = os.fstat(descriptor)
+            if (status.st_size, status.st_mtime_ns) != (
+                opened_status.st_size,
+                opened_status.st_mtime_ns,
+            ):
+                raise InvalidWeightsError(f"{path} was modified while it was being read")
+
+    def close(self) -> None:
+        while self._opened:
+            os.close(self._opened.popitem()[0])
+
+    def _open_file(self, name: str, path: Path) -> SourceFile:
+        if not stat.S_ISREG(path.stat().st_mode):
+            raise InvalidWeightsError(f"{path} is neither a regular file nor a directory")
+        if len(self._opened) == _MANY_FILES_COUNT:
+            raise_descriptor_limit()
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+        status = os.fstat(descriptor)
+        self._opened[descriptor] = (path, status)
+        size = status.st_size
+        content = FileSegment(str(path), descriptor, 0, size)
+        if not name.endswith(SAFETENSORS_SUFFIX):
+            return SourceFile(name, [content])
+        data_offset = parse_data_offset(read_segment(content, LENGTH_PREFIX_SIZE), size, str(path))
+        prefix = read_segment(content, data_offset)
+        header = decode_header(prefix, size, str(path))
+        # The header is not read again, so the published one is the validated one.
+        tensors = FileSegment(str(path), descriptor, data_offset, size - data_offset)
+        return SourceFile(name, [MemorySegment(prefix), tensors], header)
+
+
+def _walk_directory(
+    directory: Path, prefix: str, ancestors: tuple[tuple[int, int], ...]
+) -> Iterator[tuple[str, Path]]:
+    status = directory.stat()
+    identity = (status.st_dev, status.st_ino)
+    if identity in ancestors:
+        raise InvalidWeightsError(f"{directory} is a symbolic link to a directory that contains it")
+    for path in sorted(directory.iterdir()):
+        if path.is_dir():
+            yield from _walk_directory(path, f"{prefix}{path.name}/", (*ancestors, identity))
+        else:
+            yield prefix + path.name, path

@@ -1,0 +1,107 @@
+"""The files to publish, described as byte ranges of the caller's tensors and files.
+
+A source is complete before any weight is read, and any range of it can be read from any thread.
+"""
+
+import os
+from bisect import bisect_right
+from collections.abc import Iterable, Sequence
+from itertools import accumulate
+from typing import Protocol
+
+from weightcast.errors import InvalidWeightsError
+from weightcast.format.codec import copy_bytes
+from weightcast.format.manifest import ChunkRange, FileSpec, validate_files
+from weightcast.format.safetensors import Header, build_schema
+
+
+class Segment(Protocol):
+    """A run of bytes in memory, on an accelerator or in a file."""
+
+    length: int
+
+    def copy_to(self, start: int, destination: memoryview) -> None:
+        """Fill `destination` with the bytes from `start` on."""
+
+
+class MemorySegment:
+    __slots__ = ("_content", "length")
+
+    def __init__(self, content: bytes | memoryview) -> None:
+        self._content = memoryview(content)
+        self.length = len(content)
+
+    def copy_to(self, start: int, destination: memoryview) -> None:
+        copy_bytes(destination, self._content[start : start + len(destination)])
+
+
+class FileSegment:
+    """Read with system calls, because a mapping of a file that gets truncated raises SIGBUS."""
+
+    __slots__ = ("_descriptor", "_offset", "_path", "length")
+
+    def __init__(self, path: str, descriptor: int, offset: int, length: int) -> None:
+        self._path = path
+        self._descriptor = descriptor
+        self._offset = offset
+        self.length = length
+
+    def copy_to(self, start: int, destination: memoryview) -> None:
+        offset = self._offset + start
+        while destination:
+            try:
+                read_length = os.preadv(self._descriptor, [destination], offset)
+            except OSError as error:
+                raise InvalidWeightsError(f"cannot read {self._path}: {error.strerror}") from error
+            if read_length == 0:
+                raise InvalidWeightsError(f"{self._path} was truncated while it was being read")
+            offset += read_length
+            destination = destination[read_length:]
+
+
+def read_segment(segment: Segment, length: int) -> bytes:
+    """Return the first `length` bytes, or all if there are fewer."""
+    content = bytearray(min(length, segment.length))
+    segment.copy_to(0, memoryview(content))
+    return bytes(content)
+
+
+class SourceFile:
+    """One file of the version: the concatenation of `segments`. It is a Segment itself."""
+
+    def __init__(
+        self, name: str, segments: Sequence[Segment], header: Header | None = None
+    ) -> None:
+        self.name = name
+        self.header = header  # Set for a safetensors file.
+        self._segments = segments
+        self._offsets = [0, *accumulate(segment.length for segment in segments)]
+        self.length = self._offsets[-1]
+
+    def copy_to(self, start: int, destination: memoryview) -> None:
+        index = bisect_right(self._offsets, start) - 1
+        segment_start = start - self._offsets[index]
+        position = 0
+        while position < len(destination):
+            segment = self._segments[index]
+            end = min(len(destination), position + segment.length - segment_start)
+            segment.copy_to(segment_start, destination[position:end])
+            position, segment_start, index = end, 0, index + 1
+
+
+class Source:
+    """A validated set of files. `is_spooled` means that it must not be held in memory."""
+
+    def __init__(self, files: Iterable[SourceFile], *, is_spooled: bool = False) -> None:
+        self.files = sorted(files, key=lambda file: file.name)
+        self.is_spooled = is_spooled
+        self.file_specs = tuple(FileSpec(file.name, file.length) for file in self.files)
+        validate_files(self.file_specs)
+        self.total_size = sum(file.length for file in self.files)
+        if self.total_size == 0:
+            raise InvalidWeightsError(f"there is nothing to publish: {self.files[0].name} is empty")
+        self.headers = {file.name: file.header for file in self.files if file.header is not None}
+        self.schema = build_schema(self.headers)
+
+    def copy_range(self, byte_range: ChunkRange, destination: memoryview) -> None:
+        self.files[byte_range.file_index].copy_to(byte_range.offset, destination)

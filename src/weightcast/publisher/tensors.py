@@ -1,0 +1,136 @@
+"""Conversion of the caller's tensors to dtype, shape and row-major little-endian bytes."""
+
+import operator
+import sys
+from dataclasses import dataclass
+from functools import cache
+from typing import Any, NamedTuple
+
+import numpy
+
+from weightcast.errors import InvalidWeightsError
+from weightcast.format.safetensors import (
+    MAX_DIMENSION_COUNT,
+    METADATA_KEY,
+    compute_tensor_length,
+)
+from weightcast.publisher.source import MemorySegment, Segment
+
+# Keyed by the name that numpy, ml_dtypes and torch all use.
+_DTYPES = {
+    "bool": "BOOL",
+    "bfloat16": "BF16",
+    "complex64": "C64",
+    "float8_e4m3fn": "F8_E4M3",
+    "float8_e4m3fnuz": "F8_E4M3FNUZ",
+    "float8_e5m2": "F8_E5M2",
+    "float8_e5m2fnuz": "F8_E5M2FNUZ",
+    "float8_e8m0fnu": "F8_E8M0",
+    **{f"float{bit_count}": f"F{bit_count}" for bit_count in (16, 32, 64)},
+    **{f"int{bit_count}": f"I{bit_count}" for bit_count in (8, 16, 32, 64)},
+    **{f"uint{bit_count}": f"U{bit_count}" for bit_count in (8, 16, 32, 64)},
+}
+
+
+@dataclass(frozen=True)
+class RawTensor:
+    """A tensor given as bytes, for dtypes that numpy lacks: `RawTensor("BF16", (2, 3), data)`."""
+
+    dtype: str  # A safetensors dtype.
+    shape: tuple[int, ...]
+    data: Any  # Any contiguous buffer, row-major and little-endian.
+
+
+class FlatTensor(NamedTuple):
+    name: str
+    dtype: str
+    shape: tuple[int, ...]
+    content: Segment
+
+
+def is_torch_tensor(tensor: object) -> bool:
+    torch = sys.modules.get("torch")  # A caller that has tensors has imported it.
+    return torch is not None and isinstance(tensor, torch.Tensor)
+
+
+@cache
+def get_safetensors_dtype(dtype: Any) -> str:
+    """Translate a numpy or torch dtype. Raises ValueError if safetensors has no equivalent."""
+    name = dtype.name if isinstance(dtype, numpy.dtype) else str(dtype).removeprefix("torch.")
+    if name not in _DTYPES:
+        raise ValueError(f"safetensors has no dtype for {dtype}")
+    return _DTYPES[name]
+
+
+def flatten_tensor(name: object, tensor: Any) -> FlatTensor:
+    """Never casts. The result refers to the tensor's memory if that is contiguous."""
+    if not isinstance(name, str) or name == METADATA_KEY or not name.isprintable():
+        raise InvalidWeightsError(
+            f"tensor {name=} is not a printable string other than {METADATA_KEY!r}"
+        )
+    try:
+        if isinstance(tensor, numpy.ndarray | numpy.generic):
+            return _flatten_array(name, numpy.asarray(tensor))
+        if isinstance(tensor, RawTensor):
+            return _flatten_raw_tensor(name, tensor)
+        if is_torch_tensor(tensor):
+            dtype = get_safetensors_dtype(tensor.dtype)
+            return FlatTensor(name, dtype, tuple(tensor.shape), _flatten_torch_tensor(tensor))
+    except (ValueError, TypeError, RuntimeError, BufferError) as error:
+        raise InvalidWeightsError(f"cannot publish tensor {name!r}: {error}") from error
+    raise InvalidWeightsError(
+        f"tensor {name!r} has type {type(tensor).__name__}; "
+        "expected a numpy array, a torch tensor or a RawTensor"
+    )
+
+
+def _flatten_array(name: str, array: Any) -> FlatTensor:
+    dtype = get_safetensors_dtype(array.dtype)
+    if array.dtype.byteorder == ">":
+        array = array.byteswap()
+    return FlatTensor(name, dtype, array.shape, MemorySegment(array.ravel().view(numpy.uint8).data))
+
+
+def _flatten_raw_tensor(name: str, tensor: RawTensor) -> FlatTensor:
+    shape = tuple(map(operator.index, tensor.shape))
+    if len(shape) > MAX_DIMENSION_COUNT or any(not 0 <= size < 1 << 63 for size in shape):
+        raise ValueError(f"{shape=} is invalid")
+    content = numpy.frombuffer(tensor.data, numpy.uint8).data
+    if len(content) != (expected_length := compute_tensor_length(tensor.dtype, shape)):
+        raise ValueError(
+            f"data has {len(content)} bytes, but dtype={tensor.dtype} with {shape=} "
+            f"has {expected_length}"
+        )
+    return FlatTensor(name, tensor.dtype, shape, MemorySegment(content))
+
+
+def _flatten_torch_tensor(tensor: Any) -> Segment:
+    torch = sys.modules["torch"]
+    if hasattr(tensor, "device_mesh"):
+        raise ValueError("it is a DTensor; publish from every rank with DistributedPublisher")
+    if tensor.is_meta or tensor.layout != torch.strided:
+        raise ValueError(f"device={tensor.device} with layout={tensor.layout} has no dense values")
+    if tensor.numel() == 0:
+        return MemorySegment(b"")
+    dense = tensor.detach().resolve_conj().resolve_neg().contiguous()
+    content = dense.as_strided((dense.numel(),), (1,)).view(torch.uint8)
+    if content.is_cpu:
+        # `Tensor.numpy()` would forbid resizing the storage for good, which breaks FSDP.
+        return MemorySegment(numpy.from_dlpack(content).data)
+    # Other threads copy it, and they are not ordered after the caller's stream.
+    torch.get_device_module(content.device).synchronize(content.device)
+    return DeviceSegment(content)
+
+
+class DeviceSegment:
+    """A one-dimensional uint8 torch tensor, copied to the host range by range."""
+
+    def __init__(self, content: Any) -> None:
+        self._content = content
+        self.length: int = content.numel()
+
+    def copy_to(self, start: int, destination: memoryview) -> None:
+        torch = sys.modules["torch"]
+        if destination:
+            host_tensor = torch.frombuffer(destination, dtype=torch.uint8)
+            host_tensor.copy_(self._content[start : start + len(destination)])
