@@ -87,3 +87,11 @@ class RequestAbortedError(GenerationError):
     """In-flight work cannot continue on its pinned version."""
 
     default_code = "worker_lost"
+
+
+class HeadChangedError(WeightcastError):
+    """Another entry took the version number, so the proposed entry is certainly not published."""
+
+
+class InvalidMetadataError(WeightcastError):
+    """The metadata or the request_id of a publish cannot be stored in the log."""

@@ -1,0 +1,70 @@
+"""A host's half of the lag lease: until when it may admit new requests. No I/O."""
+
+from collections.abc import Callable
+
+from weightcast.log.lease_table import exceeds_lag
+from weightcast.log.messages import AcquireLease, ReleaseLease
+from weightcast.log.rounds import Operation, Quorum
+
+# The host uses this share of a lease, which covers a difference of 2% between clock rates.
+USABLE_LEASE_FRACTION = 0.98
+
+NOT_READY = "not_ready"
+LEASE_EXPIRED = "lease_expired"
+VERSION_LAG_EXCEEDED = "version_lag_exceeded"
+
+
+class LeaseHolder:
+    """`on_admission(deadline_seconds, refusal_code)` must take effect before it returns."""
+
+    def __init__(
+        self,
+        quorum: Quorum,
+        holder_id: str,
+        floor_version: int,
+        clock: Callable[[], float],
+        on_admission: Callable[[float, str], None],
+    ) -> None:
+        self._quorum = quorum
+        self._holder_id = holder_id
+        self._floor_version = max(floor_version, 1)
+        self._clock = clock
+        self._on_admission = on_admission
+        self._sequence = 0
+        self.serving_version = 0  # Never decreases. Set it only after the activation.
+
+    @property
+    def has_reached_floor(self) -> bool:
+        """Whether the host serves the head that it read at start, so no restart lowers it (P3)."""
+        return self.serving_version >= self._floor_version
+
+    def renew_lease(self) -> Operation[bool]:
+        if not self.has_reached_floor:
+            return False
+        self._sequence += 1
+        request = AcquireLease(
+            self._quorum.cluster_id, self._holder_id, self._sequence, self.serving_version
+        )
+        # Counted from before the request, so the deadline precedes that of every origin.
+        deadline_seconds = self._compute_deadline()
+        votes = yield from self._quorum.request_votes(request)
+        is_granted = yield from self._quorum.confirm_votes(request, votes)
+        if not is_granted or request.sequence != self._sequence:  # Released in the meantime.
+            return False
+        self._on_admission(deadline_seconds, LEASE_EXPIRED)
+        return True
+
+    def observe_version(self, version: int) -> ReleaseLease | None:
+        """Give the lease up if `version`, chosen or requested, is too far ahead."""
+        if self.has_reached_floor and exceeds_lag(self.serving_version, version):
+            return self.release_lease(VERSION_LAG_EXCEEDED)
+        return None
+
+    def release_lease(self, refusal_code: str) -> ReleaseLease:
+        """Stop admission, and return the message to send to every origin."""
+        self._on_admission(0.0, refusal_code)
+        self._sequence += 1
+        return ReleaseLease(self._quorum.cluster_id, self._holder_id, self._sequence)
+
+    def _compute_deadline(self) -> float:
+        return self._clock() + self._quorum.settings.lease_seconds * USABLE_LEASE_FRACTION

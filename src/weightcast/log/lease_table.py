@@ -1,0 +1,102 @@
+"""An origin's half of the lag lease: its promises not to accept a version. No I/O.
+
+A lease on version s forbids accepting s + MAX_VERSION_LAG + 1 until it expires or is released.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from weightcast.config import MAX_VERSION_LAG
+from weightcast.errors import LimitExceededError
+from weightcast.log.messages import LeaseRecord
+
+MAX_LEASE_COUNT = 200_000
+MAX_HOLDER_ID_LENGTH = 64
+UNKNOWN_HOLDER_ID = ""  # Stands for every lease that a restart of the cluster may have erased.
+
+
+def exceeds_lag(serving_version: int, head_version: int) -> bool:
+    return head_version - serving_version > MAX_VERSION_LAG
+
+
+class _Lease(NamedTuple):
+    sequence: int
+    version: int
+    deadline_seconds: float
+
+
+class LeaseTable:
+    def __init__(self, lease_seconds: float, clock: Callable[[], float]) -> None:
+        self._lease_seconds = lease_seconds
+        self._clock = clock
+        self._leases: dict[str, _Lease] = {}
+        self._requested_version = 0
+        self._requested_until_seconds = 0.0
+
+    def __len__(self) -> int:
+        return len(self._leases)
+
+    @property
+    def requested_version(self) -> int:
+        """The version that leases deferred during the last lease period, or 0."""
+        return self._requested_version if self._clock() < self._requested_until_seconds else 0
+
+    def grant(self, holder_id: str, sequence: int, version: int, accepted_version: int) -> bool:
+        if not 0 < len(holder_id) <= MAX_HOLDER_ID_LENGTH:
+            raise LimitExceededError(f"holder_id must have 1 to {MAX_HOLDER_ID_LENGTH} characters")
+        if len(self._leases) >= MAX_LEASE_COUNT and holder_id not in self._leases:
+            raise LimitExceededError(f"the origin already holds {MAX_LEASE_COUNT} leases")
+        if exceeds_lag(version, max(accepted_version, self.requested_version)):
+            return False
+        self.merge([LeaseRecord(holder_id, sequence, version, self._lease_seconds)])
+        return True
+
+    def release(self, holder_id: str, sequence: int) -> None:
+        lease = self._leases.get(holder_id)
+        if holder_id != UNKNOWN_HOLDER_ID and lease and lease.sequence <= sequence:
+            del self._leases[holder_id]
+
+    def request_version(self, version: int) -> str | None:
+        """Return why `version` cannot be accepted yet, and stop renewing the leases at fault."""
+        now_seconds = self._clock()
+        blocking = {
+            holder_id: lease
+            for holder_id, lease in self._leases.items()
+            if exceeds_lag(lease.version, version) and now_seconds < lease.deadline_seconds
+        }
+        if not blocking:
+            return None
+        self._requested_version = max(version, self.requested_version)
+        self._requested_until_seconds = now_seconds + self._lease_seconds
+        if UNKNOWN_HOLDER_ID in blocking:
+            cause = "the leases granted before the origins restarted"
+        else:
+            cause = f"the leases of silent hosts (host_count={len(blocking)})"
+        return f"version {version} waits at most {self._lease_seconds:g} s for {cause} to expire"
+
+    def merge(self, records: Iterable[LeaseRecord]) -> None:
+        """Keep the latest lease of each holder."""
+        now_seconds = self._clock()
+        for record in records:
+            lease = _Lease(record.sequence, record.version, now_seconds + record.remaining_seconds)
+            self._leases[record.holder_id] = max(lease, self._leases.get(record.holder_id, lease))
+
+    def assume_unknown_leases(self) -> None:
+        """Act for one lease period as if some host held a lease on the first version."""
+        self.merge([LeaseRecord(UNKNOWN_HOLDER_ID, 0, 1, self._lease_seconds)])
+
+    def get_records(self) -> tuple[LeaseRecord, ...]:
+        now_seconds = self._clock()
+        return tuple(
+            LeaseRecord(holder_id, sequence, version, deadline_seconds - now_seconds)
+            for holder_id, (sequence, version, deadline_seconds) in self._leases.items()
+            if now_seconds < deadline_seconds
+        )
+
+    def remove_expired(self) -> None:
+        now_seconds = self._clock()
+        self._leases = {
+            holder_id: lease
+            for holder_id, lease in self._leases.items()
+            if now_seconds < lease.deadline_seconds
+        }

@@ -1,0 +1,154 @@
+"""The messages of the manifest log and of the lag leases."""
+
+from enum import Enum
+
+import msgspec
+
+from weightcast.log.entry import ClusterSettings, LogEntry
+
+MAX_PAGE_ENTRY_COUNT = 256  # A page of entries with the largest metadata fits in one frame.
+
+
+class Ballot(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """Round 0 of an epoch belongs to its publisher, which may use it without a prepare phase."""
+
+    epoch: int = 0
+    round: int = 0
+    proposer_id: str = ""  # Random, so that no restart or disk rollback repeats a ballot.
+
+
+class Proposal(msgspec.Struct, frozen=True):
+    ballot: Ballot
+    entry: LogEntry
+
+
+class AcceptorState(msgspec.Struct, frozen=True):
+    """What a replica stores besides its chosen entries. Only `head + 1` can be undecided."""
+
+    settings: ClusterSettings | None = None
+    epoch: int = 0  # A promise for every version: ballots of lower epochs are refused.
+    promised: Ballot = Ballot()
+    accepted: Proposal | None = None
+
+
+class LeaseRecord(msgspec.Struct, frozen=True, array_like=True):
+    holder_id: str
+    sequence: int
+    version: int
+    remaining_seconds: float
+
+
+class Outcome(Enum):
+    GRANTED = "granted"
+    CHOSEN = "chosen"  # `Vote.chosen` already has the version number or the request_id.
+    PREEMPTED = "preempted"  # By `Vote.epoch` or `Vote.promised`.
+    DEFERRED = "deferred"  # For `Vote.reason`; the same request may succeed later.
+
+
+class Vote(msgspec.Struct, frozen=True, omit_defaults=True):
+    outcome: Outcome
+    incarnation: str  # Random for each start of the replica's process.
+    epoch: int
+    accepted_version: int  # The highest version that the replica has accepted or knows as chosen.
+    promised: Ballot | None = None
+    accepted: Proposal | None = None
+    chosen: LogEntry | None = None
+    reason: str = ""
+
+
+class ClusterRequest(msgspec.Struct, frozen=True):
+    """Only an active replica of the cluster `cluster_id` answers."""
+
+    cluster_id: str
+
+
+class AcquireEpoch(ClusterRequest, frozen=True):
+    epoch: int
+
+
+class Prepare(ClusterRequest, frozen=True):
+    ballot: Ballot
+    parent: LogEntry | None  # Chosen. The ballot is for the version after it.
+
+
+class Accept(ClusterRequest, frozen=True):
+    proposal: Proposal
+    parent: LogEntry | None
+
+
+class Commit(ClusterRequest, frozen=True):
+    entry: LogEntry  # Chosen.
+
+
+class ConfirmIncarnation(ClusterRequest, frozen=True):
+    pass
+
+
+class AcquireLease(ClusterRequest, frozen=True):
+    holder_id: str
+    sequence: int  # Orders the messages of one holder.
+    version: int  # From now on the holder serves this version or a later one.
+
+
+class ReleaseLease(ClusterRequest, frozen=True):
+    holder_id: str
+    sequence: int
+
+
+class ReadTail(ClusterRequest, frozen=True):
+    pass
+
+
+class LogTail(msgspec.Struct, frozen=True):
+    epoch: int
+    head: LogEntry | None
+    accepted_version: int
+
+
+class ReadEntries(ClusterRequest, frozen=True):
+    first_version: int
+    last_version: int
+
+
+class FindRequest(ClusterRequest, frozen=True):
+    request_id: str
+
+
+class EntryPage(msgspec.Struct, frozen=True):
+    head_version: int
+    entries: tuple[LogEntry, ...]
+
+
+class ReadSettings(msgspec.Struct, frozen=True):
+    """An active replica answers with its ClusterSettings."""
+
+
+class ReadReplicaState(msgspec.Struct, frozen=True):
+    """A replica answers in any status. Only recovery and `init` use the reply."""
+
+    first_version: int | None  # Of the page of entries to include.
+
+
+class ReplicaState(msgspec.Struct, frozen=True):
+    incarnation: str
+    is_active: bool
+    origin_count: int
+    acceptor: AcceptorState
+    page: EntryPage
+    leases: tuple[LeaseRecord, ...]
+
+
+class InitializeReplica(msgspec.Struct, frozen=True):
+    """Stores `settings` unless the replica has some. The reply is the stored ClusterSettings."""
+
+    settings: ClusterSettings
+
+
+class WatchLog(msgspec.Struct, frozen=True):
+    """Subscribes the connection to LogNotice, starting with the current one."""
+
+
+class LogNotice(msgspec.Struct, frozen=True):
+    cluster_id: str
+    head: LogEntry | None
+    requested_version: int  # A version that waits for leases to end, or 0.

@@ -1,0 +1,154 @@
+"""The Paxos proposer: publisher epochs, and the ballots that decide one version. No I/O."""
+
+from dataclasses import dataclass
+
+from weightcast.errors import HeadChangedError, PublisherFencedError, PublishOutcomeUnknownError
+from weightcast.log.entry import LogEntry
+from weightcast.log.messages import (
+    Accept,
+    AcquireEpoch,
+    Ballot,
+    Commit,
+    Outcome,
+    Prepare,
+    Proposal,
+    Vote,
+)
+from weightcast.log.reads import read_tails
+from weightcast.log.rounds import (
+    Backoff,
+    Operation,
+    Quorum,
+    describe_refusals,
+    find_chosen,
+    select_granted,
+)
+
+# How often a publisher that is fenced in mid-append asks whether its entry won: about 10 s.
+MAX_FENCED_POLL_COUNT = 50
+
+
+@dataclass
+class PublisherEpoch:
+    """An epoch that a majority granted, which is also a prepare phase for all later versions."""
+
+    number: int
+    first_unused_version: int
+
+    def claim_first_round(self, version: int) -> bool:
+        """Return whether round 0 is free for `version`. A ballot carries one value only."""
+        is_unused = version >= self.first_unused_version
+        self.first_unused_version = max(self.first_unused_version, version + 1)
+        return is_unused
+
+
+def acquire_epoch(quorum: Quorum) -> Operation[PublisherEpoch]:
+    while True:
+        tails = yield from read_tails(quorum)
+        request = AcquireEpoch(quorum.cluster_id, max(tail.epoch for tail in tails.values()) + 1)
+        votes = yield from quorum.request_votes(request)
+        if (yield from quorum.confirm_votes(request, votes)):
+            accepted_version = max(vote.accepted_version for vote in select_granted(votes).values())
+            return PublisherEpoch(request.epoch, accepted_version + 1)
+        yield Backoff(f"no majority granted epoch {request.epoch}", is_contended=True)
+
+
+class Proposer:
+    """Decides the version after the chosen entry `parent`. `proposer_id` is never reused."""
+
+    def __init__(
+        self, quorum: Quorum, epoch: int, parent: LogEntry | None, proposer_id: str
+    ) -> None:
+        self._quorum = quorum
+        self._epoch = epoch
+        self._parent = parent
+        self._proposer_id = proposer_id
+        self._highest_round = 0
+        self._highest_epoch = epoch
+        self.has_proposed = False  # Whether some origin may have accepted the candidate.
+        self.chosen: LogEntry | None = None
+
+    def append_entry(self, entry: LogEntry, may_skip_prepare: bool) -> Operation[LogEntry]:
+        """Return the chosen entry with the request_id of `entry`.
+
+        PublisherFencedError and HeadChangedError mean that `entry` is never chosen.
+        """
+        # One round trip without a disk write, after which fencing is a certain failure.
+        tails = yield from read_tails(self._quorum)
+        self._highest_epoch = max(self._epoch, *(tail.epoch for tail in tails.values()))
+        if may_skip_prepare and not self._is_fenced:
+            yield from self._propose(Proposal(Ballot(self._epoch), entry))
+        while self.chosen is None and not self._is_fenced:
+            yield from self.run_ballot(entry)
+            if self.chosen is None and not self._is_fenced:
+                yield Backoff(f"no ballot for version {entry.version} won", is_contended=True)
+        if self.chosen is None and self.has_proposed:
+            yield from self._wait_for_decision(entry)
+        return self.get_result(entry)
+
+    def get_result(self, entry: LogEntry) -> LogEntry:
+        chosen = self.chosen
+        if chosen and chosen.request_id == entry.request_id:
+            return chosen
+        highest_epoch = max(self._highest_epoch, chosen.publisher_epoch if chosen else 0)
+        if highest_epoch > self._epoch:
+            raise PublisherFencedError(
+                f"a newer publisher with epoch={highest_epoch} has taken over from this one, "
+                f"which has epoch={self._epoch}"
+            )
+        raise HeadChangedError(f"an earlier publish completed as version {entry.version}")
+
+    def run_ballot(self, candidate: LogEntry | None) -> Operation[None]:
+        """Try once to choose what a majority may have accepted, or else `candidate`."""
+        self._highest_round += 1
+        ballot = Ballot(self._epoch, self._highest_round, self._proposer_id)
+        request = Prepare(self._quorum.cluster_id, ballot, self._parent)
+        votes = yield from self._quorum.request_votes(request)
+        self._observe_votes(votes)
+        if self.chosen is None and (yield from self._quorum.confirm_votes(request, votes)):
+            proposals = [vote.accepted for vote in votes.values() if vote.accepted]
+            entry = max(proposals, key=lambda p: p.ballot).entry if proposals else candidate
+            if entry is not None:
+                yield from self._propose(Proposal(ballot, entry))
+
+    @property
+    def _is_fenced(self) -> bool:
+        return self._highest_epoch > self._epoch
+
+    def _propose(self, proposal: Proposal) -> Operation[None]:
+        """Repeat the accept phase until an entry is chosen or the ballot is preempted."""
+        request = Accept(self._quorum.cluster_id, proposal, self._parent)
+        self.has_proposed = True
+        while True:
+            votes = yield from self._quorum.request_votes(request)
+            self._observe_votes(votes)
+            if self.chosen is None and (yield from self._quorum.confirm_votes(request, votes)):
+                self.chosen = proposal.entry
+            if self.chosen is not None:
+                # Not needed for safety. Waiting for it lets a cluster that loses power next
+                # answer reads at once, without deciding this version again.
+                yield from self._quorum.request_votes(Commit(request.cluster_id, self.chosen))
+                return
+            if any(vote.outcome is Outcome.PREEMPTED for vote in votes.values()):
+                return
+            yield Backoff(describe_refusals(votes))
+
+    def _wait_for_decision(self, entry: LogEntry) -> Operation[None]:
+        # Every replica refuses the lowest ballot, and reveals the chosen entry if it has one.
+        request = Prepare(self._quorum.cluster_id, Ballot(epoch=-1), self._parent)
+        for _ in range(MAX_FENCED_POLL_COUNT):
+            self._observe_votes((yield from self._quorum.request_votes(request)))
+            if self.chosen is not None:
+                return
+            yield Backoff(f"a newer publisher took over while version {entry.version} was open")
+        raise PublishOutcomeUnknownError(
+            f"a newer publisher took over while version {entry.version} was undecided; "
+            f"request_id={entry.request_id} may still be published"
+        )
+
+    def _observe_votes(self, votes: dict[int, Vote]) -> None:
+        self.chosen = self.chosen or find_chosen(votes)
+        for vote in votes.values():
+            self._highest_epoch = max(self._highest_epoch, vote.epoch)
+            if vote.promised is not None:
+                self._highest_round = max(self._highest_round, vote.promised.round)

@@ -1,0 +1,138 @@
+"""How a replica catches up: recovery at every start, then repair while it is active. No I/O."""
+
+from collections.abc import Iterable
+
+from weightcast.log.entry import ClusterSettings, get_version
+from weightcast.log.messages import LogTail, ReadReplicaState, ReadTail, ReplicaState
+from weightcast.log.proposer import Proposer
+from weightcast.log.reads import get_highest_head, read_page
+from weightcast.log.replica import UNINITIALIZED_REASON, Replica
+from weightcast.log.rounds import Backoff, Operation, Quorum, get_majority_count, run_round
+
+States = dict[int, ReplicaState]
+
+
+class Recovery:
+    """Restores every vote and lease that `replica` may have lost with its memory or its disk."""
+
+    def __init__(self, replica: Replica, own_index: int) -> None:
+        self._replica = replica
+        self._peer_indexes = [i for i in range(replica.origin_count) if i != own_index]
+        self._majority_count = get_majority_count(replica.origin_count)
+
+    def recover_state(self) -> Operation[None]:
+        """Return when the replica may be stored and activated. No timeout overrides the rule."""
+        replica = self._replica
+        while True:
+            first_states = yield from self._read_states(self._peer_indexes)
+            if self._select_peers(first_states) is None:
+                replica.inactive_reason = self._describe_wait(first_states)
+                yield Backoff(replica.inactive_reason)
+                continue
+            states = yield from self._read_unchanged_states(first_states)
+            selection = self._select_peers(states)
+            if selection is None:
+                continue
+            settings, peers = selection
+            for peer in peers:
+                for entry in peer.page.entries:
+                    replica.learn_entry(entry)
+            if all(peer.page.head_version <= replica.head_version for peer in peers):
+                replica.merge_states(settings, peers, self._has_active_quorum(peers))
+                return
+
+    def _read_unchanged_states(self, first_states: States) -> Operation[States]:
+        """Read the same peers again. Those that did not restart were all up at one instant."""
+        states = yield from self._read_states(first_states, self._replica.head_version + 1)
+        return {
+            index: state
+            for index, state in states.items()
+            if state.incarnation == first_states[index].incarnation
+        }
+
+    def _read_states(
+        self, indexes: Iterable[int], first_version: int | None = None
+    ) -> Operation[States]:
+        return run_round(
+            ReadReplicaState(first_version),
+            ReplicaState,
+            sorted(indexes),
+            lambda states: self._select_peers(states) is not None,
+        )
+
+    def _select_peers(self, states: States) -> tuple[ClusterSettings, list[ReplicaState]] | None:
+        """Return the cluster's settings and its members' states, if those are enough."""
+        own_settings = self._replica.acceptor.settings
+        distinct = {state.incarnation: state for _, state in sorted(states.items())}
+        distinct.pop(self._replica.incarnation, None)
+        candidates = [s.acceptor.settings for s in distinct.values()]
+        for settings in [own_settings] if own_settings else candidates:
+            if settings is None or settings.origin_count != self._replica.origin_count:
+                continue
+            peers = [s for s in distinct.values() if s.acceptor.settings in (settings, None)]
+            if self._has_active_quorum(peers) or self._has_every_peer(peers):
+                return settings, peers
+        return None
+
+    def _has_active_quorum(self, peers: list[ReplicaState]) -> bool:
+        """Return whether the active peers intersect every majority that includes this replica."""
+        required_count = self._replica.origin_count - self._majority_count + 1
+        return sum(peer.is_active for peer in peers) >= required_count
+
+    def _has_every_peer(self, peers: list[ReplicaState]) -> bool:
+        """A majority stored each vote, so one copy remains unless a majority of disks is lost."""
+        return (
+            len(peers) == len(self._peer_indexes)
+            and self._count_empty_disks(peers) < self._majority_count
+        )
+
+    def _count_empty_disks(self, peers: Iterable[ReplicaState]) -> int:
+        acceptors = [self._replica.acceptor, *(peer.acceptor for peer in peers)]
+        return sum(acceptor.settings is None for acceptor in acceptors)
+
+    def _describe_wait(self, states: States) -> str:
+        acceptors = [self._replica.acceptor, *(state.acceptor for state in states.values())]
+        clusters = {acceptor.settings for acceptor in acceptors if acceptor.settings}
+        origin_count = self._replica.origin_count
+        if any(settings.origin_count != origin_count for settings in clusters):
+            return f"the origin list has {origin_count} addresses, unlike the cluster's"
+        if len(clusters) > 1:
+            cluster_ids = ", ".join(sorted(settings.cluster_id for settings in clusters))
+            return f"the origins' data directories belong to different clusters: {cluster_ids}"
+        empty_count = self._count_empty_disks(states.values())
+        if empty_count >= self._majority_count and any(a.epoch for a in acceptors):
+            return (
+                f"{empty_count} of {origin_count} origins have lost their log; restore their "
+                "directories or run `weightcast init --accept-data-loss`"
+            )
+        if not clusters or empty_count >= self._majority_count:
+            return UNINITIALIZED_REASON
+        return (
+            f"the origin is recovering its log and waits for more peers: {len(states)} of "
+            f"{len(self._peer_indexes)} answered"
+        )
+
+
+def catch_up(replica: Replica, quorum: Quorum) -> Operation[bool]:
+    """Learn the entries that peers know as chosen. Return whether the next one is undecided."""
+    tails = yield from run_round(
+        ReadTail(quorum.cluster_id), LogTail, quorum.indexes, lambda _: False
+    )
+    head_version = get_version(get_highest_head(tails))
+    while replica.head_version < head_version:
+        for entry in (yield from read_page(quorum, replica.head_version + 1, head_version)):
+            replica.learn_entry(entry)
+    accepted_versions = [replica.accepted_version, *(t.accepted_version for t in tails.values())]
+    return max(accepted_versions) > replica.head_version
+
+
+def resolve_next_version(replica: Replica, quorum: Quorum, proposer_id: str) -> Operation[None]:
+    """Try to complete an entry that its publisher left accepted but not chosen."""
+    proposer = Proposer(quorum, replica.acceptor.epoch, replica.head, proposer_id)
+    # A first ballot that is too low reveals the round that the second must exceed.
+    for _ in range(2):
+        yield from proposer.run_ballot(candidate=None)
+        if proposer.chosen is not None:
+            replica.learn_entry(proposer.chosen)
+            return
+        yield Backoff(f"version {replica.head_version + 1} is undecided", is_contended=True)

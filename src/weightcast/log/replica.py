@@ -1,0 +1,229 @@
+"""One origin's replica of the log: the Paxos acceptor and learner. No I/O.
+
+The caller stores `acceptor` and `entries` durably before it sends the reply to a request in
+DURABLE_REQUEST_TYPES, and before it sets `is_active`.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from weightcast.errors import ConfigurationError, NotReadyError, ProtocolError
+from weightcast.log import messages
+from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest, get_version
+from weightcast.log.lease_table import LeaseTable
+from weightcast.log.messages import AcceptorState, Ballot, EntryPage, Outcome, ReplicaState, Vote
+
+DURABLE_REQUEST_TYPES = (
+    messages.InitializeReplica,
+    messages.AcquireEpoch,
+    messages.Prepare,
+    messages.Accept,
+    messages.Commit,
+)
+UNINITIALIZED_REASON = "the cluster is not initialized: run `weightcast init`"
+
+
+class Replica:
+    def __init__(
+        self,
+        origin_count: int,
+        incarnation: str,
+        acceptor: AcceptorState,
+        entries: Iterable[LogEntry],
+        clock: Callable[[], float],
+        can_accept: Callable[[LogEntry], bool],
+    ) -> None:
+        self.origin_count = origin_count
+        self.incarnation = incarnation
+        self.acceptor = acceptor
+        self.entries = list(entries)  # Chosen; `entries[i]` is version i + 1.
+        self.leases = LeaseTable(0.0, clock)  # Recovery replaces it.
+        # A current disk cannot be told from an old one, so every start begins with recovery.
+        self.is_active = False
+        self.inactive_reason = "the origin is recovering its log from its peers"
+        self._clock = clock
+        self._can_accept = can_accept
+        self._entries_by_request_id = {entry.request_id: entry for entry in self.entries}
+
+    @property
+    def head(self) -> LogEntry | None:
+        return self.entries[-1] if self.entries else None
+
+    @property
+    def head_version(self) -> int:
+        return len(self.entries)
+
+    @property
+    def accepted_version(self) -> int:
+        return self.head_version + (self.acceptor.accepted is not None)
+
+    def handle_request(self, request: msgspec.Struct) -> msgspec.Struct | None:
+        match request:
+            case messages.ReadReplicaState(first_version):
+                return self.get_state(first_version)
+            case messages.InitializeReplica(settings):
+                if self.acceptor.settings is None:
+                    self.acceptor = replace(self.acceptor, settings=settings)
+                return self.acceptor.settings
+            case messages.ReadSettings():
+                return self._require_active()
+        assert isinstance(request, messages.ClusterRequest), f"unexpected {request=}"
+        cluster_id = self._require_active().cluster_id
+        if request.cluster_id != cluster_id:
+            raise ConfigurationError(
+                f"the origin belongs to cluster_id={cluster_id}, not {request.cluster_id:.64}; "
+                "restart this process if the cluster was recreated"
+            )
+        return self._handle_cluster_request(request)
+
+    def learn_entry(self, entry: LogEntry) -> None:
+        """Record a chosen entry. One that would leave a gap is ignored; catch-up fetches it."""
+        if entry.version == self.head_version + 1:
+            self._check_parent(entry)
+            self.entries.append(entry)
+            self._entries_by_request_id[entry.request_id] = entry
+            self.acceptor = replace(self.acceptor, promised=Ballot(), accepted=None)
+        elif 0 < entry.version <= self.head_version and entry != self.entries[entry.version - 1]:
+            raise ProtocolError(f"two different entries are chosen as version {entry.version}")
+
+    def get_state(self, first_version: int | None) -> ReplicaState:
+        page = self._get_page(first_version or self.head_version + 1, self.head_version)
+        return ReplicaState(
+            self.incarnation,
+            self.is_active,
+            self.origin_count,
+            self.acceptor,
+            page,
+            self.leases.get_records(),
+        )
+
+    def merge_states(
+        self, settings: ClusterSettings, states: Sequence[ReplicaState], has_every_lease: bool
+    ) -> None:
+        """Adopt the promises, proposals and leases of peers whose entries are already learned."""
+        acceptors = [self.acceptor]
+        acceptors += [s.acceptor for s in states if s.page.head_version == self.head_version]
+        proposals = [acceptor.accepted for acceptor in acceptors if acceptor.accepted]
+        self.acceptor = AcceptorState(
+            settings,
+            epoch=max([self.acceptor.epoch, *(state.acceptor.epoch for state in states)]),
+            promised=max(acceptor.promised for acceptor in acceptors),
+            accepted=max(proposals, key=lambda proposal: proposal.ballot, default=None),
+        )
+        self.leases = LeaseTable(settings.lease_seconds, self._clock)
+        for state in states:
+            self.leases.merge(state.leases)
+        if not has_every_lease and self.accepted_version > 0:  # An empty log had no holders.
+            self.leases.assume_unknown_leases()
+
+    def _handle_cluster_request(self, request: messages.ClusterRequest) -> msgspec.Struct | None:
+        match request:
+            case messages.ConfirmIncarnation():
+                return self._create_vote(Outcome.GRANTED)
+            case messages.AcquireLease(_, holder_id, sequence, version):
+                is_granted = self.leases.grant(holder_id, sequence, version, self.accepted_version)
+                return self._create_vote(Outcome.GRANTED if is_granted else Outcome.DEFERRED)
+            case messages.ReleaseLease(_, holder_id, sequence):
+                self.leases.release(holder_id, sequence)
+                return None
+            case messages.AcquireEpoch(_, epoch):
+                return self._grant_epoch(epoch)
+            case messages.Prepare(_, ballot, parent):
+                return self._check_ballot(ballot, parent) or self._promise_ballot(ballot)
+            case messages.Accept(_, proposal, parent):
+                return (
+                    self._check_ballot(proposal.ballot, parent)
+                    or self._check_entry(proposal.entry)
+                    or self._accept_proposal(proposal)
+                )
+            case messages.Commit(_, entry):
+                self.learn_entry(entry)
+                return self._check_caught_up(entry.version) or self._create_vote(Outcome.GRANTED)
+            case messages.ReadTail():
+                return messages.LogTail(self.acceptor.epoch, self.head, self.accepted_version)
+            case messages.ReadEntries(_, first_version, last_version):
+                return self._get_page(first_version, last_version)
+            case messages.FindRequest(_, request_id):
+                found = self._entries_by_request_id.get(request_id)
+                return EntryPage(self.head_version, (found,) if found else ())
+        raise AssertionError(f"unexpected {request=}")
+
+    def _grant_epoch(self, epoch: int) -> Vote:
+        if epoch <= self.acceptor.epoch:
+            return self._create_vote(Outcome.PREEMPTED)
+        self.acceptor = replace(self.acceptor, epoch=epoch)
+        return self._create_vote(Outcome.GRANTED)
+
+    def _check_ballot(self, ballot: Ballot, parent: LogEntry | None) -> Vote | None:
+        """Return the refusal of `ballot` for the version after `parent`, if there is one."""
+        if parent is not None:
+            self.learn_entry(parent)
+        parent_version = get_version(parent)
+        if parent_version < self.head_version:
+            return self._create_vote(Outcome.CHOSEN, chosen=self.entries[parent_version])
+        if ballot.epoch < self.acceptor.epoch or ballot < self.acceptor.promised:
+            return self._create_vote(
+                Outcome.PREEMPTED,
+                promised=self.acceptor.promised,
+                reason="another proposer has a higher ballot",
+            )
+        return self._check_caught_up(parent_version)
+
+    def _check_caught_up(self, version: int) -> Vote | None:
+        if self.head_version < version:
+            return self._create_vote(Outcome.DEFERRED, reason="an origin is catching up")
+        return None
+
+    def _check_entry(self, entry: LogEntry) -> Vote | None:
+        """Return the refusal of `entry`, if there is one. It applies to every ballot."""
+        self._check_parent(entry)
+        if original := self._entries_by_request_id.get(entry.request_id):
+            return self._create_vote(Outcome.CHOSEN, chosen=original)
+        has_content = self._can_accept(entry)  # First, so that a refill overlaps a lease wait.
+        if reason := self.leases.request_version(entry.version):
+            return self._create_vote(Outcome.DEFERRED, reason=reason)
+        if not has_content:
+            reason = f"an origin has not stored the weights of version {entry.version}"
+            return self._create_vote(Outcome.DEFERRED, reason=reason)
+        return None
+
+    def _check_parent(self, entry: LogEntry) -> None:
+        expected = (self.head_version + 1, compute_entry_digest(self.head))
+        if (entry.version, entry.parent_entry_digest) != expected:
+            raise ProtocolError(
+                f"the entry for version {entry.version} does not follow the origin's "
+                f"head_version={self.head_version}"
+            )
+
+    def _promise_ballot(self, ballot: Ballot) -> Vote:
+        self.acceptor = replace(self.acceptor, epoch=ballot.epoch, promised=ballot)
+        return self._create_vote(Outcome.GRANTED, accepted=self.acceptor.accepted)
+
+    def _accept_proposal(self, proposal: messages.Proposal) -> Vote:
+        ballot = proposal.ballot
+        self.acceptor = AcceptorState(self.acceptor.settings, ballot.epoch, ballot, proposal)
+        return self._create_vote(Outcome.GRANTED)
+
+    def _get_page(self, first_version: int, last_version: int) -> EntryPage:
+        start = max(first_version - 1, 0)
+        stop = min(max(last_version, 0), start + messages.MAX_PAGE_ENTRY_COUNT)
+        return EntryPage(self.head_version, tuple(self.entries[start:stop]))
+
+    def _require_active(self) -> ClusterSettings:
+        if not self.is_active or self.acceptor.settings is None:
+            raise NotReadyError(self.inactive_reason)
+        return self.acceptor.settings
+
+    def _create_vote(
+        self,
+        outcome: Outcome,
+        *,
+        promised: Ballot | None = None,
+        accepted: messages.Proposal | None = None,
+        chosen: LogEntry | None = None,
+        reason: str = "",
+    ) -> Vote:
+        identity = (self.incarnation, self.acceptor.epoch, self.accepted_version)
+        return Vote(outcome, *identity, promised, accepted, chosen, reason)

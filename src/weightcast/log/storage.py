@@ -1,0 +1,140 @@
+"""A replica's durable state in SQLite. Every method blocks, so call it off the event loop."""
+
+import contextlib
+import logging
+import os
+import sqlite3
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+from blake3 import blake3
+
+from weightcast.errors import (
+    ChecksumMismatchError,
+    ConfigurationError,
+    InsufficientSpaceError,
+    WeightcastError,
+)
+from weightcast.log.entry import LogEntry
+from weightcast.log.messages import AcceptorState
+
+logger = logging.getLogger(__name__)
+
+LOG_FORMAT_VERSION = 1
+LOG_FILE_NAME = "log.sqlite3"
+_SCHEMA = f"""
+BEGIN;
+CREATE TABLE acceptor (
+    id INTEGER PRIMARY KEY CHECK (id = 0), body BLOB NOT NULL, checksum BLOB NOT NULL
+);
+CREATE TABLE entries (version INTEGER PRIMARY KEY, body BLOB NOT NULL, checksum BLOB NOT NULL);
+PRAGMA user_version = {LOG_FORMAT_VERSION};
+COMMIT;
+"""
+_CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+
+RecordT = TypeVar("RecordT")
+
+
+def _encode_record(record: object) -> tuple[bytes, bytes]:
+    body = msgspec.msgpack.encode(record)
+    return body, blake3(body).digest()
+
+
+def _decode_record(row: Sequence[object], record_type: type[RecordT]) -> RecordT:
+    body, checksum = row
+    if not isinstance(body, bytes) or blake3(body).digest() != checksum:
+        raise ChecksumMismatchError("a record does not match its checksum")
+    return msgspec.msgpack.decode(body, type=record_type)
+
+
+def _get_primary_code(error: sqlite3.Error) -> int:
+    return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF
+
+
+class LogStorage:
+    """`acceptor` and `entries` are the state found at opening. One thread at a time may use it."""
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / LOG_FILE_NAME
+        try:
+            try:
+                self.acceptor, self.entries = self._load_state()
+            except ChecksumMismatchError as error:
+                # A corrupt log is a lost disk, which recovery refills from the peers.
+                logger.error("log is corrupt and is set aside path=%s cause=%s", self._path, error)
+                self._quarantine_files()
+                self.acceptor, self.entries = self._load_state()
+        except sqlite3.Error as error:
+            raise self._convert_error(error) from error
+
+    def save_state(self, acceptor: AcceptorState, new_entries: Sequence[LogEntry]) -> None:
+        """Store both in one transaction, and return after fsync."""
+        try:
+            with self._database:
+                self._database.executemany(
+                    "INSERT OR REPLACE INTO entries VALUES (?, ?, ?)",
+                    ((entry.version, *_encode_record(entry)) for entry in new_entries),
+                )
+                self._database.execute(
+                    "INSERT OR REPLACE INTO acceptor VALUES (0, ?, ?)", _encode_record(acceptor)
+                )
+        except sqlite3.Error as error:
+            raise self._convert_error(error) from error
+
+    def close(self) -> None:
+        self._database.close()
+
+    def _load_state(self) -> tuple[AcceptorState, list[LogEntry]]:
+        self._database = database = sqlite3.connect(self._path, check_same_thread=False)
+        try:
+            database.execute("PRAGMA locking_mode = EXCLUSIVE")  # WAL without a mapped index.
+            database.execute("PRAGMA journal_mode = WAL")
+            database.execute("PRAGMA synchronous = FULL")
+            (format_version,) = database.execute("PRAGMA user_version").fetchone()
+            if format_version == 0:
+                database.executescript(_SCHEMA)
+                self._sync_parent_directory()
+            elif format_version != LOG_FORMAT_VERSION:
+                database.close()
+                raise ConfigurationError(
+                    f"{self._path} has {format_version=}; this release reads {LOG_FORMAT_VERSION}"
+                )
+            row = database.execute("SELECT body, checksum FROM acceptor").fetchone()
+            rows = database.execute("SELECT body, checksum FROM entries ORDER BY version")
+            entries = [_decode_record(entry_row, LogEntry) for entry_row in rows]
+        except UnicodeDecodeError as error:  # SQLite quoted a corrupt schema in its message.
+            raise ChecksumMismatchError("the database schema is malformed") from error
+        except sqlite3.Error as error:
+            if _get_primary_code(error) in _CORRUPTION_CODES:
+                raise ChecksumMismatchError(str(error)) from error
+            raise
+        acceptor = _decode_record(row, AcceptorState) if row else AcceptorState()
+        versions = [entry.version for entry in entries]
+        if acceptor.accepted is not None:
+            versions.append(acceptor.accepted.entry.version)
+        if versions != list(range(1, len(versions) + 1)):
+            raise ChecksumMismatchError("the stored versions are not consecutive")
+        return acceptor, entries
+
+    def _sync_parent_directory(self) -> None:
+        """Make a new data directory survive a power loss; SQLite syncs only the files in it."""
+        with contextlib.suppress(PermissionError):
+            descriptor = os.open(self._path.absolute().parent.parent, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+
+    def _quarantine_files(self) -> None:
+        self._database.close()
+        for suffix in ("-wal", ""):
+            with contextlib.suppress(FileNotFoundError):
+                os.replace(f"{self._path}{suffix}", f"{self._path}.corrupt{suffix}")
+
+    def _convert_error(self, error: sqlite3.Error) -> WeightcastError:
+        if _get_primary_code(error) == sqlite3.SQLITE_FULL:
+            return InsufficientSpaceError(f"no space to write the log {self._path}: {error}")
+        return ConfigurationError(f"cannot write the log {self._path}: {error}")
