@@ -1,0 +1,22 @@
+"""The HTTP session with which the benchmark reaches workers and gateways."""
+
+import aiohttp
+
+from weightcast.config import ClusterConfig
+
+CONNECT_TIMEOUT_SECONDS = 10.0
+
+
+def format_url(config: ClusterConfig, address: str, path: str) -> str:
+    return f"{'https' if config.tls else 'http'}://{address}{path}"
+
+
+def create_session(config: ClusterConfig, timeout_seconds: float) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(
+            limit=0, ssl=config.tls.client_context if config.tls else True
+        ),
+        headers={"Authorization": f"Bearer {config.require_secret('api_key')}"},
+        timeout=aiohttp.ClientTimeout(total=timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS),
+        read_bufsize=1 << 20,
+    )
