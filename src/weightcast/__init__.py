@@ -10,9 +10,13 @@ from weightcast.errors import *  # noqa: F403
 
 if TYPE_CHECKING:
     from weightcast.config import TlsConfig as TlsConfig
+    from weightcast.gateway.client import Client as Client
+    from weightcast.gateway.client import Completion as Completion
 
 # Exported name -> defining module. Each entry also has an import above, for type checkers.
 _EXPORT_MODULES = {
+    "Client": "weightcast.gateway.client",
+    "Completion": "weightcast.gateway.client",
     "TlsConfig": "weightcast.config",
 }
 

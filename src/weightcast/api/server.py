@@ -2,6 +2,7 @@
 
 import asyncio
 import hmac
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager, suppress
@@ -11,7 +12,12 @@ import msgspec
 from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
 
-from weightcast.api.requests import MAX_BODY_BYTES, decode_request_body, parse_completion_request
+from weightcast.api.requests import (
+    DEFAULT_MODEL_NAME,
+    MAX_BODY_BYTES,
+    decode_request_body,
+    parse_completion_request,
+)
 from weightcast.api.responses import ResponseFormatter, format_error, get_error_status
 from weightcast.api.resume_token import derive_signing_key, verify_resume_token
 from weightcast.api.trajectory import Trajectory
@@ -41,6 +47,13 @@ def create_json_response(body: object, status: int = 200) -> web.Response:
     return web.Response(body=_encode_json(body), status=status, content_type="application/json")
 
 
+def create_health_response(refusal: GenerationError | None, **fields: object) -> web.Response:
+    """Return status 200 if new requests are admitted, and otherwise 503 with the reason."""
+    if refusal is None:
+        return create_json_response({"status": "ok", **fields})
+    return create_json_response({"status": refusal.code, **fields}, 503)
+
+
 class ApiServer:
     """Serves the completion routes through `start_generation`; its owner adds the others."""
 
@@ -51,9 +64,12 @@ class ApiServer:
         self._signing_key = derive_signing_key(config)
         self._start_generation = start_generation
         self._active_trajectories: set[Trajectory] = set()
+        self._start_unix_seconds = int(time.time())
         self._application = web.Application(client_max_size=MAX_BODY_BYTES)
         self.add_route("POST", "/v1/completions", partial(self._complete, is_chat=False))
         self.add_route("POST", "/v1/chat/completions", partial(self._complete, is_chat=True))
+        self.add_route("GET", "/v1/models", self._list_models)
+        self.add_route("GET", "/v1/models/{name:.+}", self._list_models)
 
     @property
     def active_count(self) -> int:
@@ -112,6 +128,17 @@ class ApiServer:
                 "WEIGHTCAST_API_KEY",
                 code="invalid_api_key",
             )
+
+    async def _list_models(self, request: web.Request) -> web.Response:
+        """Any model name is accepted: a cluster serves one model."""
+        name = request.match_info.get("name")
+        model = {
+            "id": name or DEFAULT_MODEL_NAME,
+            "object": "model",
+            "created": self._start_unix_seconds,
+            "owned_by": "weightcast",
+        }
+        return create_json_response(model if name else {"object": "list", "data": [model]})
 
     async def _complete(self, http_request: web.Request, is_chat: bool) -> web.StreamResponse:
         body = decode_request_body(await _read_body(http_request))

@@ -11,7 +11,12 @@ import msgspec
 
 from weightcast.api.requests import CompletionRequest
 from weightcast.engines.interface import GenerationRequest
-from weightcast.errors import GenerationError, RequestRefusedError
+from weightcast.errors import (
+    GenerationError,
+    InvalidRequestError,
+    RequestAbortedError,
+    RequestRefusedError,
+)
 from weightcast.runtime import get_boot_seconds
 
 ENGINE_FINGERPRINT_BYTES = 8
@@ -48,7 +53,8 @@ class TokenBatch(msgspec.Struct, frozen=True):
 class Trajectory:
     """The producer never waits for the reader, so a slow reader cannot prolong a pin.
 
-    Memory is bounded by `request.max_tokens`. The first `finish` or `fail` is final.
+    Memory is bounded by `request.max_tokens`. The first `finish` or `fail` is final. It is a
+    `GenerationSink`, so an engine can write to it directly.
     """
 
     def __init__(self, request: CompletionRequest, pin: TrajectoryPin | None = None) -> None:
@@ -113,6 +119,10 @@ class Trajectory:
             self.prompt_token_count = prompt_token_count
             self.is_done, self._finish_reason = True, finish_reason
             self._notify_reader()
+
+    def abort(self, code: str, message: str) -> None:
+        is_invalid = code == InvalidRequestError.default_code
+        self.fail((InvalidRequestError if is_invalid else RequestAbortedError)(message, code))
 
     def fail(self, error: GenerationError) -> None:
         if not self.is_done:

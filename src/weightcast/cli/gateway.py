@@ -1,0 +1,44 @@
+"""`weightcast gateway`."""
+
+from functools import partial
+from typing import Annotated
+
+import typer
+
+from weightcast.cli.options import AdvertiseOption, ListenOption, OriginsOption
+from weightcast.gateway.limits import RoutingLimits
+
+
+def run_gateway(
+    listen: ListenOption,
+    origins: OriginsOption = None,
+    advertise: AdvertiseOption = None,  # Accepted like every server's; nothing dials a gateway.
+    max_concurrent_requests: Annotated[
+        int, typer.Option(min=1, help="Requests beyond this are refused with `overloaded`.")
+    ] = RoutingLimits.max_concurrent_requests,
+    worker_timeout_seconds: Annotated[
+        float, typer.Option(help="Requests leave a worker that is silent for this long.")
+    ] = RoutingLimits.worker_timeout_seconds,
+    admission_timeout_seconds: Annotated[
+        float, typer.Option(help="How long a new request waits while no worker admits it.")
+    ] = RoutingLimits.admission_timeout_seconds,
+    resume_timeout_seconds: Annotated[
+        float,
+        typer.Option(help="How long a request waits for its version; longer than a reload takes."),
+    ] = RoutingLimits.resume_timeout_seconds,
+    drain_timeout_seconds: Annotated[
+        float, typer.Option(min=0, help="How long requests may continue after SIGTERM.")
+    ] = 10.0,
+) -> None:
+    """Serve the HTTP API for the whole fleet, resuming requests on their own version."""
+    from weightcast.config import load_config
+    from weightcast.gateway.process import serve_gateway
+    from weightcast.runtime import run_service
+
+    limits = RoutingLimits(
+        max_concurrent_requests,
+        worker_timeout_seconds,
+        admission_timeout_seconds,
+        resume_timeout_seconds,
+    )
+    run_service(partial(serve_gateway, load_config(origins), listen, limits, drain_timeout_seconds))

@@ -1,0 +1,174 @@
+"""The asynchronous Python client: a gateway's routing and resumption inside the caller."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from dataclasses import dataclass, field
+from typing import Any, Self
+
+from weightcast.api.requests import DEFAULT_COMPLETION_MAX_TOKENS, parse_completion_request
+from weightcast.api.responses import JsonObject, ResponseFormatter
+from weightcast.api.resume_token import derive_signing_key, verify_resume_token
+from weightcast.api.server import TARGET_EVENT_TOKEN_COUNT
+from weightcast.api.trajectory import TokenBatch, Trajectory
+from weightcast.config import TlsConfig, load_config
+from weightcast.errors import ConfigurationError, GenerationError
+from weightcast.gateway.dispatcher import Dispatcher, open_dispatcher
+from weightcast.gateway.limits import RoutingLimits
+
+Prompt = str | Sequence[int] | Sequence[dict[str, Any]]
+
+
+@dataclass(frozen=True)
+class Completion:
+    """A whole output, or one batch of a stream. Only the last batch has a `finish_reason`."""
+
+    token_ids: list[int]
+    text: str
+    logprobs: list[float] | None
+    finish_reason: str | None
+    weight_version: int
+    weight_digest: str
+    request: JsonObject = field(repr=False)  # The bodies that the HTTP API would have carried.
+    response: JsonObject = field(repr=False)
+
+    @property
+    def audit_record(self) -> JsonObject:
+        """One line of the file that `weightcast audit` reads."""
+        return {"request": self.request, "response": self.response}
+
+
+@dataclass(frozen=True)
+class Session:
+    session_id: str
+    weight_version: int
+
+
+class Client:
+    """Generates on the fleet without a gateway. Reads the environment; arguments override it.
+
+        async with weightcast.Client() as client:
+            completion = await client.generate("hello", max_tokens=100)
+
+    A refusal raises RequestRefusedError and an abort RequestAbortedError; both have `code`.
+    Cancelling the calling task cancels the generation.
+    """
+
+    def __init__(
+        self,
+        origins: str | Sequence[str] | None = None,
+        *,
+        fleet_token: str | None = None,
+        api_key: str | None = None,
+        tls: TlsConfig | None = None,
+        max_concurrent_requests: int = RoutingLimits.max_concurrent_requests,
+        worker_timeout_seconds: float = RoutingLimits.worker_timeout_seconds,
+        admission_timeout_seconds: float = 10.0,  # Also covers the first contact with the origins.
+        resume_timeout_seconds: float = RoutingLimits.resume_timeout_seconds,
+    ) -> None:
+        self._config = load_config(origins, fleet_token=fleet_token, api_key=api_key, tls=tls)
+        self._signing_key = derive_signing_key(self._config)
+        self._limits = RoutingLimits(
+            max_concurrent_requests,
+            worker_timeout_seconds,
+            admission_timeout_seconds,
+            resume_timeout_seconds,
+        )
+        self._dispatcher: Dispatcher | None = None
+        self._exit_stack = AsyncExitStack()
+
+    async def __aenter__(self) -> Self:
+        if self._dispatcher is not None:
+            raise ConfigurationError("this Client is already open")
+        self._dispatcher = await self._exit_stack.enter_async_context(
+            open_dispatcher(self._config, self._limits)
+        )
+        self._exit_stack.callback(asyncio.create_task(self._dispatcher.run()).cancel)
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        self._dispatcher = None
+        await self._exit_stack.aclose()
+
+    async def generate(
+        self,
+        prompt: Prompt,
+        *,
+        max_tokens: int = DEFAULT_COMPLETION_MAX_TOKENS,
+        seed: int = 0,
+        session: Session | str | None = None,
+        **parameters: Any,
+    ) -> Completion:
+        """`prompt` is text, token IDs or chat messages; `parameters` are other request fields."""
+        body = _create_body(prompt, parameters | {"max_tokens": max_tokens, "seed": seed})
+        async with self._run_request(body, session) as (trajectory, formatter):
+            batch = await trajectory.read_all()
+            return _create_completion(batch, body, formatter.format_response(batch))
+
+    async def stream(
+        self,
+        prompt: Prompt,
+        *,
+        max_tokens: int = DEFAULT_COMPLETION_MAX_TOKENS,
+        seed: int = 0,
+        session: Session | str | None = None,
+        **parameters: Any,
+    ) -> AsyncIterator[Completion]:
+        """Like `generate`, in batches of new tokens. Closing the iterator cancels the request."""
+        fields = parameters | {"max_tokens": max_tokens, "seed": seed, "stream": True}
+        body = _create_body(prompt, fields)
+        async with self._run_request(body, session) as (trajectory, formatter):
+            while True:
+                batch = await trajectory.read_batch(TARGET_EVENT_TOKEN_COUNT)
+                yield _create_completion(batch, body, formatter.format_event(batch))
+                if batch.finish_reason is not None:
+                    return
+
+    @asynccontextmanager
+    async def open_session(self) -> AsyncIterator[Session]:
+        """Pin one version for every request that gets the session, until the block ends."""
+        dispatcher = self._get_dispatcher()
+        record = await dispatcher.create_session()
+        try:
+            yield Session(record.session_id, record.version)
+        finally:
+            with suppress(GenerationError):  # It has expired, or will.
+                await dispatcher.delete_session(record.session_id)
+
+    @asynccontextmanager
+    async def _run_request(
+        self, body: JsonObject, session: Session | str | None
+    ) -> AsyncIterator[tuple[Trajectory, ResponseFormatter]]:
+        request = parse_completion_request(body)
+        trajectory = Trajectory(request, verify_resume_token(self._signing_key, request))
+        session_id = session.session_id if isinstance(session, Session) else session
+        cancel_generation = await self._get_dispatcher().start(trajectory, session_id)
+        try:
+            yield trajectory, ResponseFormatter(trajectory, self._signing_key)
+        finally:
+            cancel_generation()
+
+    def _get_dispatcher(self) -> Dispatcher:
+        if self._dispatcher is None:
+            raise ConfigurationError("this Client is not open; use `async with Client() as client`")
+        return self._dispatcher
+
+
+def _create_body(prompt: Prompt, fields: JsonObject) -> JsonObject:
+    if isinstance(prompt, str) or not isinstance(prompt, Sequence):
+        return {"prompt": prompt} | fields
+    is_chat = bool(prompt) and isinstance(prompt[0], dict)
+    return {"messages" if is_chat else "prompt": list(prompt)} | fields
+
+
+def _create_completion(batch: TokenBatch, request: JsonObject, response: JsonObject) -> Completion:
+    return Completion(
+        batch.token_ids,
+        batch.text,
+        batch.logprobs,
+        batch.finish_reason,
+        response["weight_version"],
+        response["weight_digest"],
+        request,
+        response,
+    )

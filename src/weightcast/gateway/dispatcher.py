@@ -1,0 +1,292 @@
+"""Runs a request on the fleet: picks a worker, and resumes on the same version when it is lost.
+
+The gateway and the Python `Client` are both thin layers over this class.
+"""
+
+import asyncio
+import logging
+import random
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager
+from dataclasses import dataclass
+
+from weightcast.api.requests import CompletionRequest
+from weightcast.api.trajectory import Trajectory, TrajectoryPin
+from weightcast.config import ClusterConfig
+from weightcast.errors import (
+    GenerationError,
+    InvalidRequestError,
+    LimitExceededError,
+    RequestAbortedError,
+    RequestRefusedError,
+    WeightcastError,
+)
+from weightcast.fleet.messages import SessionRecord
+from weightcast.fleet.sessions import SessionClient
+from weightcast.fleet.view import FleetView
+from weightcast.gateway.limits import RoutingLimits
+from weightcast.gateway.worker_link import LinkPool
+from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
+from weightcast.runtime import get_boot_seconds
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
+
+logger = logging.getLogger(__name__)
+
+MAX_ATTEMPTS_PER_ROUND = 8
+# Stops a request that crashes its worker from crashing the whole fleet.
+MAX_FAILURES_WITHOUT_PROGRESS = 8
+MIN_RETRY_DELAY_SECONDS = 0.005
+MAX_RETRY_DELAY_SECONDS = 0.5
+PLACEMENT_INTERVAL_SECONDS = 1.0
+# Tokens are batched more as load grows, so the cost follows this rate and not the token rate.
+TARGET_BATCHES_PER_SECOND = 5000
+MIN_STREAM_INTERVAL_SECONDS = 0.005
+MAX_STREAM_INTERVAL_SECONDS = 2.0
+
+
+@dataclass(slots=True)
+class _Search:
+    """A request's search for a worker, since its last progress."""
+
+    start_seconds: float
+    last_error: GenerationError | None = None
+    failure_count: int = 0
+    delay_seconds: float = MIN_RETRY_DELAY_SECONDS
+
+
+class Dispatcher:
+    def __init__(
+        self, config: ClusterConfig, origins: OriginConnections, limits: RoutingLimits
+    ) -> None:
+        self.view = FleetView(origins)
+        self.table = WorkerTable()
+        self.links = LinkPool(config, self.table, limits.worker_timeout_seconds)
+        self.resume_counts: Counter[str] = Counter()  # By the code that ended the attempt.
+        self.waiting_count = 0
+        self.is_draining = False
+        self._origins = origins
+        self._limits = limits
+        self._sessions = SessionClient(origins)
+        self._tasks: dict[asyncio.Task[None], Trajectory] = {}
+        self._placement_tasks: dict[int, asyncio.Task[None]] = {}
+        self._unplaceable_versions: set[int] = set()
+        self.view.add_host_callback(self.table.update_host)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.view.run())
+            tasks.create_task(self.links.run())
+
+    async def close(self) -> None:
+        self.is_draining = True
+        tasks = [*self._tasks, *self._placement_tasks.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        await self.links.close()
+
+    async def start(self, trajectory: Trajectory, session_id: str | None) -> Callable[[], object]:
+        """Produce `trajectory` in the background; return the function that cancels it."""
+        if session_id is not None:
+            await self._join_session(trajectory, session_id)
+        self._check_admission()
+        task = asyncio.create_task(self._produce(trajectory))
+        self._tasks[task] = trajectory
+        task.add_done_callback(self._end_task)
+        self.links.stream_interval_seconds = min(
+            max(len(self._tasks) / TARGET_BATCHES_PER_SECOND, MIN_STREAM_INTERVAL_SECONDS),
+            MAX_STREAM_INTERVAL_SECONDS,
+        )
+        return task.cancel
+
+    async def create_session(self) -> SessionRecord:
+        """Pin the version that a worker admits now, so a session obeys the admission rules."""
+        self._check_admission()
+        probe = Trajectory(CompletionRequest(prompt="", max_tokens=1))
+        await self._run_attempts(probe, is_probe=True)
+        pin = probe.get_pin()
+        with _convert_session_errors():
+            return await self._sessions.create_session(pin.version, pin.digest)
+
+    async def get_session(self, session_id: str) -> SessionRecord:
+        with _convert_session_errors():
+            session = await self._sessions.get_session(session_id)
+        if session is None:
+            raise _create_session_expired_error(session_id)
+        return session
+
+    async def delete_session(self, session_id: str) -> None:
+        with _convert_session_errors():
+            was_open = await self._sessions.delete_session(session_id)
+        if not was_open:
+            raise _create_session_expired_error(session_id)
+
+    def describe_refusal(self) -> RequestRefusedError:
+        """Explain why no worker can be chosen for a new request."""
+        if self.is_draining:
+            return RequestRefusedError("this gateway is shutting down", code="not_ready")
+        if self.table.worker_count:
+            message = f"none of the {self.table.worker_count} workers admits new requests"
+        else:
+            message = "no worker is registered"
+        causes = [f"head_version={self.view.head_version}"]
+        causes += [str(origin.last_error) for origin in self._origins if origin.last_error]
+        if self.links.last_connection_error:
+            causes.append(f"last link error: {self.links.last_connection_error}")
+        return RequestRefusedError(
+            f"{message} ({'; '.join(causes)})", code=self.table.get_refusal_code()
+        )
+
+    def _check_admission(self) -> None:
+        if self.is_draining:
+            raise self.describe_refusal()
+        if len(self._tasks) >= self._limits.max_concurrent_requests:
+            raise RequestRefusedError(
+                f"this gateway is at max_concurrent_requests={self._limits.max_concurrent_requests}",
+                code="overloaded",
+            )
+
+    async def _join_session(self, trajectory: Trajectory, session_id: str) -> None:
+        session = await self.get_session(session_id)
+        if trajectory.pin is None:
+            created_seconds = get_boot_seconds() - session.age_seconds
+            trajectory.pin = TrajectoryPin(session.version, session.digest, created_seconds)
+        elif trajectory.pin.version != session.version:
+            raise InvalidRequestError(
+                f"resume.resume_token is for version {trajectory.pin.version}, "
+                f"but the session is pinned to version {session.version}",
+                code="invalid_resume_token",
+            )
+
+    async def _produce(self, trajectory: Trajectory) -> None:
+        try:
+            await self._run_attempts(trajectory, is_probe=False)
+        except GenerationError as error:
+            trajectory.fail(error)
+
+    def _end_task(self, task: asyncio.Task[None]) -> None:
+        trajectory = self._tasks.pop(task)
+        if not task.cancelled() and task.exception():
+            logger.error("routing failed: pin=%s", trajectory.pin, exc_info=task.exception())
+        if not trajectory.is_done:
+            trajectory.fail(RequestAbortedError("routing has stopped", code="gateway_lost"))
+
+    async def _run_attempts(self, trajectory: Trajectory, is_probe: bool) -> None:
+        search = _Search(get_boot_seconds())
+        excluded: set[WorkerRecord] = set()
+        while True:
+            worker = None
+            if len(excluded) < MAX_ATTEMPTS_PER_ROUND:
+                version = trajectory.pin.version if trajectory.pin else None
+                worker = self.table.choose_worker(version, excluded)
+            if worker is None:
+                await self._wait_for_next_round(trajectory, search)
+                excluded.clear()
+                continue
+            token_count = len(trajectory.token_ids)
+            error = await self.links.get_link(worker).run_attempt(trajectory, is_probe)
+            if error is None:
+                return
+            if isinstance(error, InvalidRequestError):
+                raise error
+            if error.code == "pin_timeout":
+                raise RequestAbortedError(str(error), code=error.code)
+            if len(trajectory.token_ids) > token_count:
+                search = _Search(get_boot_seconds())
+                excluded.clear()
+            if isinstance(error, RequestAbortedError):
+                self.resume_counts[error.code] += 1
+                search.start_seconds = get_boot_seconds()
+                search.failure_count += error.code != "version_evicted"
+                if search.failure_count >= MAX_FAILURES_WITHOUT_PROGRESS:
+                    raise error
+            search.last_error = error
+            excluded.add(worker)
+
+    async def _wait_for_next_round(self, trajectory: Trajectory, search: _Search) -> None:
+        """Called when no worker is left to try. Raises if the request must end instead."""
+        last_error, search.last_error = search.last_error, None
+        is_overloaded = last_error is not None and last_error.code == "overloaded"
+        elapsed_seconds = get_boot_seconds() - search.start_seconds
+        pin = trajectory.pin
+        if pin is None:
+            if is_overloaded or elapsed_seconds >= self._limits.admission_timeout_seconds:
+                if last_error is None or last_error.code == "worker_lost":
+                    raise self.describe_refusal()
+                raise RequestRefusedError(str(last_error), code=last_error.code)
+        elif self.view.settings and pin.age_seconds > self.view.settings.max_pin_seconds:
+            raise RequestAbortedError(
+                f"the pin on version {pin.version} is older than "
+                f"max_pin_seconds={self.view.settings.max_pin_seconds}",
+                code="pin_timeout",
+            )
+        elif is_overloaded:
+            search.start_seconds = get_boot_seconds()  # A holder exists; wait for its capacity.
+        else:
+            self._require_placement(pin.version, elapsed_seconds, last_error)
+        self.waiting_count += 1
+        try:
+            await asyncio.sleep(search.delay_seconds * random.uniform(0.5, 1.0))
+        finally:
+            self.waiting_count -= 1
+        search.delay_seconds = min(2 * search.delay_seconds, MAX_RETRY_DELAY_SECONDS)
+
+    def _require_placement(
+        self, version: int, elapsed_seconds: float, last_error: GenerationError | None
+    ) -> None:
+        """Ask the planner for a holder of `version`, or raise if none will come."""
+        timeout_seconds = self._limits.resume_timeout_seconds
+        if version in self._unplaceable_versions and last_error is None:
+            cause = "no host has a slot for it, or the archive has dropped it"
+        elif elapsed_seconds >= timeout_seconds:
+            cause = f"no worker accepted it within resume_timeout_seconds={timeout_seconds}"
+        else:
+            if version not in self._placement_tasks:
+                self._placement_tasks[version] = asyncio.create_task(self._request_holder(version))
+            return
+        detail = f"; last error: {last_error}" if last_error else ""
+        raise RequestAbortedError(
+            f"the request cannot continue on version {version}: {cause}{detail}",
+            code="version_unavailable",
+        )
+
+    async def _request_holder(self, version: int) -> None:
+        """One call per interval serves every request that waits for `version`."""
+        try:
+            if not await self.view.request_version(version):
+                self._unplaceable_versions.add(version)
+            await asyncio.sleep(PLACEMENT_INTERVAL_SECONDS)
+        finally:
+            self._unplaceable_versions.discard(version)
+            del self._placement_tasks[version]
+
+
+@asynccontextmanager
+async def open_dispatcher(
+    config: ClusterConfig, limits: RoutingLimits
+) -> AsyncIterator[Dispatcher]:
+    """The caller also runs `Dispatcher.run`."""
+    config.require_secret("api_key")
+    async with OriginConnections(config, Role.FLEET) as origins:
+        dispatcher = Dispatcher(config, origins, limits)
+        try:
+            yield dispatcher
+        finally:
+            await dispatcher.close()
+
+
+@contextmanager
+def _convert_session_errors() -> Iterator[None]:
+    try:
+        yield
+    except WeightcastError as error:
+        code = "overloaded" if isinstance(error, LimitExceededError) else "not_ready"
+        raise RequestRefusedError(str(error), code=code) from error
+
+
+def _create_session_expired_error(session_id: str) -> RequestAbortedError:
+    return RequestAbortedError(
+        f"session {session_id[:64]!r} is unknown, deleted or expired", code="session_expired"
+    )

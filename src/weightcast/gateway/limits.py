@@ -1,0 +1,22 @@
+"""The timeouts and bounds of routing. A module of its own, so that the CLI imports it cheaply."""
+
+from dataclasses import asdict, dataclass
+
+from weightcast.errors import ConfigurationError
+
+
+@dataclass(frozen=True)
+class RoutingLimits:
+    max_concurrent_requests: int = 100_000
+    # A worker with requests that is silent for this long is treated as lost.
+    worker_timeout_seconds: float = 4.0
+    # How long a new request waits while no worker admits it.
+    admission_timeout_seconds: float = 1.0
+    # How long in-flight work waits for a holder of its version, such as a reload from the archive.
+    resume_timeout_seconds: float = 120.0
+
+    def __post_init__(self) -> None:
+        for name, value in asdict(self).items():
+            minimum = 2 if name == "worker_timeout_seconds" else 0  # A ping must fit in it.
+            if not value >= minimum:
+                raise ConfigurationError(f"{name}={value} is below the minimum of {minimum}")

@@ -1,0 +1,113 @@
+"""The gateway process: the HTTP API over a `Dispatcher`."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Mapping
+
+from aiohttp import web
+
+from weightcast.api.metrics import Metric, create_metrics_response
+from weightcast.api.server import (
+    MIN_VERSION_HEADER,
+    SESSION_HEADER,
+    ApiServer,
+    create_health_response,
+    create_json_response,
+)
+from weightcast.api.trajectory import Trajectory
+from weightcast.config import ClusterConfig
+from weightcast.errors import InvalidRequestError
+from weightcast.fleet.messages import SessionRecord
+from weightcast.gateway.dispatcher import Dispatcher, open_dispatcher
+from weightcast.gateway.limits import RoutingLimits
+from weightcast.runtime import run_until_stopped
+
+logger = logging.getLogger(__name__)
+
+
+async def serve_gateway(
+    config: ClusterConfig,
+    listen_address: str,
+    limits: RoutingLimits,
+    drain_timeout_seconds: float,
+    stop: asyncio.Event,
+) -> None:
+    async with open_dispatcher(config, limits) as dispatcher:
+        server = _GatewayRoutes(config, dispatcher).server
+        drained = asyncio.Event()
+
+        async def drain_on_stop() -> None:
+            await stop.wait()
+            logger.info("draining: request_count=%d", server.active_count)
+            dispatcher.is_draining = True
+            await server.drain(drain_timeout_seconds, abort_code="gateway_lost")
+            drained.set()
+
+        async with server.listen(listen_address):
+            logger.info("gateway listening: address=%s", listen_address)
+            await run_until_stopped(drained, dispatcher.run(), drain_on_stop())
+
+
+class _GatewayRoutes:
+    def __init__(self, config: ClusterConfig, dispatcher: Dispatcher) -> None:
+        self._dispatcher = dispatcher
+        self.server = ApiServer(config, self._start_generation)
+        self.server.add_route("POST", "/v1/sessions", self._create_session)
+        self.server.add_route("GET", "/v1/sessions/{session_id}", self._get_session)
+        self.server.add_route("DELETE", "/v1/sessions/{session_id}", self._delete_session)
+        self.server.add_route("GET", "/health", self._report_health, is_public=True)
+        self.server.add_route("GET", "/metrics", self._report_metrics, is_public=True)
+
+    async def _start_generation(
+        self, trajectory: Trajectory, headers: Mapping[str, str]
+    ) -> Callable[[], object]:
+        if MIN_VERSION_HEADER in headers:
+            raise InvalidRequestError(f"the header {MIN_VERSION_HEADER} works only on a worker")
+        return await self._dispatcher.start(trajectory, headers.get(SESSION_HEADER))
+
+    async def _create_session(self, request: web.Request) -> web.Response:
+        return self._format_session(await self._dispatcher.create_session())
+
+    async def _get_session(self, request: web.Request) -> web.Response:
+        session_id = request.match_info["session_id"]
+        return self._format_session(await self._dispatcher.get_session(session_id))
+
+    async def _delete_session(self, request: web.Request) -> web.Response:
+        session_id = request.match_info["session_id"]
+        await self._dispatcher.delete_session(session_id)
+        return create_json_response({"session_id": session_id, "deleted": True})
+
+    def _format_session(self, session: SessionRecord) -> web.Response:
+        settings = self._dispatcher.view.settings
+        return create_json_response(
+            {
+                "session_id": session.session_id,
+                "weight_version": session.version,
+                "weight_digest": session.digest,
+                "expires_in_seconds": settings and settings.max_pin_seconds - session.age_seconds,
+            }
+        )
+
+    async def _report_health(self, request: web.Request) -> web.Response:
+        dispatcher = self._dispatcher
+        is_ready = dispatcher.table.admitting_count > 0 and not dispatcher.is_draining
+        return create_health_response(
+            None if is_ready else dispatcher.describe_refusal(),
+            head_version=dispatcher.view.head_version,
+            worker_count=dispatcher.table.worker_count,
+            admitting_worker_count=dispatcher.table.admitting_count,
+        )
+
+    async def _report_metrics(self, request: web.Request) -> web.Response:
+        dispatcher, table = self._dispatcher, self._dispatcher.table
+        metrics = [
+            Metric("requests_total", "HTTP requests.", self.server.outcome_counts, "outcome"),
+            Metric("resumes_total", "Attempts cut short.", dispatcher.resume_counts, "code"),
+            Metric("tokens_total", "Tokens received.", dispatcher.links.token_count),
+            Metric("active_requests", "Requests in flight.", self.server.active_count),
+            Metric("waiting_requests", "Requests without a worker.", dispatcher.waiting_count),
+            Metric("workers", "Registered workers.", table.worker_count),
+            Metric("admitting_workers", "Reachable workers that admit.", table.admitting_count),
+            Metric("head_version", "Newest published version.", dispatcher.view.head_version),
+        ]
+        return create_metrics_response("weightcast_gateway", metrics)

@@ -1,0 +1,241 @@
+"""The worker's end of its connections from gateways: runs attempts and batches their tokens."""
+
+import asyncio
+import hmac
+import logging
+import math
+from collections.abc import Sequence
+from contextlib import suppress
+
+from aiohttp import web
+
+from weightcast.api import link
+from weightcast.config import ClusterConfig
+from weightcast.engines.interface import GenerationRequest
+from weightcast.errors import ConnectionFailedError, GenerationError, InvalidRequestError
+from weightcast.worker.executor import Executor, Generation
+
+logger = logging.getLogger(__name__)
+
+GATEWAY_TIMEOUT_SECONDS = 60.0  # A live gateway pings four times as often.
+# Tokens that no client waits for are sent only to bound the work that a crash discards.
+MIN_CHECKPOINT_INTERVAL_SECONDS = 0.5
+MAX_OUTBOX_COUNT = 100_000
+_PROBE_REQUEST = GenerationRequest(prompt="probe", max_tokens=1)
+
+
+class _Attempt:
+    """The sink of one generation. It buffers tokens until its link sends them."""
+
+    def __init__(self, session: "_LinkSession", attempt_id: int, is_streamed: bool) -> None:
+        self.attempt_id = attempt_id
+        self.generation: Generation | None = None
+        self._session = session
+        self._batch = session.stream_batch if is_streamed else session.checkpoint_batch
+        self._is_next_token_urgent = is_streamed
+        self._token_ids: list[int] = []
+        self._texts: list[str] = []
+        self._logprobs: list[float] = []
+
+    def add_tokens(
+        self, token_ids: Sequence[int], text: str, logprobs: Sequence[float] | None
+    ) -> None:
+        if not self._texts:
+            self._batch.add(self, self._is_next_token_urgent)
+            self._is_next_token_urgent = False
+        self._token_ids += token_ids
+        self._texts.append(text)
+        if logprobs:
+            self._logprobs += logprobs
+
+    def finish(self, finish_reason: str, prompt_token_count: int) -> None:
+        self._session.end_attempt(self, self.pop_tokens(finish_reason, prompt_token_count))
+
+    def abort(self, code: str, message: str) -> None:
+        if self.has_tokens:
+            self._session.send(self.pop_tokens())
+        is_invalid = code == InvalidRequestError.default_code
+        self._session.end_attempt(self, link.Failed(self.attempt_id, code, message, is_invalid))
+
+    @property
+    def has_tokens(self) -> bool:
+        return bool(self._texts)
+
+    def pop_tokens(
+        self, finish_reason: str | None = None, prompt_token_count: int = 0
+    ) -> link.Tokens:
+        message = link.Tokens(
+            self.attempt_id,
+            self._token_ids,
+            "".join(self._texts),
+            self._logprobs or None,
+            finish_reason,
+            prompt_token_count,
+        )
+        self._token_ids, self._texts, self._logprobs = [], [], []
+        return message
+
+
+class _TokenBatch:
+    """Attempts with unsent tokens. They become due together, at most once per interval."""
+
+    def __init__(self, send_event: asyncio.Event) -> None:
+        self.interval_seconds = 0.0
+        self._send_event = send_event
+        self._waiting: list[_Attempt] = []
+        self._due: list[_Attempt] = []
+        self._flush_seconds = -math.inf
+
+    def add(self, attempt: _Attempt, is_urgent: bool) -> None:
+        if is_urgent:
+            self._due.append(attempt)
+            self._send_event.set()
+            return
+        if not self._waiting:
+            loop = asyncio.get_running_loop()
+            loop.call_at(max(loop.time(), self._flush_seconds + self.interval_seconds), self._flush)
+        self._waiting.append(attempt)
+
+    def pop_messages(self) -> list[link.Tokens]:
+        attempts, self._due = self._due, []
+        return [attempt.pop_tokens() for attempt in attempts if attempt.has_tokens]
+
+    def _flush(self) -> None:
+        self._flush_seconds = asyncio.get_running_loop().time()
+        self._due += [attempt for attempt in self._waiting if attempt.has_tokens]
+        self._waiting = []
+        if self._due:
+            self._send_event.set()
+
+
+class _LinkSession:
+    def __init__(self, executor: Executor, socket: web.WebSocketResponse) -> None:
+        self._executor = executor
+        self._socket = socket
+        self._attempts: dict[int, _Attempt] = {}
+        self._outbox: list[link.WorkerMessage] = []
+        self._send_event = asyncio.Event()
+        self._is_sending = False
+        self.stream_batch = _TokenBatch(self._send_event)
+        self.checkpoint_batch = _TokenBatch(self._send_event)
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self._attempts or self._outbox or self._is_sending)
+
+    async def run(self) -> None:
+        sender = asyncio.create_task(self._send_frames())
+        try:
+            while True:
+                messages = await link.receive_frame(self._socket, link.gateway_frame_decoder)
+                if len(self._outbox) > MAX_OUTBOX_COUNT:
+                    raise ConnectionFailedError(f"it left {len(self._outbox)} messages unread")
+                for message in messages:
+                    self._handle_message(message)
+                self._send_event.set()  # Every frame is answered, which proves liveness.
+        finally:
+            sender.cancel()
+            for attempt_id in list(self._attempts):
+                self._cancel_attempt(attempt_id)
+
+    def send(self, message: link.WorkerMessage) -> None:
+        self._outbox.append(message)
+        self._send_event.set()
+
+    def end_attempt(self, attempt: _Attempt, message: link.Tokens | link.Failed) -> None:
+        del self._attempts[attempt.attempt_id]
+        self.send(message)
+
+    def _handle_message(self, message: link.GatewayMessage) -> None:
+        self._cancel_attempt(message.attempt_id)
+        if isinstance(message, link.Start):
+            self.stream_batch.interval_seconds = message.stream_interval_seconds
+            self.checkpoint_batch.interval_seconds = max(
+                message.stream_interval_seconds, MIN_CHECKPOINT_INTERVAL_SECONDS
+            )
+            self._start_attempt(message.attempt_id, message.request, message.is_streamed)
+        elif isinstance(message, link.Probe):
+            self._start_attempt(message.attempt_id, _PROBE_REQUEST, is_streamed=False)
+            self._cancel_attempt(message.attempt_id)
+
+    def _start_attempt(
+        self, attempt_id: int, request: GenerationRequest, is_streamed: bool
+    ) -> None:
+        attempt = _Attempt(self, attempt_id, is_streamed)
+        try:
+            generation = attempt.generation = self._executor.start(request, attempt)
+        except GenerationError as error:
+            is_invalid = isinstance(error, InvalidRequestError)
+            self.send(link.Failed(attempt_id, error.code, str(error), is_invalid))
+            return
+        self._attempts[attempt_id] = attempt
+        self.send(
+            link.Admitted(
+                attempt_id, generation.version, generation.digest, generation.engine_parameters
+            )
+        )
+
+    def _cancel_attempt(self, attempt_id: int) -> None:
+        attempt = self._attempts.pop(attempt_id, None)
+        if attempt is not None and attempt.generation is not None:
+            attempt.generation.cancel()
+
+    async def _send_frames(self) -> None:
+        """While a slow gateway blocks this loop, tokens merge in their attempts' buffers."""
+        while True:
+            await self._send_event.wait()
+            self._send_event.clear()
+            messages, self._outbox = self._outbox, []
+            messages += self.stream_batch.pop_messages()
+            messages += self.checkpoint_batch.pop_messages()
+            messages.append(link.Load(self._executor.active_count))
+            self._is_sending = True
+            try:
+                for frame in link.encode_frames(messages):
+                    await self._socket.send_bytes(frame)
+            except ConnectionError:
+                return  # The receiver reports the closed connection.
+            finally:
+                self._is_sending = False
+
+
+class LinkServer:
+    def __init__(self, config: ClusterConfig, executor: Executor) -> None:
+        self._credentials = link.LinkCredentials(config)
+        self._executor = executor
+        self._sessions: dict[_LinkSession, web.WebSocketResponse] = {}
+
+    async def handle_request(self, request: web.Request) -> web.StreamResponse:
+        authorization = request.headers.get("Authorization", "").encode(errors="surrogateescape")
+        if not hmac.compare_digest(authorization, self._credentials.upgrade_authorization.encode()):
+            raise InvalidRequestError("the link credentials are wrong", code="invalid_api_key")
+        peer_version = request.headers.get(link.PROTOCOL_HEADER)
+        if peer_version != link.PROTOCOL_VERSION:
+            raise InvalidRequestError(
+                f"link protocol version {peer_version}, expected {link.PROTOCOL_VERSION}"
+            )
+        socket = web.WebSocketResponse(
+            max_msg_size=link.MAX_FRAME_BYTES,
+            receive_timeout=GATEWAY_TIMEOUT_SECONDS,
+            compress=False,
+        )
+        await socket.prepare(request)
+        session = _LinkSession(self._executor, socket)
+        self._sessions[session] = socket
+        try:
+            await self._credentials.authenticate(socket, is_worker=True)
+            await session.run()
+        except (ConnectionFailedError, OSError) as error:
+            logger.info("link closed: gateway=%s cause=%r", request.remote, error)
+        finally:
+            del self._sessions[session]
+            await link.close_socket(socket)
+        return socket
+
+    async def close(self, timeout_seconds: float) -> None:
+        """Send the last tokens and hand-offs, then close every link."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while not all(session.is_idle for session in self._sessions):
+                    await asyncio.sleep(0.005)
+        await asyncio.gather(*map(link.close_socket, self._sessions.values()))

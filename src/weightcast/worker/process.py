@@ -1,0 +1,146 @@
+"""The worker process: the HTTP API and the gateways' links over an `Executor`."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+
+from aiohttp import web
+
+from weightcast.api.link import LINK_PATH
+from weightcast.api.metrics import Metric, create_metrics_response
+from weightcast.api.server import (
+    MIN_VERSION_HEADER,
+    SESSION_HEADER,
+    ApiServer,
+    create_health_response,
+    create_json_response,
+)
+from weightcast.api.trajectory import Trajectory
+from weightcast.config import ClusterConfig
+from weightcast.errors import InvalidRequestError, RequestAbortedError, RequestRefusedError
+from weightcast.runtime import run_until_stopped
+from weightcast.worker.executor import Executor
+from weightcast.worker.link_server import LinkServer
+from weightcast.worker.statistics import WorkerStatistics
+
+logger = logging.getLogger(__name__)
+
+MIN_VERSION_TIMEOUT_SECONDS = 60.0
+LINK_FLUSH_TIMEOUT_SECONDS = 1.0
+# The same request can never succeed here, so these refusals of a resumed request are aborts.
+_FINAL_CODES = frozenset({"version_evicted", "version_unavailable", "pin_timeout"})
+
+
+async def serve_worker(
+    config: ClusterConfig,
+    listen_address: str,
+    executor: Executor,
+    drain_timeout_seconds: float,
+    stop: asyncio.Event,
+) -> None:
+    statistics = WorkerStatistics(executor)
+    link_server = LinkServer(config, executor)
+    routes = _WorkerRoutes(config, executor, statistics)
+    routes.server.add_route("GET", LINK_PATH, link_server.handle_request, is_public=True)
+    drained = asyncio.Event()
+
+    async def drain_on_stop() -> None:
+        await stop.wait()
+        logger.info("draining: request_count=%d", executor.active_count)
+        routes.begin_shutdown()
+        await executor.drain(drain_timeout_seconds)
+        await link_server.close(LINK_FLUSH_TIMEOUT_SECONDS)
+        drained.set()
+
+    async with routes.server.listen(listen_address):
+        logger.info("worker listening: address=%s", listen_address)
+        await run_until_stopped(drained, executor.run(), statistics.run(), drain_on_stop())
+
+
+class _WorkerRoutes:
+    def __init__(
+        self, config: ClusterConfig, executor: Executor, statistics: WorkerStatistics
+    ) -> None:
+        self._executor = executor
+        self._statistics = statistics
+        self._changed = asyncio.Event()
+        self._is_stopping = False
+        executor.add_change_callback(self._changed.set)
+        self.server = ApiServer(config, self._start_generation)
+        self.server.add_route("GET", "/v1/statistics", self._report_statistics)
+        self.server.add_route("GET", "/health", self._report_health, is_public=True)
+        self.server.add_route("GET", "/metrics", self._report_metrics, is_public=True)
+
+    def begin_shutdown(self) -> None:
+        self._is_stopping = True
+        self._changed.set()
+
+    async def _start_generation(
+        self, trajectory: Trajectory, headers: Mapping[str, str]
+    ) -> Callable[[], object]:
+        if SESSION_HEADER in headers:
+            raise InvalidRequestError(f"the header {SESSION_HEADER} works only on a gateway")
+        if MIN_VERSION_HEADER in headers:
+            await self._wait_for_version(headers[MIN_VERSION_HEADER])
+        generation = None
+        try:
+            request = trajectory.create_generation_request(can_hand_off=False)
+            generation = self._executor.start(request, trajectory)
+            trajectory.set_source(
+                generation.version, generation.digest, generation.engine_parameters
+            )
+        except RequestRefusedError as error:
+            if generation is not None:
+                generation.cancel()
+            if trajectory.pin is not None and error.code in _FINAL_CODES:
+                raise RequestAbortedError(str(error), error.code) from error
+            raise
+        return generation.cancel
+
+    async def _wait_for_version(self, header_value: str) -> None:
+        if not (header_value.isdecimal() and len(header_value) < 20):
+            raise InvalidRequestError(f"{MIN_VERSION_HEADER}={header_value!r} is not a version")
+        min_version = int(header_value)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(MIN_VERSION_TIMEOUT_SECONDS):
+                while not self._is_stopping:
+                    serving_version = self._executor.get_state().serving_version
+                    if serving_version >= min_version and self._executor.get_refusal() is None:
+                        return
+                    self._changed.clear()
+                    await self._changed.wait()
+        raise self._executor.get_refusal() or RequestRefusedError(
+            f"this worker serves version {self._executor.get_state().serving_version}, "
+            f"below {MIN_VERSION_HEADER}={min_version}"
+        )
+
+    async def _report_health(self, request: web.Request) -> web.Response:
+        state = self._executor.get_state()
+        return create_health_response(
+            self._executor.get_refusal(),
+            weight_version=state.serving_version,
+            active_count=state.active_count,
+        )
+
+    async def _report_statistics(self, request: web.Request) -> web.Response:
+        try:
+            since_boot_seconds = float(request.query.get("since_boot_seconds", 0))
+        except ValueError as error:
+            raise InvalidRequestError(f"since_boot_seconds is not a number: {error}") from error
+        return create_json_response(self._statistics.create_report(since_boot_seconds))
+
+    async def _report_metrics(self, request: web.Request) -> web.Response:
+        state, is_admitting = self._executor.get_state(), self._executor.get_refusal() is None
+        metrics = [
+            Metric("requests_total", "Direct requests.", self.server.outcome_counts, "outcome"),
+            Metric("steps_total", "Generation steps.", state.step_count),
+            Metric("completed_total", "Finished generations.", state.completed_count),
+            Metric("handoffs_total", "Generations handed off.", state.handoff_count),
+            Metric("aborts_total", "Aborted generations.", state.abort_counts, "code"),
+            Metric("active_requests", "Generations in flight.", state.active_count),
+            Metric("capacity", "Limit on generations in flight.", state.capacity),
+            Metric("serving_version", "Version of new requests.", state.serving_version),
+            Metric("admitting", "1 if new requests are admitted.", int(is_admitting)),
+        ]
+        return create_metrics_response("weightcast_worker", metrics)

@@ -1,0 +1,56 @@
+"""A worker's step history, from which benchmarks compute throughput and activation time."""
+
+import asyncio
+import time
+from collections import deque
+from typing import Any
+
+import msgspec
+
+from weightcast.runtime import get_boot_seconds
+from weightcast.worker.executor import Executor
+
+SAMPLE_INTERVAL_SECONDS = 0.1
+IDLE_SAMPLE_INTERVAL_SECONDS = 0.5
+MAX_SAMPLE_COUNT = 6000
+
+
+class WorkerStatistics:
+    def __init__(self, executor: Executor) -> None:
+        self._executor = executor
+        self._step_samples: deque[tuple[float, int]] = deque(maxlen=MAX_SAMPLE_COUNT)
+
+    async def run(self) -> None:
+        samples = self._step_samples
+        while True:
+            step_count = self._executor.get_state().step_count
+            is_unchanged = len(samples) >= 2 and samples[-1][1] == samples[-2][1] == step_count
+            if is_unchanged:
+                samples.pop()  # A period without steps keeps only its first and last sample.
+            samples.append((get_boot_seconds(), step_count))
+            is_idle = is_unchanged and self._executor.active_count == 0
+            await asyncio.sleep(
+                IDLE_SAMPLE_INTERVAL_SECONDS if is_idle else SAMPLE_INTERVAL_SECONDS
+            )
+
+    def create_report(self, since_boot_seconds: float) -> dict[str, Any]:
+        state = self._executor.get_state()
+        boot_seconds, unix_seconds = get_boot_seconds(), time.time()
+        return msgspec.structs.asdict(state) | {
+            "current_version": state.serving_version,
+            "is_admitting": self._executor.get_refusal() is None,
+            "boot_seconds": boot_seconds,
+            "unix_seconds": unix_seconds,
+            "versions": [
+                {
+                    "version": version,
+                    "first_step_boot_seconds": step_seconds,
+                    "first_step_unix_seconds": step_seconds - boot_seconds + unix_seconds,
+                }
+                for version, step_seconds in self._executor.first_step_boot_seconds.items()
+            ],
+            "step_samples": [
+                *(sample for sample in self._step_samples if sample[0] >= since_boot_seconds),
+                (boot_seconds, state.step_count),
+            ],
+        }
