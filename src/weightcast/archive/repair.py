@@ -1,0 +1,82 @@
+"""Ways to add a pack other than an upload, and the scan that finds corrupt ones."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from functools import partial
+
+from weightcast.archive.client import ArchiveClient
+from weightcast.archive.messages import (
+    ArchivedChunk,
+    ChunkDigestTable,
+    PackSummary,
+    ReadChunkDigests,
+)
+from weightcast.archive.pack_writer import PackWriter
+from weightcast.archive.store import ArchiveStore
+from weightcast.archive.threads import run_in_thread
+from weightcast.errors import ChecksumMismatchError, WeightcastError
+from weightcast.format.digest import compute_version_digest
+from weightcast.format.encoding import EncodedChunk
+from weightcast.format.manifest import ChunkLayout
+from weightcast.format.version_data import VersionData
+
+PEER_TIMEOUT_SECONDS = 5.0
+SCRUB_BATCH_CHUNK_COUNT = 256
+
+
+def _add_chunks(writer: PackWriter, chunks: Sequence[ArchivedChunk]) -> None:
+    for chunk in chunks:
+        writer.add_chunk(chunk.index, EncodedChunk(chunk.encoding, chunk.payload))
+
+
+async def copy_pack(store: ArchiveStore, client: ArchiveClient, pack: PackSummary) -> None:
+    """Store `pack`, taking each chunk from any origin where it is intact."""
+    request = ReadChunkDigests(pack.update_id)
+    table, address = await client.call_any(request, ChunkDigestTable, PEER_TIMEOUT_SECONDS)
+    compute_digest = partial(compute_version_digest, pack.manifest, table.chunk_digests)
+    if await run_in_thread(store.executor, compute_digest) != pack.digest:
+        raise ChecksumMismatchError(f"{address} sent wrong chunk digests for {pack.update_id=}")
+    if store.is_writing(pack.update_id):
+        return
+    writer = store.create_writer(pack.manifest)
+
+    async def add_chunks(chunks: Sequence[ArchivedChunk]) -> None:
+        await run_in_thread(store.executor, partial(_add_chunks, writer, chunks))
+
+    try:
+        await client.stream_pack(pack, add_chunks)
+        await writer.seal(table.chunk_digests)
+    finally:
+        await writer.abort()
+
+
+async def write_full_copy(store: ArchiveStore, data: VersionData) -> None:
+    """Store a complete version without deltas, replacing its present pack."""
+    if store.is_writing(data.update_id):
+        return
+    writer = store.create_writer(data.manifest)
+
+    def add_all_chunks() -> None:
+        for index in range(data.layout.chunk_count):
+            writer.add_content(index, data.get_chunk(index), data.get_chunk_digest(index))
+
+    try:
+        await run_in_thread(store.executor, add_all_chunks)
+        await writer.seal(bytes(data.chunk_digests))
+    finally:
+        await writer.abort()
+
+
+async def scrub_pack(store: ArchiveStore, update_id: str, bytes_per_second: float) -> None:
+    """Read a whole pack, so that the store marks it if any byte is corrupt."""
+    with contextlib.suppress(WeightcastError):  # Dropped meanwhile, or now marked as corrupt.
+        pack = store.get_pack(update_id)
+        await store.read_chunk_digests(update_id)
+        chunk_count = ChunkLayout(pack.summary.manifest).chunk_count
+        index = 0
+        while index < chunk_count and not pack.is_corrupt and store.get_pack(update_id) is pack:
+            indexes = range(index, min(index + SCRUB_BATCH_CHUNK_COUNT, chunk_count))
+            chunks = await store.read_chunks(update_id, indexes)
+            index += len(chunks)
+            await asyncio.sleep(sum(len(chunk.payload) for chunk in chunks) / bytes_per_second)

@@ -1,0 +1,89 @@
+"""Which packs an archive may drop, and when it stores a full copy. No I/O."""
+
+from collections import deque
+from collections.abc import Collection, Mapping, Sequence
+
+from weightcast.archive.messages import PackSummary
+from weightcast.config import MAX_VERSION_LAG
+
+# A full copy every 32 versions bounds a rebuild at 31 deltas; see journal/archive.md.
+FULL_COPY_INTERVAL = 32
+MAX_CHAIN_SIZE_RATIO = 3
+
+
+class PinHorizon:
+    """Tracks the oldest version that a request could still have pinned.
+
+    No host admits version v once v + MAX_VERSION_LAG + 1 is chosen, and no pin outlives
+    `max_pin_seconds`. Learning of an entry late only makes the result more conservative.
+    """
+
+    def __init__(self) -> None:
+        self.first_protected_version = 1
+        self._heads: deque[tuple[float, int]] = deque()
+
+    def observe_head(self, version: int, now_seconds: float) -> None:
+        if not self._heads or version > self._heads[-1][1]:
+            self._heads.append((now_seconds, version))
+
+    def advance(self, now_seconds: float, max_pin_seconds: float) -> None:
+        while self._heads and now_seconds - self._heads[0][0] >= max_pin_seconds:
+            self.raise_to(self._heads.popleft()[1] - MAX_VERSION_LAG)
+
+    def raise_to(self, first_protected_version: int) -> None:
+        """Adopt a value that a peer or an earlier process computed; any such value stays true."""
+        self.first_protected_version = max(self.first_protected_version, first_protected_version)
+
+
+def is_full_copy_due(version: int, chain: Sequence[PackSummary]) -> bool:
+    """Return whether the last pack of `chain` should be rewritten without deltas."""
+    chain_bytes = sum(pack.payload_bytes for pack in chain)
+    return len(chain) > 1 and (
+        version % FULL_COPY_INTERVAL == 1  # The same versions on every origin.
+        or len(chain) > FULL_COPY_INTERVAL
+        or chain_bytes > MAX_CHAIN_SIZE_RATIO * chain[-1].manifest.total_size
+    )
+
+
+def find_required_packs(
+    bases: Mapping[str, str | None], kept_update_ids: Collection[str]
+) -> set[str]:
+    """Return `kept_update_ids` and every direct or indirect base of theirs."""
+    required: set[str] = set()
+    for kept_update_id in kept_update_ids:
+        update_id: str | None = kept_update_id
+        while update_id is not None and update_id not in required:
+            required.add(update_id)
+            update_id = bases.get(update_id)
+    return required
+
+
+def select_packs_to_drop(
+    bases: Mapping[str, str | None],
+    sizes: Mapping[str, int],
+    candidates: Sequence[str],
+    protected_update_ids: Collection[str],
+    excess_bytes: int,
+) -> list[str]:
+    """Return packs that free `excess_bytes`, or as much as is allowed, dependents first.
+
+    `candidates` is in order of preference. Dropping a base drops every pack that depends on it,
+    so a base stays while any of those is protected or is not a candidate.
+    """
+    droppable = set(candidates).difference(protected_update_ids)
+    required = find_required_packs(bases, {*protected_update_ids, *(bases.keys() - droppable)})
+    dependents: dict[str | None, list[str]] = {}
+    for update_id, base_update_id in bases.items():
+        dependents.setdefault(base_update_id, []).append(update_id)
+    dropped: dict[str, None] = {}
+    for candidate in candidates:
+        if excess_bytes <= 0:
+            break
+        if candidate in required or candidate in dropped:
+            continue
+        family = [candidate]
+        for update_id in family:
+            family.extend(item for item in dependents.get(update_id, ()) if item not in dropped)
+        dropped.update(dict.fromkeys(reversed(family)))
+        excess_bytes -= sum(sizes[update_id] for update_id in family)
+    return list(dropped)

@@ -1,0 +1,216 @@
+"""One origin's directory of packs: the catalog, the byte limit and verified reads."""
+
+import logging
+import shutil
+import threading
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from weightcast.archive.messages import ArchivedChunk, PackSummary
+from weightcast.archive.pack import PackFile
+from weightcast.archive.pack_writer import PARTIAL_SUFFIX, PackWriter, sync_directory
+from weightcast.archive.threads import run_in_thread
+from weightcast.config import MIB
+from weightcast.errors import (
+    ChecksumMismatchError,
+    InsufficientSpaceError,
+    VersionUnavailableError,
+    WeightcastError,
+)
+from weightcast.format.manifest import Manifest
+from weightcast.runtime import get_boot_seconds
+
+logger = logging.getLogger(__name__)
+
+PACK_SUFFIX = ".pack"
+DISK_THREAD_COUNT = 8
+MAX_REPLY_BYTES = 8 * MIB
+MAX_FREE_SPACE_RESERVE_BYTES = 256 * MIB  # Left for the manifest log, which shares the disk.
+
+ResultT = TypeVar("ResultT")
+
+
+@dataclass
+class StoredPack:
+    summary: PackSummary
+    size: int
+    stored_boot_seconds: float
+    is_corrupt: bool = False  # Its intact chunks stay readable until a repair replaces it.
+
+
+class ArchiveStore:
+    """Call it on the event loop; it does its I/O on threads."""
+
+    def __init__(
+        self, directory: Path, limit_bytes: int | None, on_corruption: Callable[[], None]
+    ) -> None:
+        """Read the catalog; blocks. The default limit is half of the space that is available."""
+        self.directory = directory
+        self.packs: dict[str, StoredPack] = {}
+        self.executor = ThreadPoolExecutor(DISK_THREAD_COUNT, thread_name_prefix="archive")
+        self._on_corruption = on_corruption
+        self._writers: dict[PackWriter, Manifest] = {}
+        self._space_lock = threading.Lock()
+        directory.mkdir(mode=0o700, exist_ok=True)
+        self._load_catalog()
+        sync_directory(directory)  # A predecessor may have died between its rename and its fsync.
+        sync_directory(directory.parent)
+        self.used_bytes = sum(pack.size for pack in self.packs.values())  # Includes partial packs.
+        usage = shutil.disk_usage(directory)
+        self._reserve_bytes = min(MAX_FREE_SPACE_RESERVE_BYTES, usage.total // 16)
+        self._capacity_bytes = self.used_bytes + usage.free - self._reserve_bytes
+        self.limit_bytes = limit_bytes or (self.used_bytes + usage.free) // 2
+
+    @property
+    def available_bytes(self) -> int:
+        return min(self.limit_bytes, self._capacity_bytes) - self.used_bytes
+
+    async def measure_capacity(self) -> None:
+        """Update `available_bytes` for what other programs have written to the file system."""
+        usage = await run_in_thread(self.executor, partial(shutil.disk_usage, self.directory))
+        self._capacity_bytes = self.used_bytes + usage.free - self._reserve_bytes
+
+    def get_chain(self, update_id: str) -> list[StoredPack] | None:
+        """Return the packs that rebuild `update_id`, oldest first, or None if one is missing."""
+        chain: list[StoredPack] = []
+        next_update_id: str | None = update_id
+        while next_update_id is not None:
+            pack = self.packs.get(next_update_id)
+            if pack is None or len(chain) >= len(self.packs):
+                return None
+            chain.append(pack)
+            next_update_id = pack.summary.base_update_id
+        return chain[::-1]
+
+    def is_rebuildable(self, update_id: str) -> bool:
+        chain = self.get_chain(update_id)
+        return chain is not None and not any(pack.is_corrupt for pack in chain)
+
+    def get_pack(self, update_id: str) -> StoredPack:
+        if (pack := self.packs.get(update_id)) is None:
+            raise VersionUnavailableError(f"update_id={update_id[:32]} is not in the archive")
+        return pack
+
+    def is_writing(self, update_id: str) -> bool:
+        return any(manifest.update_id == update_id for manifest in self._writers.values())
+
+    def get_writing_update_ids(self) -> set[str]:
+        """Return the uploads that are being written, and their bases."""
+        return {
+            update_id
+            for manifest in self._writers.values()
+            for update_id in (manifest.update_id, manifest.base_update_id)
+            if update_id is not None
+        }
+
+    def create_writer(self, manifest: Manifest) -> PackWriter:
+        assert not self.is_writing(manifest.update_id), f"{manifest.update_id=} has a writer"
+        path = self._get_path(manifest.update_id)
+        writer = PackWriter(path, manifest, self._take_space, self._finish_writer)
+        self._writers[writer] = manifest
+        return writer
+
+    async def remove_packs(self, update_ids: Iterable[str]) -> None:
+        """The packs leave the catalog before the first suspension, so no entry can then name one."""
+        removed = {update_id: self.packs.pop(update_id) for update_id in update_ids}
+        self._release_space(sum(pack.size for pack in removed.values()))
+        # Renamed at once, so that a new writer of the same upload cannot lose its file below.
+        trash_paths = []
+        for update_id in removed:
+            path = self._get_path(update_id)
+            try:
+                trash_paths.append(path.rename(path.with_suffix(PARTIAL_SUFFIX)))
+            except OSError as error:
+                logger.warning("cannot remove pack: path=%s error=%r", path, error.strerror)
+        for path in trash_paths:
+            await run_in_thread(self.executor, partial(path.unlink, missing_ok=True))
+
+    async def read_chunk_digests(self, update_id: str) -> bytes:
+        return await self._read_pack(update_id, PackFile.read_chunk_digests)
+
+    async def read_chunks(self, update_id: str, indexes: Sequence[int]) -> list[ArchivedChunk]:
+        """Return the intact chunks among the first MAX_REPLY_BYTES of `indexes`."""
+        pack = self.get_pack(update_id)
+        chunks, corrupt_indexes = await self._read_pack(
+            update_id, lambda file: file.read_chunks(indexes, MAX_REPLY_BYTES)
+        )
+        if corrupt_indexes:
+            self._mark_corrupt(pack, f"chunk_index={corrupt_indexes[0]} fails its checksum")
+        return chunks
+
+    async def close(self) -> None:
+        for writer in list(self._writers):
+            await writer.abort()
+        self.executor.shutdown(wait=False, cancel_futures=True)
+
+    async def _read_pack(self, update_id: str, read: Callable[[PackFile], ResultT]) -> ResultT:
+        pack = self.get_pack(update_id)
+
+        def open_and_read() -> ResultT:
+            with PackFile(self._get_path(update_id)) as file:
+                return read(file)
+
+        try:
+            return await run_in_thread(self.executor, open_and_read)
+        except (OSError, WeightcastError) as error:
+            self.get_pack(update_id)  # Raises if the pack was dropped meanwhile.
+            self._mark_corrupt(pack, str(error))
+            raise ChecksumMismatchError(f"the pack of {update_id=} is corrupt: {error}") from error
+
+    def _mark_corrupt(self, pack: StoredPack, cause: str) -> None:
+        if not pack.is_corrupt:
+            logger.error("corrupt pack: update_id=%s cause=%r", pack.summary.update_id, cause)
+            pack.is_corrupt = True
+            self._on_corruption()
+
+    def _get_path(self, update_id: str) -> Path:
+        return self.directory / f"{update_id}{PACK_SUFFIX}"
+
+    def _load_catalog(self) -> None:
+        for path in self.directory.glob(f"*{PARTIAL_SUFFIX}"):
+            path.unlink()
+        for path in self.directory.glob(f"*{PACK_SUFFIX}"):
+            try:
+                with PackFile(path) as file:
+                    if file.summary.update_id == path.stem:
+                        self.packs[path.stem] = StoredPack(
+                            file.summary, file.size, get_boot_seconds()
+                        )
+            except ChecksumMismatchError as error:
+                # Without its index the payloads are unusable. A peer refills the version.
+                logger.error("removing corrupt pack: cause=%r", str(error))
+                path.unlink()
+            except OSError as error:
+                logger.error("skipping unreadable pack: path=%s error=%r", path, error.strerror)
+
+    def _take_space(self, byte_count: int) -> None:
+        with self._space_lock:
+            if byte_count <= self.available_bytes:
+                self.used_bytes += byte_count
+                return
+            if self.limit_bytes > self._capacity_bytes:
+                cause = f"its file system is full (used_bytes={self.used_bytes}); free some space"
+            else:
+                cause = (
+                    f"the versions that requests may still pin and this upload exceed "
+                    f"limit_bytes={self.limit_bytes}; raise --archive-limit-bytes or publish "
+                    "less often"
+                )
+        raise InsufficientSpaceError(f"no space in the archive {self.directory}: {cause}")
+
+    def _release_space(self, byte_count: int) -> None:
+        with self._space_lock:
+            self.used_bytes -= byte_count
+
+    def _finish_writer(self, writer: PackWriter, summary: PackSummary | None) -> None:
+        del self._writers[writer]
+        if summary is None:
+            self._release_space(writer.size)
+            return
+        if (replaced := self.packs.get(summary.update_id)) is not None:
+            self._release_space(replaced.size)
+        self.packs[summary.update_id] = StoredPack(summary, writer.size, get_boot_seconds())

@@ -1,0 +1,41 @@
+"""Blocking work that must not outlive the coroutine that started it."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Coroutine, Iterable
+from concurrent.futures import Executor
+from typing import Any, TypeVar
+
+ResultT = TypeVar("ResultT")
+
+
+async def _wait_uninterrupted(futures: Iterable[asyncio.Future[Any]]) -> None:
+    for future in futures:
+        while not future.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.wait([future])
+        if not future.cancelled():
+            future.exception()  # Marks it as retrieved.
+
+
+async def run_in_thread(executor: Executor, function: Callable[[], ResultT]) -> ResultT:
+    """Run `function`. Cancellation waits for it, so the caller may then reuse its buffers."""
+    thread_future = executor.submit(function)
+    future = asyncio.wrap_future(thread_future)
+    try:
+        return await asyncio.shield(future)
+    except asyncio.CancelledError:
+        thread_future.cancel()
+        await _wait_uninterrupted([future])
+        raise
+
+
+async def run_all(coroutines: Iterable[Coroutine[Any, Any, None]]) -> None:
+    """Run concurrently. On the first error, cancel the others, wait for them, and re-raise."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await _wait_uninterrupted(tasks)

@@ -1,0 +1,140 @@
+"""Copies the packs that this origin lacks, or holds corrupt, from the other origins."""
+
+import asyncio
+import logging
+from collections.abc import Iterator
+
+from weightcast.archive.client import ArchiveClient
+from weightcast.archive.messages import ArchiveState, PackChain, ReadArchiveState, ReadChain
+from weightcast.archive.repair import PEER_TIMEOUT_SECONDS, copy_pack
+from weightcast.archive.store import ArchiveStore
+from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError, WeightcastError
+from weightcast.log.entry import LogEntry
+from weightcast.origin.archive_retention import ArchiveRetention
+from weightcast.origin.log_service import LogService
+from weightcast.runtime import get_boot_seconds, wait_for_event
+from weightcast.transport.persistent import OriginConnections
+
+logger = logging.getLogger(__name__)
+
+SCAN_INTERVAL_SECONDS = 1.0
+PEER_STATE_TIMEOUT_SECONDS = 1.0
+MIN_RETRY_DELAY_SECONDS = 0.5
+MAX_RETRY_DELAY_SECONDS = 30.0
+
+
+class ArchiveRefill:
+    def __init__(
+        self,
+        address: str,
+        peers: OriginConnections,
+        log: LogService,
+        store: ArchiveStore,
+        retention: ArchiveRetention,
+    ) -> None:
+        self.wakeup = asyncio.Event()
+        self._address = address
+        self._peers = peers
+        self._client = ArchiveClient(peers)
+        self._log = log
+        self._store = store
+        self._retention = retention
+        self._first_peer_version = 1  # Every peer has dropped the earlier versions.
+        self._retries: dict[str, tuple[float, float]] = {}  # Boot time of the next one, and delay.
+
+    def has_failed(self, update_id: str) -> bool:
+        return update_id in self._retries
+
+    def find_missing_entries(self) -> Iterator[LogEntry]:
+        """Yield undecided entries first, then committed ones from the head downward."""
+        for entry in self._retention.get_pending_entries():
+            if not self._store.is_rebuildable(entry.update_id):
+                yield entry
+        first_version = min(
+            self._retention.horizon.first_protected_version,
+            max(self._retention.first_kept_version, self._first_peer_version),
+        )
+        checked_update_ids: set[str] = set()
+        for version in range(
+            self._log.head.version if self._log.head else 0, first_version - 1, -1
+        ):
+            committed = self._log.get_entry(version)
+            if committed is None or committed.update_id in checked_update_ids:
+                continue
+            if self._store.is_rebuildable(committed.update_id):
+                chain = self._store.get_chain(committed.update_id) or ()
+                checked_update_ids.update(pack.summary.update_id for pack in chain)
+            else:
+                yield committed
+
+    async def run(self) -> None:
+        while True:
+            await wait_for_event(self.wakeup, SCAN_INTERVAL_SECONDS)
+            self.wakeup.clear()
+            if self._find_due_entry() is not None:
+                await self._read_peer_states()
+            while (entry := self._find_due_entry()) is not None:
+                await self._refill_or_postpone(entry)
+
+    def _find_due_entry(self) -> LogEntry | None:
+        now_seconds = get_boot_seconds()
+        for entry in self.find_missing_entries():
+            retry_seconds, _ = self._retries.get(entry.update_id, (0.0, 0.0))
+            if retry_seconds <= now_seconds and not self._store.is_writing(entry.update_id):
+                return entry
+        return None
+
+    async def _read_peer_states(self) -> None:
+        replies = await asyncio.gather(
+            *(
+                peer.connection.call(
+                    ReadArchiveState(), ArchiveState, timeout_seconds=PEER_STATE_TIMEOUT_SECONDS
+                )
+                for peer in self._peers
+                if peer.address != self._address and peer.connection is not None
+            ),
+            return_exceptions=True,
+        )
+        states = [reply for reply in replies if isinstance(reply, ArchiveState)]
+        for state in states:
+            self._retention.horizon.raise_to(state.first_protected_version)
+        self._first_peer_version = min((state.first_kept_version for state in states), default=1)
+
+    async def _refill_or_postpone(self, entry: LogEntry) -> None:
+        try:
+            await self._refill(entry)
+            logger.info("refilled version: version=%d", entry.version)
+        except WeightcastError as error:
+            logger.warning("cannot refill: version=%d error=%r", entry.version, str(error))
+        if self._store.is_rebuildable(entry.update_id):
+            self._retries.pop(entry.update_id, None)
+            return
+        _, delay_seconds = self._retries.get(entry.update_id, (0.0, 0.0))
+        delay_seconds = min(
+            max(2 * delay_seconds, MIN_RETRY_DELAY_SECONDS), MAX_RETRY_DELAY_SECONDS
+        )
+        self._retries[entry.update_id] = (get_boot_seconds() + delay_seconds, delay_seconds)
+
+    async def _refill(self, entry: LogEntry) -> None:
+        chain, address = await self._client.call_any(
+            ReadChain(entry.update_id), PackChain, PEER_TIMEOUT_SECONDS, [self._address]
+        )
+        if (digest := chain.packs[-1].digest) != entry.digest:
+            raise ChecksumMismatchError(f"{address} has {digest=}, expected {entry.digest!r}")
+        packs = list(chain.packs)
+        for index, pack in enumerate(chain.packs):
+            if self._store.is_rebuildable(pack.update_id):
+                packs = list(chain.packs[index + 1 :])
+        required_bytes = sum(
+            pack.payload_bytes for pack in packs if pack.update_id not in self._store.packs
+        )
+        if entry.version >= self._retention.horizon.first_protected_version:
+            await self._retention.free_space(required_bytes)
+        elif self._store.available_bytes < required_bytes + self._retention.get_head_size():
+            self._retention.first_kept_version = entry.version + 1  # Kept only for audits.
+            raise InsufficientSpaceError(f"{required_bytes=} exceed the archive's free space")
+        if (available_bytes := self._store.available_bytes) < required_bytes:
+            raise InsufficientSpaceError(f"{required_bytes=}, {available_bytes=}")
+        for pack in packs:
+            if not self._store.is_rebuildable(pack.update_id):
+                await copy_pack(self._store, self._client, pack)
