@@ -70,7 +70,7 @@ async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> bool:
 
 
 def lock_directory(directory: Path) -> int:
-    """Create `directory` and lock it until the returned descriptor is closed or the process ends."""
+    """Create and lock `directory` until the returned descriptor is closed or the process ends."""
     try:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         descriptor = os.open(directory / "process.lock", os.O_RDWR | os.O_CREAT, 0o600)

@@ -65,6 +65,12 @@ def configure_socket(tcp_socket: socket.socket) -> None:
         tcp_socket.setsockopt(socket.IPPROTO_TCP, option, value)
 
 
+def describe_socket_error(error: OSError) -> str:
+    if error.errno and error.errno > 0:  # Name resolution errors have negative numbers.
+        return os.strerror(error.errno)
+    return str(error) or "timed out"
+
+
 class Connection(asyncio.Protocol):
     def __init__(self, peer: str, router: Router) -> None:
         self.peer = peer
@@ -227,7 +233,7 @@ async def dial(
     except ssl.SSLError as error:
         raise AuthenticationError(f"TLS handshake with {address} failed: {error}") from error
     except OSError as error:
-        cause = os.strerror(error.errno) if (error.errno or 0) > 0 else str(error) or "timed out"
+        cause = describe_socket_error(error)
         raise ConnectionFailedError(f"cannot connect to {address}: {cause}") from error
     try:
         await _authenticate(connection, token, role)

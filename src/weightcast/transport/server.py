@@ -18,7 +18,7 @@ from weightcast.errors import (
 )
 from weightcast.transport import handshake
 from weightcast.transport.bulk import TICKET_PART_SIZE, BulkTicket
-from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, Connection
+from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, Connection, describe_socket_error
 from weightcast.transport.router import Role, Router
 
 logger = logging.getLogger(__name__)
@@ -42,7 +42,7 @@ def open_listener(address: str) -> socket.socket:
     try:
         listener = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
     except OSError as error:
-        cause = os.strerror(error.errno) if (error.errno or 0) > 0 else error.strerror
+        cause = describe_socket_error(error)
         raise ConfigurationError(f"cannot listen on {address}: {cause}") from error
     listener.setblocking(False)
     return listener

@@ -1,0 +1,150 @@
+"""The receiving half of one version's transfer: drives a ChunkSchedule over the source links."""
+
+import asyncio
+import random
+import time
+from collections.abc import Collection
+
+from weightcast.broadcast.links import SourceLink
+from weightcast.broadcast.masks import pack_mask
+from weightcast.broadcast.messages import (
+    AcknowledgeChunks,
+    CancelChunks,
+    ReportBadChunk,
+    RequestChunks,
+    StopChunks,
+    WantChunks,
+)
+from weightcast.broadcast.pipes import Arrival
+from weightcast.broadcast.schedule import ChunkSchedule
+from weightcast.broadcast.supply import Supply
+from weightcast.errors import VersionUnavailableError
+from weightcast.format.manifest import MAX_CHUNK_COUNT
+
+TICK_SECONDS = 0.02
+
+
+class Download:
+    """Fetches a version's missing chunks: all of them at first, and later any that need repair."""
+
+    def __init__(self, supply: Supply, sources: Collection[SourceLink]) -> None:
+        """`sources` is a live view of the node's source links."""
+        self.store = supply.store
+        self.progress_seconds = time.monotonic()  # When the last new chunk arrived.
+        self._supply = supply
+        self._sources = sources
+        self._update_id = self.store.data.update_id
+        self._loop = asyncio.get_running_loop()
+        self._schedule: ChunkSchedule[SourceLink] | None = None
+        self._raw_required = 0  # Chunks that failed once, possibly because of the base.
+        self._is_planning_scheduled = False
+        self._timer: asyncio.TimerHandle | None = None
+        self._finished = asyncio.Event()
+        self._finished.set()
+
+    @property
+    def missing_count(self) -> int:
+        return self._schedule.missing.bit_count() if self._schedule else 0
+
+    async def wait_complete(self) -> None:
+        """Return when every chunk is verified. The caller sets the timeout."""
+        while self._schedule is not None:
+            await self._finished.wait()
+        if self.store.is_closed:
+            raise VersionUnavailableError(f"the download of update_id={self._update_id} was ended")
+
+    def require_digests(self, table: bytes) -> None:
+        """Refetch every chunk whose digest differs from `table`, and accept no other."""
+        self.fetch_chunks(sum(1 << index for index in self.store.require_digests(table)))
+
+    def fetch_chunks(self, mask: int) -> None:
+        if not mask or self.store.is_closed:
+            return
+        self._supply.remove_chunks(mask)
+        if self._schedule is None:
+            self._schedule = ChunkSchedule(mask, time.monotonic(), random.Random())
+            self._finished.clear()
+            self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
+            for link in self._sources:
+                self.add_source(link)
+        else:
+            self._schedule.missing |= mask
+
+    def drop_base(self) -> None:
+        self.store.base = None
+        for link in self._sources:
+            self.remove_source(link)
+            self.add_source(link)
+
+    def add_source(self, link: SourceLink) -> None:
+        if self._schedule is not None:
+            base = self.store.base
+            link.connection.send(WantChunks(self._update_id, base.update_id if base else None))
+
+    def remove_source(self, link: SourceLink) -> None:
+        if self._schedule is not None:
+            self._schedule.remove_source(link)
+            self._schedule_planning()
+
+    def handle_offer(self, link: SourceLink, mask: int, is_fallback: bool) -> None:
+        if self._schedule is not None:
+            self._schedule.handle_offer(link, mask, is_fallback, time.monotonic())
+            if mask & self._schedule.missing:
+                self._schedule_planning()
+
+    def handle_revocation(self, link: SourceLink, mask: int) -> None:
+        if self._schedule is not None:
+            self._schedule.handle_revocation(link, mask)
+            self._schedule_planning()
+
+    def handle_arrival(self, link: SourceLink, arrival: Arrival) -> None:
+        schedule, index = self._schedule, arrival.index
+        if schedule is None:
+            return
+        bit = 1 << index
+        if arrival.is_pushed:
+            link.connection.send(AcknowledgeChunks(self._update_id, pack_mask(bit)))
+        if arrival.is_failed:
+            self._raw_required |= bit
+            link.connection.send(ReportBadChunk(self._update_id, index))
+            self.handle_revocation(link, bit)
+        elif arrival.chunk is not None and self.store.is_verified(index):
+            self.progress_seconds = time.monotonic()
+            for other_link in schedule.handle_chunk(link, index, self.progress_seconds):
+                other_link.connection.send(CancelChunks(self._update_id, pack_mask(bit)))
+            self._supply.add_chunk(index, arrival.chunk, is_fresh=link.is_publisher)
+            if schedule.missing:
+                self._schedule_planning()
+            else:
+                self.stop()
+
+    def stop(self) -> None:
+        if self._schedule is not None:
+            self._schedule = self.store.base = None
+            self._finished.set()
+            if self._timer is not None:
+                self._timer.cancel()
+            for link in self._sources:
+                link.connection.send(StopChunks(self._update_id))
+
+    def _schedule_planning(self) -> None:
+        """Plan once for all the events of one loop iteration."""
+        if not self._is_planning_scheduled:
+            self._is_planning_scheduled = True
+            self._loop.call_soon(self._send_requests)
+
+    def _handle_tick(self) -> None:
+        assert self._schedule is not None
+        self._schedule.handle_tick(time.monotonic())
+        self._send_requests()
+        self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
+
+    def _send_requests(self) -> None:
+        self._is_planning_scheduled = False
+        if self._schedule is None:
+            return
+        for link, mask in self._schedule.plan_requests(time.monotonic(), MAX_CHUNK_COUNT).items():
+            if raw_mask := mask & self._raw_required:
+                link.connection.send(RequestChunks(self._update_id, pack_mask(raw_mask), True))
+            if mask != raw_mask:
+                link.connection.send(RequestChunks(self._update_id, pack_mask(mask ^ raw_mask)))

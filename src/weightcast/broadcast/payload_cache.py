@@ -1,0 +1,95 @@
+"""Keeps recent encoded chunks, so that a relay forwards them without encoding again. No I/O."""
+
+from collections import OrderedDict
+from typing import NamedTuple
+
+from weightcast.config import MIB
+from weightcast.format.encoding import EncodedChunk, Encoding
+from weightcast.format.manifest import Manifest
+
+COMPRESSED_LIMIT_BYTES = 96 * MIB
+MIN_DELTA_LIMIT_BYTES = 64 * MIB
+DELTA_LIMIT_DIVISOR = 8  # Deltas may take this fraction of the version size, if that is more.
+MAX_CHAIN_LENGTH = 16
+_ENTRY_OVERHEAD_BYTES = 512
+
+
+class _Entry(NamedTuple):
+    payload: bytes | memoryview
+    base_update_id: str | None
+    # The chunk size if the delta compares equal offsets, so that it can be part of a chain.
+    chain_chunk_size: int | None
+
+
+class _BoundedEntries:
+    def __init__(self) -> None:
+        self.entries: OrderedDict[tuple[str, int], _Entry] = OrderedDict()
+        self.size_bytes = 0
+
+    def add_entry(self, key: tuple[str, int], entry: _Entry, limit_bytes: int) -> None:
+        self.remove_entry(key)
+        self.entries[key] = entry
+        self.size_bytes += len(entry.payload) + _ENTRY_OVERHEAD_BYTES
+        while self.size_bytes > limit_bytes:
+            self.remove_entry(next(iter(self.entries)))
+
+    def remove_entry(self, key: tuple[str, int]) -> None:
+        if (entry := self.entries.pop(key, None)) is not None:
+            self.size_bytes -= len(entry.payload) + _ENTRY_OVERHEAD_BYTES
+
+
+class PayloadCache:
+    """The oldest payload is evicted first. A miss only means that the chunk is sent raw."""
+
+    def __init__(self) -> None:
+        self._deltas = _BoundedEntries()
+        self._compressed = _BoundedEntries()
+
+    def add_chunk(
+        self, manifest: Manifest, index: int, chunk: EncodedChunk, base_update_id: str | None
+    ) -> None:
+        key = manifest.update_id, index
+        if chunk.encoding is Encoding.COMPRESSED:
+            entry = _Entry(chunk.payload, None, None)
+            self._compressed.add_entry(key, entry, COMPRESSED_LIMIT_BYTES)
+        elif chunk.encoding is Encoding.DELTA:
+            chain_chunk_size = manifest.chunk_size if manifest.base_extents is None else None
+            limit_bytes = max(MIN_DELTA_LIMIT_BYTES, manifest.total_size // DELTA_LIMIT_DIVISOR)
+            entry = _Entry(chunk.payload, base_update_id, chain_chunk_size)
+            self._deltas.add_entry(key, entry, limit_bytes)
+
+    def remove_chunk(self, update_id: str, index: int) -> None:
+        self._deltas.remove_entry((update_id, index))
+        self._compressed.remove_entry((update_id, index))
+
+    def clear_compressed(self) -> None:
+        self._compressed = _BoundedEntries()
+
+    def find_chunk(
+        self, update_id: str, index: int, base_update_id: str | None, content_length: int
+    ) -> EncodedChunk | None:
+        """Return the smallest payload that a holder of `base_update_id` can decode, if any."""
+        if base_update_id is not None:
+            payloads = self._find_chain(update_id, index, base_update_id)
+            if payloads and sum(map(len, payloads)) < content_length:
+                payload = payloads[0] if len(payloads) == 1 else b"".join(reversed(payloads))
+                return EncodedChunk(Encoding.DELTA, payload)
+        entry = self._compressed.entries.get((update_id, index))
+        return None if entry is None else EncodedChunk(Encoding.COMPRESSED, entry.payload)
+
+    def _find_chain(
+        self, update_id: str, index: int, base_update_id: str
+    ) -> list[bytes | memoryview]:
+        """Return the deltas from `update_id` back to `base_update_id`, or none."""
+        chain: list[_Entry] = []
+        entry = self._deltas.entries.get((update_id, index))
+        while entry is not None and len(chain) < MAX_CHAIN_LENGTH:
+            if chain and not (
+                entry.chain_chunk_size and entry.chain_chunk_size == chain[0].chain_chunk_size
+            ):
+                break
+            chain.append(entry)
+            if entry.base_update_id == base_update_id:
+                return [link.payload for link in chain]
+            entry = self._deltas.entries.get((entry.base_update_id or "", index))
+        return []

@@ -1,0 +1,152 @@
+"""Chooses a parent for each chunk of one download. No I/O; the caller passes the time.
+
+A chunk is requested from whichever source offers it and has room in its window, so fast sources
+deliver more, and each chunk follows its own spanning tree.
+"""
+
+import random
+from collections.abc import Hashable
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from weightcast.broadcast.masks import get_lowest_index
+
+SourceT = TypeVar("SourceT", bound=Hashable)
+
+MIN_WINDOW = 2
+MAX_WINDOW = 32
+# A request is overdue after max(seconds, multiple of the mean latency). Duplicates cost bandwidth,
+# so the limit is short only when nothing else is left to request.
+OVERDUE_LIMIT = (0.5, 8.0)
+FINAL_OVERDUE_LIMIT = (0.04, 2.5)
+FALLBACK_IDLE_LIMIT = (0.15, 3.0)
+INITIAL_LATENCY_SECONDS = 0.05
+
+
+@dataclass(slots=True)
+class _Source:
+    offered: int = 0
+    is_fallback: bool = False
+    request_times: dict[int, float] = field(default_factory=dict)  # Oldest first.
+    overdue: int = 0  # Requests that other sources may duplicate.
+    window: float = MIN_WINDOW
+    min_latency_seconds: float = float("inf")
+
+
+class ChunkSchedule(Generic[SourceT]):
+    def __init__(self, missing: int, now_seconds: float, generator: random.Random) -> None:
+        self.missing = missing
+        self._requested = 0  # Requested and not overdue.
+        self._sources: dict[SourceT, _Source] = {}
+        self._generator = generator
+        self._latency_seconds = INITIAL_LATENCY_SECONDS
+        self._activity_seconds = now_seconds  # Of the last push, or chunk from a regular source.
+
+    def handle_offer(self, key: SourceT, mask: int, is_fallback: bool, now_seconds: float) -> None:
+        source = self._sources.get(key) or self._sources.setdefault(key, _Source())
+        if is_fallback and not source.offered:
+            self._activity_seconds = now_seconds
+        source.offered |= mask
+        source.is_fallback = is_fallback
+
+    def handle_revocation(self, key: SourceT, mask: int) -> None:
+        """Forget the offers and requests in `mask`, after a revocation or a failed chunk."""
+        if (source := self._sources.get(key)) is not None:
+            source.offered &= ~mask
+            for index in [index for index in source.request_times if mask >> index & 1]:
+                self._finish_request(source, index)
+
+    def remove_source(self, key: SourceT) -> None:
+        self.handle_revocation(key, -1)
+        self._sources.pop(key, None)
+
+    def handle_chunk(self, key: SourceT, index: int, now_seconds: float) -> list[SourceT]:
+        """Record a verified chunk; return the other sources whose request for it to cancel."""
+        bit = 1 << index
+        self.missing &= ~bit
+        source = self._sources.get(key)
+        if source is None or index not in source.request_times:
+            self._activity_seconds = now_seconds
+        else:
+            self._record_latency(source, now_seconds - source.request_times[index])
+            self._finish_request(source, index)
+            if not source.is_fallback:
+                self._activity_seconds = now_seconds
+        duplicates = [key for key, other in self._sources.items() if index in other.request_times]
+        for duplicate in duplicates:
+            self._finish_request(self._sources[duplicate], index)
+            self._sources[duplicate].window = 1
+        return duplicates
+
+    def handle_tick(self, now_seconds: float) -> None:
+        """Let other sources duplicate the requests that have taken too long."""
+        is_final = not self.missing & ~self._requested or self._is_idle(now_seconds)
+        limit_seconds = self._scale_limit(FINAL_OVERDUE_LIMIT if is_final else OVERDUE_LIMIT)
+        for source in self._sources.values():
+            for index, request_seconds in source.request_times.items():
+                if now_seconds - request_seconds < limit_seconds:
+                    break
+                if not source.overdue >> index & 1:
+                    source.overdue |= 1 << index
+                    self._requested &= ~(1 << index)
+
+    def plan_requests(self, now_seconds: float, max_count: int) -> dict[SourceT, int]:
+        """Return the mask to request from each source, at most `max_count` chunks in all."""
+        needed = self.missing & ~self._requested
+        offered = offered_twice = 0
+        candidates = []
+        for key, source in self._sources.items():
+            if source.overdue:
+                continue
+            if not source.is_fallback:
+                offered_twice |= offered & source.offered
+                offered |= source.offered
+            if len(source.request_times) + 1 <= source.window and source.offered & needed:
+                candidates.append((key, source))
+        fallback_needed = ~offered if self._is_idle(now_seconds) else 0
+        self._generator.shuffle(candidates)
+        requests: dict[SourceT, int] = {}
+        # Sources take turns, so that a few chunks spread over many sources.
+        for key, source in candidates:
+            useful = source.offered & needed & (fallback_needed if source.is_fallback else -1)
+            if not useful:
+                continue
+            if max_count <= 0:
+                break
+            index = self._choose_index(useful & ~offered_twice or useful)
+            max_count -= 1
+            needed &= ~(1 << index)
+            self._requested |= 1 << index
+            source.request_times[index] = now_seconds
+            requests[key] = requests.get(key, 0) | 1 << index
+            if len(source.request_times) + 1 <= source.window:
+                candidates.append((key, source))
+        return requests
+
+    def _choose_index(self, mask: int) -> int:
+        """Pick at random, so that a source's receivers take different chunks and can trade them."""
+        start = self._generator.randrange(get_lowest_index(mask), mask.bit_length())
+        return start + get_lowest_index(mask >> start)
+
+    def _record_latency(self, source: _Source, latency_seconds: float) -> None:
+        """Grow the window while it adds no queueing delay, as TCP Vegas does."""
+        self._latency_seconds += (latency_seconds - self._latency_seconds) / 8
+        source.min_latency_seconds = min(source.min_latency_seconds, latency_seconds)
+        queued_count = source.window * (1 - source.min_latency_seconds / max(latency_seconds, 1e-9))
+        if queued_count > 1:
+            source.window = max(source.window - 0.5, MIN_WINDOW)
+        elif len(source.request_times) + 1 > source.window:
+            source.window = min(source.window + 0.5, MAX_WINDOW)
+
+    def _finish_request(self, source: _Source, index: int) -> None:
+        del source.request_times[index]
+        if source.overdue >> index & 1:
+            source.overdue &= ~(1 << index)
+        else:
+            self._requested &= ~(1 << index)
+
+    def _scale_limit(self, limit: tuple[float, float]) -> float:
+        return max(limit[0], limit[1] * self._latency_seconds)
+
+    def _is_idle(self, now_seconds: float) -> bool:
+        return now_seconds - self._activity_seconds > self._scale_limit(FALLBACK_IDLE_LIMIT)

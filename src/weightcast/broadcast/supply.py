@@ -1,0 +1,158 @@
+"""The sending half of one version's transfer: offers, requested chunks and seeding."""
+
+import asyncio
+import time
+
+from weightcast.broadcast.chunk_store import ChunkStore
+from weightcast.broadcast.links import Interest, ReceiverLink
+from weightcast.broadcast.masks import iterate_indexes, pack_mask
+from weightcast.broadcast.messages import OfferChunks, RevokeChunks
+from weightcast.broadcast.payload_cache import PayloadCache
+from weightcast.broadcast.seeding import Seeder
+from weightcast.format.encoding import EncodedChunk
+
+# Offers are batched for a fraction of the transfer's age: short transfers need low latency, and
+# long ones need few messages.
+MIN_OFFER_INTERVAL_SECONDS = 0.002
+MAX_OFFER_INTERVAL_SECONDS = 0.02
+OFFER_INTERVAL_AGE_FRACTION = 0.03
+SEED_TICK_SECONDS = 0.05
+
+
+class Supply:
+    def __init__(self, store: ChunkStore, cache: PayloadCache, base_update_id: str | None) -> None:
+        """`base_update_id` is the base of the deltas that this node gets."""
+        self.store = store
+        self.available = 0
+        self._cache = cache
+        self._manifest = store.data.manifest
+        self._base_update_id = base_update_id
+        self._loop = asyncio.get_running_loop()
+        self._receivers: dict[ReceiverLink, Interest] = {}
+        self._fresh_indexes: list[int] = []
+        self._seeders: dict[str, Seeder[ReceiverLink]] = {}
+        self._seed_timer: asyncio.TimerHandle | None = None
+        self._unoffered = 0
+        self._first_chunk_seconds: float | None = None
+        self._next_offer_seconds = 0.0
+
+    @property
+    def pushed_count(self) -> int:
+        return max((seeder.pushed_count for seeder in self._seeders.values()), default=0)
+
+    def add_receiver(self, link: ReceiverLink, interest: Interest) -> None:
+        self.remove_receiver(link)
+        self._receivers[link] = interest
+        self._offer_chunks(link, self.available)
+        self._send_pending(link, interest)
+        # A receiver without the base would spread raw chunks where deltas suffice.
+        has_base = self._manifest.base_update_id in (None, interest.base_update_id)
+        if link.seed_group is not None and has_base:
+            self._seeders.setdefault(link.seed_group, Seeder(self._fresh_indexes)).add_receiver(
+                link
+            )
+            self._push_chunks()
+
+    def remove_receiver(self, link: ReceiverLink) -> None:
+        if self._receivers.pop(link, None) is not None:
+            link.pipe.cancel_chunks(self.store, -1)
+            for seeder in self._seeders.values():
+                seeder.remove_receiver(link)
+            self._push_chunks()
+
+    def add_complete_version(self, fresh_indexes: range) -> None:
+        self.available = (1 << self.store.data.layout.chunk_count) - 1
+        self._fresh_indexes += fresh_indexes
+
+    def add_chunk(self, index: int, chunk: EncodedChunk, *, is_fresh: bool) -> None:
+        """Make a verified chunk available. A fresh one is this node's to seed."""
+        self._cache.add_chunk(self._manifest, index, chunk, self._base_update_id)
+        self.available |= 1 << index
+        if is_fresh:
+            self._fresh_indexes.append(index)
+            self._push_chunks()
+        for link, interest in self._receivers.items():
+            if interest.pending:
+                self._send_pending(link, interest)
+        if not self._unoffered:
+            self._loop.call_later(self._next_offer_seconds - time.monotonic(), self._flush_offers)
+        self._unoffered |= 1 << index
+
+    def remove_chunks(self, mask: int) -> None:
+        revocation = RevokeChunks(self._manifest.update_id, pack_mask(mask & self.available))
+        self.available &= ~mask
+        for link in self._receivers:
+            link.connection.send(revocation)
+            link.pipe.cancel_chunks(self.store, mask)
+
+    def reoffer_chunk(self, link: ReceiverLink, index: int) -> None:
+        if link in self._receivers:
+            self._offer_chunks(link, self.available & 1 << index)
+
+    def handle_request(self, link: ReceiverLink, mask: int, *, is_raw_required: bool) -> None:
+        interest = self._receivers[link]
+        if is_raw_required:
+            for index in iterate_indexes(mask & self.available):
+                link.pipe.enqueue_chunk(self.store, index, None, is_pushed=False)
+        else:
+            interest.pending |= mask
+            self._send_pending(link, interest)
+
+    def handle_acknowledgement(self, link: ReceiverLink, mask: int) -> None:
+        if (seeder := self._seeders.get(link.seed_group or "")) is not None:
+            for index in iterate_indexes(mask):
+                seeder.handle_acknowledgement(link, index, time.monotonic())
+            self._push_chunks()
+
+    def close(self) -> None:
+        self.remove_chunks(-1)
+        self._receivers.clear()
+        self._seeders.clear()
+
+    def _send_pending(self, link: ReceiverLink, interest: Interest) -> None:
+        if sendable := interest.pending & self.available:
+            interest.pending &= ~sendable
+            for index in iterate_indexes(sendable):
+                self._send_chunk(link, index, is_pushed=False)
+
+    def _send_chunk(self, link: ReceiverLink, index: int, *, is_pushed: bool) -> None:
+        chunk = self._cache.find_chunk(
+            self._manifest.update_id,
+            index,
+            self._receivers[link].base_update_id,
+            self.store.data.layout.locate_chunk(index).length,
+        )
+        link.pipe.enqueue_chunk(self.store, index, chunk, is_pushed=is_pushed)
+
+    def _flush_offers(self) -> None:
+        now_seconds = time.monotonic()
+        self._first_chunk_seconds = self._first_chunk_seconds or now_seconds
+        interval_seconds = (now_seconds - self._first_chunk_seconds) * OFFER_INTERVAL_AGE_FRACTION
+        self._next_offer_seconds = now_seconds + min(
+            max(interval_seconds, MIN_OFFER_INTERVAL_SECONDS), MAX_OFFER_INTERVAL_SECONDS
+        )
+        mask, self._unoffered = self._unoffered & self.available, 0
+        for link in self._receivers:
+            self._offer_chunks(link, mask)
+
+    def _offer_chunks(self, link: ReceiverLink, mask: int) -> None:
+        if not mask:
+            return
+        delta_base = self._manifest.base_update_id
+        lacks_deltas = self._base_update_id != delta_base
+        wants_deltas = delta_base is not None and self._receivers[link].base_update_id == delta_base
+        is_fallback = link.is_fallback or (lacks_deltas and wants_deltas)
+        link.connection.send(OfferChunks(self._manifest.update_id, pack_mask(mask), is_fallback))
+
+    def _push_chunks(self) -> None:
+        for seeder in self._seeders.values():
+            for link, index in seeder.plan_pushes(time.monotonic()):
+                self._send_chunk(link, index, is_pushed=True)
+            if self._seed_timer is None and seeder.is_waiting:
+                self._seed_timer = self._loop.call_later(SEED_TICK_SECONDS, self._check_seeders)
+
+    def _check_seeders(self) -> None:
+        self._seed_timer = None
+        for seeder in self._seeders.values():
+            seeder.handle_tick(time.monotonic())
+        self._push_chunks()

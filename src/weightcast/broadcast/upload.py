@@ -1,0 +1,28 @@
+"""A publisher's handle on a version whose chunks are still being encoded."""
+
+import asyncio
+import functools
+
+from weightcast.broadcast.supply import Supply
+from weightcast.format.encoding import EncodedChunk
+
+
+class Upload:
+    def __init__(self, supply: Supply) -> None:
+        self._supply = supply
+        self._loop = asyncio.get_running_loop()
+        self._added_count = 0
+
+    @property
+    def backlog_count(self) -> int:
+        """The number of chunks that were added and that no origin has had room for yet."""
+        return self._added_count - self._supply.pushed_count
+
+    def add_chunk(self, index: int, chunk: EncodedChunk) -> None:
+        """Call from any thread, once the chunk's content and digest are in place."""
+        self._loop.call_soon_threadsafe(functools.partial(self._add_chunk, index, chunk))
+
+    def _add_chunk(self, index: int, chunk: EncodedChunk) -> None:
+        if not self._supply.store.is_closed:
+            self._added_count += 1
+            self._supply.add_chunk(index, chunk, is_fresh=True)
