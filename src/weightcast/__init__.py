@@ -12,11 +12,25 @@ if TYPE_CHECKING:
     from weightcast.config import TlsConfig as TlsConfig
     from weightcast.gateway.client import Client as Client
     from weightcast.gateway.client import Completion as Completion
+    from weightcast.publisher.publisher import Publisher as Publisher
+    from weightcast.publisher.request import PublishedVersion as PublishedVersion
+    from weightcast.publisher.tensors import RawTensor as RawTensor
+    from weightcast.versions.local import LocalVersions as LocalVersions
+    from weightcast.versions.pin import Eviction as Eviction
+    from weightcast.versions.pin import VersionPin as VersionPin
+    from weightcast.versions.tensors import TensorView as TensorView
 
 # Exported name -> defining module. Each entry also has an import above, for type checkers.
 _EXPORT_MODULES = {
+    "Eviction": "weightcast.versions.pin",
+    "LocalVersions": "weightcast.versions.local",
+    "TensorView": "weightcast.versions.tensors",
+    "VersionPin": "weightcast.versions.pin",
     "Client": "weightcast.gateway.client",
     "Completion": "weightcast.gateway.client",
+    "PublishedVersion": "weightcast.publisher.request",
+    "Publisher": "weightcast.publisher.publisher",
+    "RawTensor": "weightcast.publisher.tensors",
     "TlsConfig": "weightcast.config",
 }
 

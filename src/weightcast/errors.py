@@ -95,3 +95,13 @@ class HeadChangedError(WeightcastError):
 
 class InvalidMetadataError(WeightcastError):
     """The metadata or the request_id of a publish cannot be stored in the log."""
+
+
+class PinRevokedError(RequestAbortedError):
+    """The host has reused a pinned version's slot. Discard what was computed since `check()`."""
+
+    default_code = "version_evicted"
+
+
+class RequestConflictError(WeightcastError):
+    """The request_id has already published other content."""

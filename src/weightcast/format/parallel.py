@@ -1,5 +1,6 @@
 """The process-wide thread pool for copying, hashing and coding, which all release the GIL."""
 
+import contextlib
 import os
 import threading
 from collections.abc import Callable, Iterable
@@ -51,8 +52,9 @@ def run_in_parallel(function: Callable[[ItemT], object], items: Iterable[ItemT])
 
     futures = []
     try:
-        for _ in range(min(get_thread_count(), len(pending_items)) - 1):
-            futures.append(get_thread_pool().submit(process_items))
+        with contextlib.suppress(RuntimeError):  # The pool refuses work at interpreter exit.
+            for _ in range(min(get_thread_count(), len(pending_items)) - 1):
+                futures.append(get_thread_pool().submit(process_items))
         process_items()
     finally:
         started_futures = [future for future in futures if not future.cancel()]

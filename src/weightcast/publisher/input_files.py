@@ -16,6 +16,7 @@ from weightcast.format.safetensors import (
 from weightcast.publisher.source import FileSegment, MemorySegment, SourceFile, read_segment
 from weightcast.runtime import raise_descriptor_limit
 
+_WEIGHT_SUFFIXES = (SAFETENSORS_SUFFIX, ".index.json", ".bin", ".gguf", ".onnx", ".pt", ".pth")
 _MANY_FILES_COUNT = 64  # Each file takes five descriptors: its own, and two for each snapshot.
 
 
@@ -25,12 +26,14 @@ class InputFiles:
     def __init__(self) -> None:
         self._opened: dict[int, tuple[Path, os.stat_result]] = {}
 
-    def open_path(self, path: Path) -> list[SourceFile]:
+    def open_path(self, path: Path, *, skips_weights: bool = False) -> list[SourceFile]:
         """Return the file at `path`, or every file below it. Follows symbolic links."""
-        files = []
+        files: list[SourceFile] = []
         try:
             entries = _walk_directory(path, "", ()) if path.is_dir() else [(path.name, path)]
             for name, file_path in entries:
+                if skips_weights and name.endswith(_WEIGHT_SUFFIXES):
+                    continue
                 if len(files) == MAX_FILE_COUNT:
                     raise LimitExceededError(f"{path} has more than {MAX_FILE_COUNT} files")
                 files.append(self._open_file(name, file_path))

@@ -56,7 +56,7 @@ def iterate_named_tensors(weights: Any) -> Iterator[tuple[Any, Any]]:
             f"weights has type {type(weights).__name__}; expected a path, a mapping from name to "
             "tensor, or an iterable of (name, tensor)"
         )
-    names = set()
+    names: set[str] = set()
     for pair in pairs:
         if not isinstance(pair, tuple | list) or len(pair) != 2 or not isinstance(pair[0], str):
             first_type = type(pair[0] if isinstance(pair, tuple) and pair else pair).__name__

@@ -26,6 +26,10 @@ def _format_list(items: Iterable[str], total_count: int) -> str:
     return f"{listed} and {hidden_count} more" if hidden_count > 0 else listed
 
 
+def _format_type(dtype: str, shape: tuple[int, ...]) -> str:
+    return f"{dtype}{list(shape)}"
+
+
 def check_schema(schema: Schema, head_schema: Schema, head_version: int) -> None:
     """Raise SchemaChangeError, naming the tensors, unless the schemas are equal."""
     if schema == head_schema:
@@ -34,9 +38,9 @@ def check_schema(schema: Schema, head_schema: Schema, head_version: int) -> None
         "missing": [name for name in head_schema if name not in schema],
         "unexpected": [name for name in schema if name not in head_schema],
         "changed": [
-            f"{name} from {head_schema[name][0]}{list(head_schema[name][1])} to {dtype}{list(shape)}"
-            for name, (dtype, shape) in schema.items()
-            if head_schema.get(name, (dtype, shape)) != (dtype, shape)
+            f"{name} from {_format_type(*head_schema[name])} to {_format_type(*tensor_type)}"
+            for name, tensor_type in schema.items()
+            if head_schema.get(name, tensor_type) != tensor_type
         ],
     }
     summary = "; ".join(

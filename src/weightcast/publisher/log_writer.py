@@ -1,0 +1,109 @@
+"""A publisher's use of the manifest log: retries, the schema check, its epoch, and the commit."""
+
+import contextlib
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from weightcast.archive.reader import ArchiveReader
+from weightcast.errors import HeadChangedError, PublisherFencedError, RequestConflictError
+from weightcast.format.safetensors import Schema
+from weightcast.log.client import LogClient
+from weightcast.log.entry import LogEntry
+from weightcast.publisher.request import PublishRequest
+from weightcast.publisher.validation import check_schema
+from weightcast.transport.persistent import OriginConnections
+
+
+class LogState(NamedTuple):
+    head: LogEntry | None
+    existing_entry: LogEntry | None  # The entry that already has the request's ID.
+    epoch: int  # 0 until the first valid publish.
+
+
+def check_retry_digest(entry: LogEntry, digest: str) -> None:
+    """Raise unless the earlier publish with the same request_id had the same content."""
+    if entry.digest != digest:
+        raise RequestConflictError(
+            f"request_id={entry.request_id!r} already published version {entry.version} with "
+            f"digest={entry.digest}, but these weights have digest={digest}"
+        )
+
+
+class LogWriter:
+    def __init__(self, origins: OriginConnections) -> None:
+        self._log = LogClient(origins)
+        self._archive = ArchiveReader(origins)
+        self._epoch = 0
+        self._fenced_message: str | None = None
+        self._schemas_by_digest: dict[str, Schema] = {}  # Holds the head's alone.
+
+    async def prepare(self, request: PublishRequest, schema: Schema) -> LogState:
+        """Check the request against the log. The first valid one fences all older publishers."""
+        state = await self._read_and_check(request, schema)
+        if state.existing_entry is not None:
+            return state
+        if self._fenced_message is not None:
+            raise PublisherFencedError(self._fenced_message)
+        if self._epoch:
+            return state
+        self._epoch = await self._log.acquire_epoch(timeout_seconds=request.remaining_seconds)
+        # Taking the epoch resolves any undecided entry, which may move the head.
+        return await self._read_and_check(request, schema)
+
+    async def commit(
+        self,
+        request: PublishRequest,
+        schema: Schema,
+        head: LogEntry | None,
+        update_id: str,
+        digest: str,
+    ) -> LogEntry:
+        """Append the entry of a durable upload, or return the one that has the request's ID."""
+        while True:
+            try:
+                entry = await self._log.append(
+                    epoch=self._epoch,
+                    expected_head=head,
+                    digest=digest,
+                    update_id=update_id,
+                    request_id=request.request_id,
+                    metadata=request.metadata,
+                    timeout_seconds=request.remaining_seconds,
+                )
+            except HeadChangedError:  # An earlier publish with an unknown outcome succeeded.
+                head = (await self._read_and_check(request, schema)).head
+                continue
+            check_retry_digest(entry, digest)
+            self._schemas_by_digest = {digest: schema}
+            return entry
+
+    @contextlib.contextmanager
+    def record_fencing(self) -> Iterator[None]:
+        """Make a PublisherFencedError permanent, so that later publishes upload nothing."""
+        try:
+            yield
+        except PublisherFencedError as error:
+            self._fenced_message = str(error)
+            raise
+
+    async def _read_and_check(self, request: PublishRequest, schema: Schema) -> LogState:
+        head = await self._log.read_head(timeout_seconds=request.read_timeout_seconds)
+        if head is not None and request.may_be_retry:
+            existing_entry = await self._log.find_request(
+                request.request_id, timeout_seconds=request.read_timeout_seconds
+            )
+            if existing_entry is not None:
+                return LogState(head, existing_entry, self._epoch)
+        if head is not None and head.publisher_epoch > self._epoch > 0:
+            raise PublisherFencedError(
+                f"a newer publisher (epoch={head.publisher_epoch}) has published version "
+                f"{head.version}; this one has epoch={self._epoch}"
+            )
+        if head is not None and not request.allow_schema_change:
+            if head.digest not in self._schemas_by_digest:
+                head_schema = await self._archive.read_schema(
+                    head.update_id, timeout_seconds=request.remaining_seconds
+                )
+                self._schemas_by_digest = {head.digest: head_schema}
+            check_schema(schema, self._schemas_by_digest[head.digest], head.version)
+        return LogState(head, None, self._epoch)

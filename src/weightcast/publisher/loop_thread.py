@@ -1,0 +1,48 @@
+"""A private event loop, so that the synchronous API works whether or not the caller runs one."""
+
+import asyncio
+import threading
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
+
+import uvloop
+
+ResultT = TypeVar("ResultT")
+
+STOP_TIMEOUT_SECONDS = 10.0
+
+
+class LoopThread:
+    def __init__(self) -> None:
+        self._loop = uvloop.new_event_loop()
+        self._stop = asyncio.Event()
+        self._thread = threading.Thread(target=self._run_loop, name="weightcast-loop", daemon=True)
+        self._thread.start()
+
+    def run(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+        """Wait for `coroutine`, which has its own timeout. KeyboardInterrupt cancels it."""
+        future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()
+
+    def call(self, function: Callable[[], ResultT]) -> ResultT:
+        """Call `function` on the loop and wait for its result."""
+
+        async def call_function() -> ResultT:
+            return function()
+
+        return self.run(call_function())
+
+    def call_soon(self, function: Callable[..., object], *arguments: object) -> None:
+        self._loop.call_soon_threadsafe(function, *arguments)
+
+    def close(self) -> None:
+        """Cancel the remaining tasks and stop the loop."""
+        self.call_soon(self._stop.set)
+        self._thread.join(STOP_TIMEOUT_SECONDS)
+
+    def _run_loop(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(self._stop.wait())

@@ -1,0 +1,123 @@
+"""One upload's control messages to every origin, repeated until a majority has stored it."""
+
+import asyncio
+
+from weightcast.archive.messages import AbortUpload, BeginUpload, FinishUpload
+from weightcast.broadcast.node import BroadcastNode
+from weightcast.errors import (
+    AuthenticationError,
+    ConnectionFailedError,
+    NotReadyError,
+    OperationTimeoutError,
+    PublisherFencedError,
+    VersionUnavailableError,
+    WeightcastError,
+)
+from weightcast.format.version_data import VersionData
+from weightcast.publisher.request import PublishRequest
+from weightcast.runtime import wait_for_event
+from weightcast.transport.connection import Empty
+from weightcast.transport.persistent import OriginConnections, PersistentConnection
+
+RETRY_DELAY_SECONDS = 0.1
+_TRANSIENT_ERRORS = (
+    ConnectionFailedError,
+    NotReadyError,
+    OperationTimeoutError,
+    VersionUnavailableError,  # The origin restarted and forgot the upload.
+)
+
+
+class OriginUpload:
+    """Offers the chunks of `data` to the origins. Create and close it on the event loop."""
+
+    def __init__(self, origins: OriginConnections, node: BroadcastNode, data: VersionData) -> None:
+        self._origins = origins
+        self._node = node
+        self._manifest = data.manifest
+        self.chunks = node.start_upload(data)
+        self.failure: WeightcastError | None = None  # Set once a majority is impossible.
+        self._digest = ""
+        self._has_digest = asyncio.Event()
+        self._is_decided = asyncio.Event()
+        self._stored_count = 0
+        self._refusal_count = 0
+        self._causes = {origin.address: "the transfer has not finished" for origin in origins}
+        self._tasks: list[asyncio.Task[None]] = []
+
+    def begin(self, epoch: int, request: PublishRequest) -> None:
+        """Tell the origins to pull the chunks."""
+        begin_message = BeginUpload(self._manifest, epoch)
+        self._tasks = [
+            asyncio.create_task(self._store_on_origin(origin, begin_message, request))
+            for origin in self._origins
+        ]
+
+    def set_digest(self, digest: str) -> None:
+        self._digest = digest
+        self._has_digest.set()
+
+    def describe_origins(self) -> str:
+        """Return why each origin that has not stored the upload has not."""
+        causes = {
+            origin.address: (origin.connection is None and origin.last_error) or cause
+            for origin in self._origins
+            if (cause := self._causes.get(origin.address))
+        }
+        return "; ".join(f"origin {address}: {cause}" for address, cause in causes.items())
+
+    async def wait_until_durable(self, request: PublishRequest) -> None:
+        if not await wait_for_event(self._is_decided, request.remaining_seconds):
+            raise request.make_timeout_error(self.describe_origins())
+        if self.failure is not None:
+            raise self.failure
+
+    def abort(self) -> None:
+        """Tell the origins that no entry will ever name this upload."""
+        for task in self._tasks:
+            task.cancel()
+        for origin in self._origins if self._tasks else ():
+            origin.send(AbortUpload(self._manifest.update_id))
+
+    async def close(self) -> None:
+        """Stop serving. Origins that are behind then pull from the others."""
+        for task in self._tasks:
+            task.cancel()
+        await self._node.withdraw(self._manifest.update_id)
+
+    async def _store_on_origin(
+        self, origin: PersistentConnection, begin_message: BeginUpload, request: PublishRequest
+    ) -> None:
+        while request.remaining_seconds:
+            try:
+                await origin.call(begin_message, Empty, timeout_seconds=request.remaining_seconds)
+                if not await wait_for_event(self._has_digest, request.remaining_seconds):
+                    return
+                finish_message = FinishUpload(self._manifest.update_id, self._digest)
+                await origin.call(finish_message, Empty, timeout_seconds=request.remaining_seconds)
+            except WeightcastError as error:
+                if request.remaining_seconds > RETRY_DELAY_SECONDS:
+                    self._causes[origin.address] = str(error)
+                is_transient = isinstance(error, _TRANSIENT_ERRORS)
+                if not is_transient or isinstance(error, AuthenticationError):
+                    self._record_refusal(error)
+                    return
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+            else:
+                del self._causes[origin.address]
+                self._stored_count += 1
+                if self._stored_count == self._origins.config.majority_count:
+                    self._is_decided.set()
+                return
+
+    def _record_refusal(self, error: WeightcastError) -> None:
+        self._refusal_count += 1
+        if self._is_decided.is_set():
+            return
+        if isinstance(error, PublisherFencedError):
+            self.failure = error
+        elif len(self._origins) - self._refusal_count < self._origins.config.majority_count:
+            self.failure = type(error)(f"nothing was published: {self.describe_origins()}")
+        else:
+            return
+        self._is_decided.set()

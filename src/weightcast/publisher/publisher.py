@@ -1,0 +1,165 @@
+"""The learner's API."""
+
+import contextlib
+import os
+import threading
+from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import Future
+from typing import Any, Self
+
+from weightcast.config import TlsConfig, load_config
+from weightcast.errors import ConfigurationError
+from weightcast.format.file_pool import FilePool
+from weightcast.publisher.input_files import InputFiles
+from weightcast.publisher.request import PublishedVersion, PublishRequest
+from weightcast.publisher.session import PublishSession
+from weightcast.publisher.snapshot import Snapshot, open_source
+from weightcast.publisher.spool import Spool
+
+PathLike = str | os.PathLike[str]
+Weights = PathLike | Mapping[str, Any] | Iterable[tuple[str, Any]]
+
+
+class Publisher:
+    """Publishes versions, one at a time, from any thread. Keep one for the whole training run.
+
+        with weightcast.Publisher() as publisher:
+            published = publisher.publish(model.state_dict(), metadata={"step": 120})
+
+    Arguments override the `WEIGHTCAST_*` environment variables. It holds two copies of the
+    weights: in memory, or for an iterator in `spool_directory` (default: the temporary directory).
+    """
+
+    def __init__(
+        self,
+        origins: str | Sequence[str] | None = None,
+        *,
+        publish_token: str | None = None,
+        fleet_token: str | None = None,
+        tls: TlsConfig | None = None,
+        spool_directory: PathLike | None = None,
+    ) -> None:
+        config = load_config(origins, publish_token=publish_token, fleet_token=fleet_token, tls=tls)
+        if spool_directory is not None and not os.path.isdir(spool_directory):
+            raise ConfigurationError(f"spool_directory={spool_directory} is not a directory")
+        self._session = PublishSession(config)
+        self._spool = Spool(None if spool_directory is None else os.fspath(spool_directory))
+        self._memory_pool = FilePool()
+        self._spool_pool = FilePool(create_file=self._spool.create_mapped_file)
+        self._publish_lock = threading.Lock()  # Held from the snapshot until the outcome.
+        self._process_id = os.getpid()
+        self._is_closed = False
+
+    @property
+    def uploaded_bytes(self) -> int:
+        """The bytes of chunks sent to the origins so far, over all publishes."""
+        return self._session.uploaded_bytes
+
+    def get_uploaded_fraction(self) -> float:
+        """Return how much of the publish in progress the origins have taken, from 0 to 1."""
+        return self._session.get_uploaded_fraction()
+
+    def publish(
+        self,
+        weights: Weights,
+        metadata: Mapping[str, Any] | None = None,
+        *,
+        allow_schema_change: bool = False,
+        timeout_seconds: float | None = None,
+        request_id: str | None = None,
+        extra_files: PathLike | None = None,
+    ) -> PublishedVersion:
+        """Return once a majority of the origins has stored the version durably.
+
+        `weights` is a path, or a mapping or iterable of name and tensor; it must not change until
+        this returns. `extra_files` is a directory whose files other than weights, such as a
+        configuration and a tokenizer, join the version. Every error but PublishOutcomeUnknownError
+        means that this call published nothing; a retry with the same `request_id` publishes once.
+        """
+        request = PublishRequest(metadata, allow_schema_change, timeout_seconds, request_id)
+        snapshot = self._start_publish(weights, extra_files, request, copies_now=False)
+        return self._finish_publish(snapshot, request)
+
+    def publish_async(
+        self,
+        weights: Weights,
+        metadata: Mapping[str, Any] | None = None,
+        *,
+        allow_schema_change: bool = False,
+        timeout_seconds: float | None = None,
+        request_id: str | None = None,
+        extra_files: PathLike | None = None,
+    ) -> Future[PublishedVersion]:
+        """Like `publish`, but return as soon as the weights are copied and may change again.
+
+        It first waits for the previous publish. Malformed input raises here; every other error is
+        in the future, which cannot be cancelled.
+        """
+        request = PublishRequest(metadata, allow_schema_change, timeout_seconds, request_id)
+        snapshot = self._start_publish(weights, extra_files, request, copies_now=True)
+        future: Future[PublishedVersion] = Future()
+        future.set_running_or_notify_cancel()
+
+        def finish_publish() -> None:
+            try:
+                published = self._finish_publish(snapshot, request)
+            except BaseException as error:
+                future.set_exception(error)
+            else:
+                future.set_result(published)
+
+        threading.Thread(target=finish_publish, name="weightcast-publish").start()
+        return future
+
+    def close(self) -> None:
+        """Wait for the publish in progress, then free the connections and the copies."""
+        if os.getpid() != self._process_id:
+            return
+        with self._publish_lock:
+            if self._is_closed:
+                return
+            self._is_closed = True
+            self._session.close()
+            self._memory_pool.close()
+            self._spool_pool.close()
+            self._spool.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _start_publish(
+        self,
+        weights: Weights,
+        extra_files: PathLike | None,
+        request: PublishRequest,
+        *,
+        copies_now: bool,
+    ) -> Snapshot:
+        """Take the lock, which `_finish_publish` releases, and snapshot the weights."""
+        if os.getpid() != self._process_id:
+            raise ConfigurationError("a Publisher cannot be used after fork; create a new one")
+        if not self._publish_lock.acquire(timeout=request.remaining_seconds):
+            raise request.make_timeout_error("the previous publish has not finished")
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(self._publish_lock.release)
+            if self._is_closed:
+                raise ConfigurationError("this Publisher is closed")
+            input_files = cleanup.enter_context(contextlib.closing(InputFiles()))
+            source = open_source(weights, extra_files, input_files, self._spool)
+            request.scale_default_timeout(source.total_size)
+            pool = self._spool_pool if source.is_spooled else self._memory_pool
+            snapshot = Snapshot(source, input_files, pool)
+            cleanup.callback(snapshot.release)
+            if copies_now:
+                snapshot.copy_all()
+            cleanup.pop_all()
+        return snapshot
+
+    def _finish_publish(self, snapshot: Snapshot, request: PublishRequest) -> PublishedVersion:
+        try:
+            return PublishedVersion.from_entry(self._session.publish(snapshot, request))
+        finally:
+            self._publish_lock.release()

@@ -1,0 +1,72 @@
+"""What one call to publish asks for, and what it returns."""
+
+import time
+import uuid
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, Self
+
+from weightcast.errors import ConfigurationError, OperationTimeoutError
+from weightcast.log.entry import LogEntry, normalize_metadata, validate_request_id
+
+# Without `timeout_seconds`, a publish may wait out leases and then upload at a slow rate, but an
+# unreachable cluster is reported early.
+DEFAULT_TIMEOUT_SECONDS = 300.0
+DEFAULT_MIN_BYTES_PER_SECOND = 10e6
+DEFAULT_READ_TIMEOUT_SECONDS = 20.0
+
+
+@dataclass(frozen=True)
+class PublishedVersion:
+    version: int
+    digest: str
+    request_id: str
+    metadata: dict[str, Any]
+
+    @classmethod
+    def from_entry(cls, entry: LogEntry) -> Self:
+        return cls(entry.version, entry.digest, entry.request_id, entry.metadata)
+
+
+class PublishRequest:
+    """The validated arguments of one publish. Its timeout starts when it is created."""
+
+    def __init__(
+        self,
+        metadata: Mapping[str, Any] | None,
+        allow_schema_change: bool,
+        timeout_seconds: float | None,
+        request_id: str | None,
+    ) -> None:
+        if timeout_seconds is not None and not (
+            isinstance(timeout_seconds, int | float) and timeout_seconds > 0
+        ):
+            raise ConfigurationError(f"{timeout_seconds=} is not a positive number")
+        self.metadata = normalize_metadata({} if metadata is None else metadata)
+        self.allow_schema_change = allow_schema_change
+        self.may_be_retry = request_id is not None
+        self.request_id = uuid.uuid4().hex if request_id is None else request_id
+        validate_request_id(self.request_id)
+        self._start_time = time.monotonic()
+        self._has_default_timeout = timeout_seconds is None
+        self.timeout_seconds = min(timeout_seconds or DEFAULT_TIMEOUT_SECONDS, 1e9)
+
+    @property
+    def remaining_seconds(self) -> float:
+        return max(0.0, self._start_time + self.timeout_seconds - time.monotonic())
+
+    @property
+    def read_timeout_seconds(self) -> float:
+        """The timeout of a step that neither moves weights nor waits for a lease."""
+        if self._has_default_timeout:
+            return min(self.remaining_seconds, DEFAULT_READ_TIMEOUT_SECONDS)
+        return self.remaining_seconds
+
+    def scale_default_timeout(self, total_size: int) -> None:
+        if self._has_default_timeout:
+            self.timeout_seconds += total_size / DEFAULT_MIN_BYTES_PER_SECOND
+
+    def make_timeout_error(self, cause: str) -> OperationTimeoutError:
+        return OperationTimeoutError(
+            f"nothing was published within timeout_seconds={self.timeout_seconds:g}: {cause}"
+        )
