@@ -1,6 +1,7 @@
 """Settings that every process shares: the origin list, the three secrets and TLS."""
 
 import os
+import socket
 import ssl
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -25,6 +26,14 @@ def parse_address(address: str) -> tuple[str, int]:
     if not (separator and port.isdecimal() and 0 < int(port) < 65536):
         raise ConfigurationError(f"address {address!r} is not HOST:PORT with a port of 1 to 65535")
     return host.strip("[]") or "127.0.0.1", int(port)
+
+
+def select_advertised_address(listen_address: str, advertised_address: str | None) -> str:
+    """Return the address that peers dial. On a wildcard address, that is this host's name."""
+    host, port = parse_address(advertised_address or listen_address)
+    if host in ("0.0.0.0", "::"):
+        return f"{socket.gethostname()}:{port}"
+    return advertised_address or listen_address
 
 
 @dataclass(frozen=True)

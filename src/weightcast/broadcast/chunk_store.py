@@ -91,12 +91,14 @@ class ChunkStore:
         """Check the content that the writer of a claimed chunk has put in the files."""
         if hash_chunk(self.data.get_chunk(index)) != digest:
             raise ChecksumMismatchError(f"chunk {index=} does not match digest={digest.hex()}")
+        if not self._is_trusted(index, digest):
+            raise ChecksumMismatchError(f"chunk {index=} is not the committed content")
+        self.data.set_chunk_digest(index, digest)
         if self._on_chunk is not None:
             self._on_chunk(index, chunk)
         with self._condition:
             if not self._is_trusted(index, digest):
-                raise ChecksumMismatchError(f"chunk {index=} is not the committed content")
-            self.data.set_chunk_digest(index, digest)
+                raise ChecksumMismatchError(f"the trusted digest of chunk {index=} has changed")
             self._is_verified[index] = True
 
     def is_verified(self, index: int) -> bool:

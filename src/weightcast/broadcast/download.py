@@ -3,7 +3,7 @@
 import asyncio
 import random
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from weightcast.broadcast.links import SourceLink
 from weightcast.broadcast.masks import pack_mask
@@ -31,6 +31,7 @@ class Download:
         """`sources` is a live view of the node's source links."""
         self.store = supply.store
         self.progress_seconds = time.monotonic()  # When the last new chunk arrived.
+        self.on_complete: Callable[[], object] | None = None
         self._supply = supply
         self._sources = sources
         self._update_id = self.store.data.update_id
@@ -98,7 +99,7 @@ class Download:
             self._schedule_planning()
 
     def handle_arrival(self, link: SourceLink, arrival: Arrival) -> None:
-        schedule, index = self._schedule, arrival.index
+        schedule, index = self._schedule, arrival.chunk_index
         if schedule is None:
             return
         bit = 1 << index
@@ -117,6 +118,8 @@ class Download:
                 self._schedule_planning()
             else:
                 self.stop()
+                if self.on_complete is not None:
+                    self.on_complete()
 
     def stop(self) -> None:
         if self._schedule is not None:

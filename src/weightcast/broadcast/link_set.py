@@ -72,9 +72,8 @@ class LinkSet:
     def close(self) -> None:
         for dialer in self._dialers.values():
             dialer.close()
-        for link in [*self.sources.values(), *self.receivers.values()]:
-            link.connection.close()
-            link.pipe.interrupt()
+        for connection in [*self.sources, *self.receivers]:
+            connection.close()
 
     def accept_link(self, server: Server, connection: Connection, message: OpenLink) -> BulkTicket:
         if connection in self.sources or connection in self.receivers:

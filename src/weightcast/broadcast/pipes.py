@@ -29,7 +29,7 @@ _ENCODINGS = list(Encoding)
 
 class Arrival(NamedTuple):
     store: ChunkStore
-    index: int
+    chunk_index: int
     is_pushed: bool
     payload_length: int
     chunk: EncodedChunk | None  # None for a duplicate or a failure.

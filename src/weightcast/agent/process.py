@@ -1,0 +1,70 @@
+"""The agent process: one per host. It relays chunks and owns the host's version slots."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from weightcast.agent.fleet_reporter import FleetReporter
+from weightcast.agent.host import Host
+from weightcast.agent.log_follower import LogFollower
+from weightcast.agent.updater import Updater
+from weightcast.broadcast.node import BroadcastNode, NodeKind
+from weightcast.config import ClusterConfig
+from weightcast.log.entry import LogEntry
+from weightcast.runtime import run_until_stopped
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role, Router
+from weightcast.transport.server import HttpResponse, Server
+
+logger = logging.getLogger(__name__)
+
+
+async def serve_agent(
+    config: ClusterConfig,
+    listen_address: str,
+    advertised_address: str,
+    data_directory: Path,
+    max_resident_versions: int,
+    zone: str,
+    stop: asyncio.Event,
+) -> None:
+    node = BroadcastNode(config, NodeKind.AGENT, advertised_address, zone)
+    host = Host(data_directory, max_resident_versions, lambda data: node.withdraw(data.update_id))
+    server = Server(config, listen_address, Router())
+    node.attach(server)
+    server.http_routes["/health"] = lambda: HttpResponse(200, "text/plain", b"ok\n")
+    config.require_origins()
+    try:
+        async with server:
+            stored_versions = await host.open()
+            async with OriginConnections(config, Role.FLEET) as origins:
+                updater = Updater(origins, node, host)
+
+                def handle_head(entry: LogEntry) -> None:
+                    assert follower.settings is not None
+                    host.set_settings(follower.settings)
+                    updater.set_head(entry)
+
+                follower = LogFollower(origins, handle_head, host.set_admission)
+                host.add_lease_callback(follower.set_serving_version)
+                reporter = FleetReporter(
+                    origins,
+                    advertised_address,
+                    zone,
+                    host,
+                    updater.set_sources,
+                    updater.retention.set_plan,
+                    updater.retention.get_failed_reload_versions,
+                )
+                logger.info("agent started: address=%s zone=%r", advertised_address, zone)
+                await run_until_stopped(
+                    stop,
+                    node.run(),
+                    host.run(),
+                    follower.run(),
+                    reporter.run(),
+                    updater.run(stored_versions),
+                    updater.retention.run(),
+                )
+    finally:
+        await host.close()

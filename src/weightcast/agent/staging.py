@@ -1,0 +1,56 @@
+"""Tracks the upload that the origins expect to commit next."""
+
+from collections import OrderedDict
+from collections.abc import Callable
+
+from weightcast.archive.messages import UploadAbandoned, UploadStaged, WatchUploads
+from weightcast.format.manifest import Manifest, validate_manifest
+from weightcast.transport.connection import Connection
+from weightcast.transport.persistent import OriginConnections
+
+REMEMBERED_MANIFEST_COUNT = 16
+
+
+class StagedUploads:
+    """Notices are hints from single origins; only a log entry makes an upload a version."""
+
+    def __init__(self, origins: OriginConnections, on_change: Callable[[], object]) -> None:
+        self.expected: Manifest | None = None
+        self.head_version = 0  # The owner's newest committed version.
+        self._on_change = on_change
+        self._manifests: OrderedDict[str, Manifest] = OrderedDict()
+        self._announcing_origins: set[str] = set()
+        origins.router.add(UploadStaged, self._handle_staged)
+        origins.router.add(UploadAbandoned, self._handle_abandoned)
+        for origin in origins:
+            origin.add_connect_callback(lambda connection: connection.send(WatchUploads()))
+
+    def get_manifest(self, update_id: str) -> Manifest | None:
+        return self._manifests.get(update_id)
+
+    def is_expected(self, update_id: str) -> bool:
+        return self.expected is not None and self.expected.update_id == update_id
+
+    def dismiss(self, update_id: str) -> None:
+        if self.is_expected(update_id):
+            self.expected = None
+            self._on_change()
+
+    def _handle_staged(self, connection: Connection, notice: UploadStaged) -> None:
+        manifest = notice.manifest
+        is_stale = notice.head_version < self.head_version - 1
+        if manifest.update_id not in self._manifests and not is_stale:
+            validate_manifest(manifest)
+            self._manifests[manifest.update_id] = self.expected = manifest
+            if len(self._manifests) > REMEMBERED_MANIFEST_COUNT:
+                self._manifests.popitem(last=False)
+            self._announcing_origins.clear()
+            self._on_change()
+        if self.is_expected(manifest.update_id):
+            self._announcing_origins.add(connection.peer)
+
+    def _handle_abandoned(self, connection: Connection, notice: UploadAbandoned) -> None:
+        if self.is_expected(notice.update_id):
+            self._announcing_origins.discard(connection.peer)
+            if not self._announcing_origins:
+                self.dismiss(notice.update_id)

@@ -1,0 +1,220 @@
+"""Brings a host to the newest version: stage, download, verify against the log, activate."""
+
+import asyncio
+import logging
+import random
+import time
+
+from weightcast.agent.host import Host
+from weightcast.agent.retention import RetentionController
+from weightcast.agent.staging import StagedUploads
+from weightcast.archive.reader import ArchiveReader
+from weightcast.broadcast.node import BroadcastNode, Download
+from weightcast.errors import (
+    ChecksumMismatchError,
+    InsufficientSpaceError,
+    VersionUnavailableError,
+    WeightcastError,
+)
+from weightcast.format.manifest import Manifest
+from weightcast.format.version_data import VersionData
+from weightcast.log.client import LogClient
+from weightcast.log.entry import LogEntry
+from weightcast.runtime import wait_for_event
+from weightcast.transport.persistent import OriginConnections
+
+logger = logging.getLogger(__name__)
+
+POLL_SECONDS = 0.1
+RETRY_SECONDS = 1.0
+LOG_TIMEOUT_SECONDS = 10.0
+# The notice of the next upload can overtake the commit notice of the one being staged.
+SUPERSEDED_GRACE_SECONDS = 0.3
+STAGED_IDLE_SECONDS = 30.0  # Then a staged version that neither progresses nor commits is dropped.
+OUTDATED_IDLE_SECONDS = 1.0  # Then a stalled download yields to a newer version.
+RESCUE_IDLE_SECONDS = (2.0, 4.0)  # Then a stalled download of the head also asks an origin.
+# After this many downloads in a row have yielded, the next is read from the archive, which keeps
+# it however fast versions are published. Seed hosts do so first, and relay it to the others.
+MAX_SEED_YIELD_COUNT = 2
+MAX_YIELD_COUNT = 6
+REMEMBERED_ENTRY_COUNT = 64
+
+
+class Updater:
+    """Works on one version at a time, and always skips to the newest."""
+
+    def __init__(self, origins: OriginConnections, node: BroadcastNode, host: Host) -> None:
+        self.retention = RetentionController(host, self._reload_version)
+        self._origin_addresses = origins.config.origins
+        self._node = node
+        self._host = host
+        self._log = LogClient(origins)
+        self._archive = ArchiveReader(origins)
+        self._changed = asyncio.Event()
+        self._staged = StagedUploads(origins, self._changed.set)
+        self._head: LogEntry | None = None
+        self._recent_entries: dict[str, LogEntry] = {}
+        self._is_seed = False
+        self._yield_count = 0
+        host.add_change_callback(self._changed.set)
+
+    def set_head(self, entry: LogEntry) -> None:
+        self._head = self._recent_entries[entry.update_id] = entry
+        if len(self._recent_entries) > REMEMBERED_ENTRY_COUNT:
+            del self._recent_entries[next(iter(self._recent_entries))]
+        self._staged.head_version = entry.version
+        self._changed.set()
+
+    def set_sources(self, addresses: tuple[str, ...]) -> None:
+        self._is_seed = self._origin_addresses[0] in addresses
+        self._node.set_sources(addresses)
+
+    async def run(self, stored_versions: list[tuple[LogEntry, VersionData]]) -> None:
+        previous_error = ""
+        async with asyncio.TaskGroup() as self._background_tasks:
+            while True:
+                try:
+                    await self._adopt_versions(stored_versions)
+                    await self._advance()
+                    previous_error = ""
+                except (WeightcastError, OSError) as error:
+                    if str(error) != previous_error:
+                        logger.error("cannot update, retrying: error=%r", str(error))
+                    previous_error = str(error)
+                    await asyncio.sleep(RETRY_SECONDS * random.uniform(0.5, 1.0))
+
+    async def _adopt_versions(self, stored_versions: list[tuple[LogEntry, VersionData]]) -> None:
+        """Keep what a previous agent left, if the log confirms it."""
+        while stored_versions:
+            entry, data = stored_versions[0]
+            try:
+                logged = await self._log.read_entry(
+                    entry.version, timeout_seconds=LOG_TIMEOUT_SECONDS
+                )
+            except VersionUnavailableError:
+                logged = None
+            if logged == entry:
+                self._host.adopt(entry)
+                self._node.serve(data)
+            else:
+                await self._host.drop(entry.version)
+            del stored_versions[0]
+
+    async def _advance(self) -> None:
+        self._changed.clear()
+        head, staged = self._head, self._staged.expected
+        if head is not None and head.version > self._host.current_version:
+            if self._host.get_data(head.version) is not None:
+                self._activate(head)
+            elif self._yield_count >= (MAX_SEED_YIELD_COUNT if self._is_seed else MAX_YIELD_COUNT):
+                self._yield_count = 0
+                await self._read_from_archive(head, await self._acquire_committed_slot(head))
+                self._activate(head)
+            else:
+                await self._download_version(await self._acquire_committed_slot(head))
+        elif staged is not None and staged.update_id in self._recent_entries:
+            self._staged.dismiss(staged.update_id)
+        elif staged is not None and (data := await self._acquire_staging_slot(staged)) is not None:
+            await self._download_version(data)
+        else:
+            await wait_for_event(self._changed, RETRY_SECONDS)
+
+    async def _acquire_staging_slot(self, manifest: Manifest) -> VersionData | None:
+        """Staging takes only a free slot, so an upload that never commits aborts nothing."""
+        try:
+            return await self._host.acquire_slot(manifest) if self._host.has_free_slot else None
+        except InsufficientSpaceError:
+            self._staged.dismiss(manifest.update_id)
+            return None
+
+    async def _acquire_committed_slot(self, entry: LogEntry) -> VersionData:
+        manifest = self._staged.get_manifest(entry.update_id)
+        manifest = manifest or await self._archive.read_manifest(entry.update_id)
+        while True:
+            await self.retention.free_slot()
+            if (data := await self._host.acquire_slot(manifest)) is not None:
+                return data
+            await asyncio.sleep(POLL_SECONDS)  # A reload took the slot first.
+
+    async def _download_version(self, data: VersionData) -> None:
+        """Fill `data` and activate it if it turns out to be a committed version."""
+        try:
+            download = self._node.start_download(data, self._select_base(data.manifest))
+            download.on_complete = self._changed.set
+            for attempt in ("unchecked table", "trusted table"):
+                entry = await self._wait_for_content_and_commit(download)
+                if entry is None:
+                    return
+                if data.compute_digest() == entry.digest:
+                    self._host.commit(data, entry)
+                    self._activate(entry)
+                    return
+                logger.error("relays sent other content: version=%d %s", entry.version, attempt)
+                download.require_digests(await self._archive.read_chunk_digests(entry.update_id))
+            raise ChecksumMismatchError(f"update_id={data.update_id} does not match its log entry")
+        finally:
+            self._node.set_rescue_sources(())
+            await self._host.discard(data)  # Does nothing once `data` is committed.
+
+    def _select_base(self, manifest: Manifest) -> VersionData | None:
+        """Return the upload's own base, or else the newest version, for a chain of deltas."""
+        residents = [self._host.get_data(version) for version in self._host.get_versions()]
+        matches = [data for data in residents if data and data.update_id == manifest.base_update_id]
+        return next(reversed(matches or residents), None)
+
+    async def _wait_for_content_and_commit(self, download: Download) -> LogEntry | None:
+        """Return the upload's entry once it is complete and committed, or None to abandon it."""
+        update_id = download.store.data.update_id
+        expected_seconds = time.monotonic()
+        rescue_seconds = commit_seconds = 0.0
+        while True:
+            self._changed.clear()
+            now_seconds = time.monotonic()
+            entry = self._recent_entries.get(update_id)
+            if entry is not None and not download.missing_count:
+                return entry
+            if entry is None:
+                if self._staged.is_expected(update_id) and not self._is_behind():
+                    expected_seconds = now_seconds
+                if now_seconds - expected_seconds > SUPERSEDED_GRACE_SECONDS:
+                    return None
+                if now_seconds - download.progress_seconds > STAGED_IDLE_SECONDS:
+                    self._staged.dismiss(update_id)
+                    return None
+            else:
+                commit_seconds = commit_seconds or now_seconds
+                idle_seconds = now_seconds - max(download.progress_seconds, commit_seconds)
+                if entry is not self._head and idle_seconds > OUTDATED_IDLE_SECONDS:
+                    self._yield_count += 1
+                    return None
+                if min(idle_seconds, now_seconds - rescue_seconds) > random.uniform(
+                    *RESCUE_IDLE_SECONDS
+                ):
+                    rescue_seconds = now_seconds
+                    self._node.set_rescue_sources([random.choice(self._origin_addresses)])
+            await wait_for_event(self._changed, POLL_SECONDS)
+
+    def _is_behind(self) -> bool:
+        return self._head is not None and self._head.version > self._host.current_version
+
+    def _activate(self, entry: LogEntry) -> None:
+        self._host.activate(entry.version)
+        self._yield_count = 0
+        logger.info("activated version=%d", entry.version)
+        if (data := self._host.get_data(entry.version)) is not None:
+            self._background_tasks.create_task(self._host.prepare_free_slot(data.manifest))
+
+    async def _reload_version(self, version: int) -> None:
+        entry = await self._log.read_entry(version, timeout_seconds=LOG_TIMEOUT_SECONDS)
+        manifest = await self._archive.read_manifest(entry.update_id)
+        if self._host.get_data(version) is None and version < self._host.current_version:
+            if (data := await self._host.acquire_slot(manifest)) is not None:
+                await self._read_from_archive(entry, data)
+
+    async def _read_from_archive(self, entry: LogEntry, data: VersionData) -> None:
+        try:
+            await self._archive.read_version(entry, data)
+            self._host.commit(data, entry)
+            self._node.serve(data)
+        finally:
+            await self._host.discard(data)

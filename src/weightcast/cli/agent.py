@@ -1,0 +1,33 @@
+"""`weightcast agent`."""
+
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from weightcast.cli.options import AdvertiseOption, ListenOption, OriginsOption
+
+
+def run_agent(
+    listen: ListenOption,
+    data_directory: Annotated[
+        Path, typer.Option(help="Holds all of this host's weights; normally on tmpfs.")
+    ],
+    origins: OriginsOption = None,
+    advertise: AdvertiseOption = None,
+    max_resident_versions: Annotated[
+        int, typer.Option(min=2, help="Version slots, counting the one being downloaded.")
+    ] = 3,
+    zone: Annotated[str, typer.Option(help="Hosts relay only to hosts of the same zone.")] = "",
+) -> None:
+    """Receive, relay and hold versions for the workers of this host."""
+    from weightcast.agent.process import serve_agent
+    from weightcast.config import load_config, select_advertised_address
+    from weightcast.runtime import run_service
+
+    address = select_advertised_address(listen, advertise)
+    config = load_config(origins)
+    run_service(
+        partial(serve_agent, config, listen, address, data_directory, max_resident_versions, zone)
+    )
