@@ -1,0 +1,354 @@
+"""The versions on one host: slots, activation, admission and eviction, as workers see them."""
+
+import asyncio
+import logging
+import math
+import os
+import uuid
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from weightcast.config import MAX_VERSION_LAG
+from weightcast.errors import ConfigurationError
+from weightcast.format.manifest import Manifest
+from weightcast.format.version_data import VersionData
+from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.runtime import get_boot_seconds, lock_directory, wait_for_event
+from weightcast.versions.admission import AdmissionRecord, write_admission_record
+from weightcast.versions.layout import (
+    ADMISSION_FILE,
+    SLOTS_DIRECTORY,
+    VERSIONS_DIRECTORY,
+    RecordHeader,
+    SlotState,
+)
+from weightcast.versions.link import LinkServer, WorkerReport
+from weightcast.versions.slot import Slot
+from weightcast.versions.slot_pool import SlotPool
+from weightcast.versions.state import HostState, ResidentVersion
+
+logger = logging.getLogger(__name__)
+
+MIN_RESIDENT_VERSIONS = 2  # One serves while the next is downloaded.
+# How long a pin may delay a slot that is needed now. Revocation is safe, so this can be short.
+REVOCATION_GRACE_SECONDS = 0.25
+_EVICTION_POLL_SECONDS = 0.05
+_EXPIRY_POLL_SECONDS = 0.25
+
+
+@dataclass
+class _Resident:
+    slot: Slot
+    entry: LogEntry
+    data: VersionData
+    is_adopted: bool  # False for a recovered version until the agent has checked it in the log.
+    eviction: asyncio.Task[None] | None = None
+    eviction_boot_seconds: float = math.inf
+    revocation_boot_seconds: float = math.inf
+
+
+class Host:
+    """Awaits `release_data(data)` before it reuses the files of `data`."""
+
+    def __init__(
+        self,
+        directory: Path,
+        max_resident_versions: int,
+        release_data: Callable[[VersionData], Awaitable[None]],
+    ) -> None:
+        if max_resident_versions < MIN_RESIDENT_VERSIONS:
+            raise ConfigurationError(
+                f"{max_resident_versions=} is below the minimum of {MIN_RESIDENT_VERSIONS}"
+            )
+        self.max_resident_versions = max_resident_versions
+        self.revocation_count = 0
+        self._directory = directory
+        self._release_data = release_data
+        self._pool = SlotPool(directory, max_resident_versions)
+        self._residents: dict[int, _Resident] = {}
+        self._filling_slots: dict[VersionData, Slot] = {}
+        self._evictions: set[asyncio.Task[None]] = set()
+        self._eviction_wakeup = asyncio.Event()
+        self._record = AdmissionRecord(agent_id=uuid.uuid4().hex)
+        self._refusal_code = "not_ready"  # As last announced to the callbacks.
+        self._highest_activated_version = 0
+        self._lock_descriptor = self._admission_descriptor = -1
+        self._link: LinkServer | None = None
+        self._change_callbacks: list[Callable[[], None]] = []
+        self._lease_callbacks: list[Callable[[int], None]] = []
+
+    async def open(self) -> list[tuple[LogEntry, VersionData]]:
+        """Close admission and return the stored versions whose content matches their entry.
+
+        The caller checks each entry against the log, then calls `adopt` or `drop`.
+        """
+        self._lock_descriptor = lock_directory(self._directory)
+        admission_path = self._directory / ADMISSION_FILE
+        for path in (self._directory / SLOTS_DIRECTORY, self._directory / VERSIONS_DIRECTORY):
+            if not admission_path.exists() and path.is_dir() and any(path.iterdir()):
+                raise ConfigurationError(
+                    f"{path} was not created by an agent, which would delete its content"
+                )
+        try:
+            self._admission_descriptor = os.open(admission_path, os.O_RDWR | os.O_CREAT, 0o644)
+            write_admission_record(self._admission_descriptor, self._record)
+            versions = await asyncio.to_thread(self._pool.recover_versions)
+            self._link = LinkServer(self._directory, self._record.agent_id, self._handle_report)
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot use data directory {self._directory}: {error.strerror}"
+            ) from error
+        for slot, entry, data in versions:
+            self._residents[entry.version] = _Resident(slot, entry, data, is_adopted=False)
+        return [(entry, data) for _, entry, data in reversed(versions)]
+
+    async def run(self) -> None:
+        """Announce the expiry of the admission deadline, until cancelled."""
+        while True:
+            await asyncio.sleep(_EXPIRY_POLL_SECONDS)
+            self._update_record()
+
+    async def close(self) -> None:
+        """Leave the committed versions and the admission deadline in place for the workers."""
+        for eviction in self._evictions:
+            eviction.cancel()
+        await asyncio.gather(*self._evictions, return_exceptions=True)
+        if self._link is not None:
+            self._link.close()
+            self._link = None
+            await asyncio.to_thread(self._pool.close)
+        for descriptor in (self._admission_descriptor, self._lock_descriptor):
+            if descriptor >= 0:
+                os.close(descriptor)
+        self._lock_descriptor = self._admission_descriptor = -1
+
+    def add_change_callback(self, callback: Callable[[], None]) -> None:
+        """Call `callback` whenever `get_state()` may have changed, worker load included."""
+        self._change_callbacks.append(callback)
+
+    def add_lease_callback(self, callback: Callable[[int], None]) -> None:
+        """Call `callback(version)` once no worker can admit a request below `version`."""
+        self._lease_callbacks.append(callback)
+
+    @property
+    def current_version(self) -> int:
+        """0 if there is none."""
+        return self._record.current_version
+
+    @property
+    def has_free_slot(self) -> bool:
+        # On a full file system, an old version has to go even though the bound permits it.
+        is_space_limited = self._pool.is_out_of_space and len(self._residents) > 1
+        return self._pool.has_spare_slot or (self._pool.can_add_slot and not is_space_limited)
+
+    def get_versions(self) -> list[int]:
+        return sorted(version for version, item in self._residents.items() if item.is_adopted)
+
+    def get_data(self, version: int) -> VersionData | None:
+        resident = self._residents.get(version)
+        return resident.data if resident and resident.is_adopted else None
+
+    def get_entry(self, version: int) -> LogEntry | None:
+        resident = self._residents.get(version)
+        return resident.entry if resident and resident.is_adopted else None
+
+    def get_state(self) -> HostState:
+        reports = self._get_reports()
+        pin_counts: Counter[int] = Counter()
+        for report in reports:
+            pin_counts.update(report.pin_counts)
+        refusal_code = self._record.get_refusal_code(get_boot_seconds())
+        return HostState(
+            current_version=self.current_version,
+            is_admitting=not refusal_code,
+            refusal_code=refusal_code,
+            max_resident_versions=self.max_resident_versions,
+            resident_bytes=self._pool.allocated_bytes,
+            versions=tuple(
+                ResidentVersion(
+                    version, pin_counts[version], bool(self._residents[version].eviction)
+                )
+                for version in self.get_versions()
+            ),
+            workers=tuple(report.state for report in reports if report.state is not None),
+        )
+
+    def adopt(self, entry: LogEntry) -> None:
+        self._residents[entry.version].is_adopted = True
+        self._announce_change()
+
+    async def acquire_slot(self, manifest: Manifest) -> VersionData | None:
+        """Return files for `manifest`, with arbitrary content, or None if no slot is free."""
+        try:
+            if (acquired := await self._pool.acquire_slot(manifest)) is None:
+                return None
+            slot, data = acquired
+            self._filling_slots[data] = slot
+            return data
+        finally:
+            self._announce_change()
+
+    async def prepare_free_slot(self, manifest: Manifest) -> None:
+        """Map and prefault a free slot for a version like `manifest`. `acquire_slot` ends this."""
+        await self._pool.prepare_spare_slot(manifest)
+
+    async def discard(self, data: VersionData) -> None:
+        """Free the slot of `data`, unless it has been committed or discarded."""
+        if (slot := self._filling_slots.pop(data, None)) is not None:
+            await asyncio.shield(self._start_eviction_task(self._release_slot(slot, data)))
+
+    def commit(self, data: VersionData, entry: LogEntry) -> None:
+        """Make `data`, which the caller has verified against `entry`, pinnable by number."""
+        assert entry.version not in self._residents, f"{entry.version=} is already resident"
+        slot = self._filling_slots[data]
+        slot.commit(entry)
+        del self._filling_slots[data]
+        self._residents[entry.version] = _Resident(slot, entry, data, is_adopted=True)
+        self._announce_change()
+
+    def activate(self, version: int) -> None:
+        """Direct new requests to `version`. In-flight requests keep their pins."""
+        assert version >= self._highest_activated_version, (
+            f"{version=} is below {self._highest_activated_version=}"
+        )
+        assert self.get_data(version) is not None, f"{version=} is not resident"
+        self._highest_activated_version = version
+        self._update_record(current_version=version)
+
+    def set_admission(self, deadline_boot_seconds: float, refusal_code: str) -> None:
+        """Once this returns, no worker admits a request after the deadline."""
+        self._update_record(deadline_boot_seconds=deadline_boot_seconds, refusal_code=refusal_code)
+
+    def set_settings(self, settings: ClusterSettings) -> None:
+        self._update_record(
+            cluster_id=settings.cluster_id, max_pin_seconds=settings.max_pin_seconds
+        )
+
+    async def evict(self, version: int, window_seconds: float) -> None:
+        """Hand off the requests on `version` within the window and return when its slot is free.
+
+        Requests that cannot move keep the slot until they end, unless `window_seconds` is 0.
+        A second call can shorten the window. Cancelling the caller does not stop the eviction.
+        """
+        grace_seconds = math.inf if window_seconds > 0 else REVOCATION_GRACE_SECONDS
+        await self._remove_version(version, window_seconds, grace_seconds)
+
+    async def drop(self, version: int) -> None:
+        """Remove a version that must not be served, revoking its pins at once."""
+        await self._remove_version(version, window_seconds=0.0, grace_seconds=0.0)
+
+    async def _remove_version(
+        self, version: int, window_seconds: float, grace_seconds: float
+    ) -> None:
+        if (resident := self._residents.get(version)) is None:
+            return
+        deadline = get_boot_seconds() + window_seconds
+        resident.eviction_boot_seconds = min(resident.eviction_boot_seconds, deadline)
+        resident.revocation_boot_seconds = min(
+            resident.revocation_boot_seconds, deadline + grace_seconds
+        )
+        self._eviction_wakeup.set()
+        if resident.eviction is None:
+            resident.eviction = self._start_eviction_task(self._run_eviction(resident))
+            self._announce_change()
+        await asyncio.shield(resident.eviction)
+
+    def _start_eviction_task(self, operation: Awaitable[None]) -> asyncio.Task[None]:
+        task = asyncio.ensure_future(operation)
+        self._evictions.add(task)
+        task.add_done_callback(self._evictions.discard)
+        return task
+
+    async def _run_eviction(self, resident: _Resident) -> None:
+        version, slot = resident.entry.version, resident.slot
+        # A slow engine keeps admitting on this version while it loads the current one.
+        while (
+            self._record.lease_version <= version < self.current_version
+            and any(report.lease_version == version for report in self._get_reports())
+            and get_boot_seconds() < resident.eviction_boot_seconds
+        ):
+            await self._wait_for_eviction_progress()
+        announced_header = None
+        while True:
+            if version == self.current_version:
+                self._update_record(current_version=0)
+            if slot.try_lock_exclusively():
+                break
+            if get_boot_seconds() >= resident.revocation_boot_seconds:
+                logger.warning("revoking unreleased pins version=%d", version)
+                self.revocation_count += 1
+                break
+            is_urgent = resident.revocation_boot_seconds < math.inf
+            state = SlotState.REVOKING if is_urgent else SlotState.EVICTING
+            if (header := RecordHeader(state, resident.eviction_boot_seconds)) != announced_header:
+                announced_header = header
+                slot.set_header(header)
+                self._notify_workers()
+            await self._wait_for_eviction_progress()
+        slot.remove_version()
+        del self._residents[version]
+        self._notify_workers()
+        logger.info("evicted version=%d", version)
+        await self._release_slot(slot, resident.data)
+
+    async def _wait_for_eviction_progress(self) -> None:
+        self._eviction_wakeup.clear()
+        await wait_for_event(self._eviction_wakeup, _EVICTION_POLL_SECONDS)
+
+    async def _release_slot(self, slot: Slot, data: VersionData) -> None:
+        await self._release_data(data)
+        self._pool.release_slot(slot)
+        self._announce_change()
+
+    def _get_reports(self) -> list[WorkerReport]:
+        return list(self._link.reports.values()) if self._link else []
+
+    def _handle_report(self) -> None:
+        self._eviction_wakeup.set()
+        self._update_record()
+        self._announce_change()
+
+    def _select_lease_version(self, record: AdmissionRecord) -> int:
+        """Trail the current version for slow engines, but never so far that the lease is lost."""
+        if self._record.get_refusal_code(get_boot_seconds()):
+            return self._highest_activated_version
+        versions = [report.lease_version for report in self._get_reports() if report.lease_version]
+        return max(
+            min([self._highest_activated_version, *versions]),
+            self._highest_activated_version - (MAX_VERSION_LAG - 1),
+            record.lease_version,
+        )
+
+    def _update_record(self, **changes: Any) -> None:
+        if self._admission_descriptor < 0:
+            return  # Closed: another agent may own the directory.
+        previous = self._record
+        record = msgspec.structs.replace(previous, **changes)
+        record = msgspec.structs.replace(record, lease_version=self._select_lease_version(record))
+        if record != previous:
+            record = msgspec.structs.replace(record, sequence_number=previous.sequence_number + 1)
+            write_admission_record(self._admission_descriptor, record)
+            self._record = record
+            self._notify_workers()
+        refusal_code = record.get_refusal_code(get_boot_seconds())
+        has_changed = refusal_code != self._refusal_code
+        self._refusal_code = refusal_code
+        if record.lease_version != previous.lease_version:
+            # After the write: the lease on the previous version may now be given up.
+            for callback in self._lease_callbacks:
+                callback(record.lease_version)
+        if has_changed or record.current_version != previous.current_version:
+            self._announce_change()
+
+    def _notify_workers(self) -> None:
+        if self._link is not None:
+            self._link.notify_workers()
+
+    def _announce_change(self) -> None:
+        for callback in self._change_callbacks:
+            callback()

@@ -1,0 +1,46 @@
+"""Engines by name. Each module is imported on first use, because some import torch."""
+
+import importlib
+from dataclasses import dataclass
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+from weightcast.engines.interface import Engine, Recomputer
+from weightcast.errors import ConfigurationError
+
+# Each module defines create_engine(options) and open_recomputer(parameters, directory).
+ENGINE_MODULES = {
+    "standin": "weightcast.engines.standin",
+}
+
+
+@dataclass(frozen=True)
+class EngineOptions:
+    """The worker's command-line options. Each engine reads those that apply to it."""
+
+    step_interval_seconds: float = 0.0
+    step_read_bytes: int = 65536
+
+
+def _import_engine(name: object) -> ModuleType:
+    if not isinstance(name, str) or name not in ENGINE_MODULES:
+        raise ConfigurationError(f"engine={name!r} is not one of {', '.join(ENGINE_MODULES)}")
+    try:
+        return importlib.import_module(ENGINE_MODULES[name])
+    except ModuleNotFoundError as error:
+        raise ConfigurationError(
+            f"engine={name!r} needs the module {error.name}: install weightcast[{name}]"
+        ) from error
+
+
+def create_engine(name: str, options: EngineOptions) -> Engine:
+    engine: Engine = _import_engine(name).create_engine(options)
+    return engine
+
+
+def open_recomputer(engine_parameters: dict[str, Any], directory: Path) -> Recomputer:
+    """Return the function that recomputes outputs from the version's files in `directory`."""
+    module = _import_engine(engine_parameters.get("engine"))
+    recomputer: Recomputer = module.open_recomputer(engine_parameters, directory)
+    return recomputer

@@ -1,0 +1,254 @@
+"""The stand-in engine: each token is a hash of the context and of a window of the weights."""
+
+import asyncio
+import struct
+import time
+from bisect import bisect_right
+from collections import deque
+from collections.abc import Callable, Mapping, Sequence
+from hashlib import sha256
+from itertools import accumulate
+from pathlib import Path
+from typing import Any, Self
+
+from weightcast.config import GIB, KIB
+from weightcast.engines.interface import (
+    Engine,
+    GenerationRequest,
+    GenerationSink,
+    Model,
+    Output,
+    Recomputer,
+)
+from weightcast.engines.registry import EngineOptions
+from weightcast.errors import ConfigurationError, InvalidWeightsError
+from weightcast.versions.pin import VersionPin
+from weightcast.versions.tensors import iterate_stored_tensors, map_safetensors_files
+
+DEFAULT_STEP_READ_BYTES = 64 * KIB
+MAX_STEP_READ_BYTES = GIB
+_TIME_SLICE_SECONDS = 0.002  # Of stepping, between two iterations of the event loop.
+_UNPACED_BATCH_BYTES = 512 * KIB  # Read by one unpaced request before the next takes its turn.
+_MAX_BATCH_STEP_COUNT = 64
+_TIMER_RESOLUTION_SECONDS = 0.001
+
+
+class StandinWeights:
+    """The bytes of every stored tensor, in ascending order of name, without a copy."""
+
+    def __init__(self, files: Mapping[str, memoryview]) -> None:
+        tensors = sorted(iterate_stored_tensors(files), key=lambda item: (item[1].name, item[0]))
+        ranges: list[tuple[str, int, int]] = []
+        for file_name, tensor in tensors:
+            start, end = tensor.offset, tensor.offset + tensor.length
+            if ranges and (ranges[-1][0], ranges[-1][2]) == (file_name, start):
+                start = ranges.pop()[1]
+            if start < end:
+                ranges.append((file_name, start, end))
+        if not ranges:
+            raise InvalidWeightsError("the version has no tensor bytes in a safetensors file")
+        self._segments = [files[file_name][start:end] for file_name, start, end in ranges]
+        self._offsets = [0, *accumulate(map(len, self._segments))]
+        self._size = self._offsets.pop()
+
+    @classmethod
+    def from_directory(cls, directory: Path) -> Self:
+        return cls(map_safetensors_files(directory, is_writable=False))
+
+    def compute_step(self, context: bytes, step_read_bytes: int) -> tuple[int, bytes]:
+        """Return the next token ID and the next context."""
+        offset = int.from_bytes(context[:8], "little") % self._size
+        index = bisect_right(self._offsets, offset) - 1
+        offset -= self._offsets[index]
+        hasher = sha256(context)
+        remaining_bytes = step_read_bytes
+        while remaining_bytes:
+            window = self._segments[index][offset : offset + remaining_bytes]
+            hasher.update(window)
+            remaining_bytes -= len(window)
+            index, offset = (index + 1) % len(self._segments), 0
+        token = hasher.digest()[:4]
+        return int.from_bytes(token, "little"), sha256(context + token).digest()
+
+
+def _encode_prompt(prompt: str | Sequence[int]) -> bytes:
+    """Token IDs are encoded as tokens are: 4 bytes each, little-endian."""
+    return prompt.encode() if isinstance(prompt, str) else struct.pack(f"<{len(prompt)}I", *prompt)
+
+
+def compute_context(prompt: str | Sequence[int], seed: int, token_ids: Sequence[int] = ()) -> bytes:
+    context = sha256((seed % (1 << 64)).to_bytes(8, "little") + _encode_prompt(prompt)).digest()
+    for token_id in token_ids:
+        context = sha256(context + token_id.to_bytes(4, "little")).digest()
+    return context
+
+
+def compute_tokens(
+    weights: StandinWeights,
+    prompt: str | Sequence[int],
+    seed: int,
+    token_count: int,
+    step_read_bytes: int = DEFAULT_STEP_READ_BYTES,
+) -> list[int]:
+    context = compute_context(prompt, seed)
+    token_ids = []
+    for _ in range(token_count):
+        token_id, context = weights.compute_step(context, step_read_bytes)
+        token_ids.append(token_id)
+    return token_ids
+
+
+def format_tokens(token_ids: Sequence[int]) -> str:
+    return "".join([f" {token_id:08x}" for token_id in token_ids])
+
+
+def _check_step_read_bytes(step_read_bytes: object) -> int:
+    if type(step_read_bytes) is not int or not 0 < step_read_bytes <= MAX_STEP_READ_BYTES:
+        raise ConfigurationError(
+            f"{step_read_bytes=} is not an integer from 1 to {MAX_STEP_READ_BYTES}"
+        )
+    return step_read_bytes
+
+
+def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
+    step_read_bytes = _check_step_read_bytes(parameters.get("step_read_bytes"))
+    weights = StandinWeights.from_directory(directory)
+
+    def recompute_output(request: GenerationRequest) -> Output:
+        token_ids = compute_tokens(
+            weights, request.prompt, request.seed, request.max_tokens, step_read_bytes
+        )
+        return Output(token_ids, format_tokens(token_ids), None, "length")
+
+    return recompute_output
+
+
+class _Sequence:
+    __slots__ = (
+        "context",
+        "due_seconds",
+        "prompt_token_count",
+        "remaining_count",
+        "sink",
+        "weights",
+    )
+
+    def __init__(
+        self, weights: StandinWeights, request: GenerationRequest, sink: GenerationSink
+    ) -> None:
+        self.weights: StandinWeights | None = weights  # None once cancelled.
+        self.sink = sink
+        self.context = compute_context(request.prompt, request.seed, request.token_ids)
+        self.remaining_count = request.max_tokens - len(request.token_ids)
+        prompt = request.prompt
+        self.prompt_token_count = len(prompt.encode() if isinstance(prompt, str) else prompt)
+        self.due_seconds = 0.0
+
+    def cancel(self) -> None:
+        self.weights = None
+
+
+class StandinEngine(Engine):
+    """Steps every request of every version from one timer.
+
+    All requests have the same interval, so a FIFO queue is also ordered by due time.
+    """
+
+    def __init__(
+        self, step_interval_seconds: float = 0.0, step_read_bytes: int = DEFAULT_STEP_READ_BYTES
+    ) -> None:
+        if not 0 <= step_interval_seconds <= 3600:
+            raise ConfigurationError(f"{step_interval_seconds=} is not from 0 to 3600")
+        self.step_read_bytes = _check_step_read_bytes(step_read_bytes)
+        self._step_interval_seconds = step_interval_seconds
+        unpaced_step_count = min(_UNPACED_BATCH_BYTES // step_read_bytes, _MAX_BATCH_STEP_COUNT)
+        self._batch_step_count = 1 if step_interval_seconds else max(1, unpaced_step_count)
+        self._new_sequences: deque[_Sequence] = deque()  # Their first step has no delay.
+        self._sequences: deque[_Sequence] = deque()
+        self._scheduled_call: asyncio.Handle | None = None
+        self._is_waiting_for_timer = False
+
+    def open_model(self, pin: VersionPin) -> Model:
+        return _StandinModel(self, StandinWeights.from_directory(pin.directory))
+
+    async def close(self) -> None:
+        if self._scheduled_call is not None:
+            self._scheduled_call.cancel()
+
+    def add_sequence(self, sequence: _Sequence, is_resumed: bool) -> None:
+        if is_resumed and self._step_interval_seconds:  # Its previous step may have been just now.
+            sequence.due_seconds = time.monotonic() + self._step_interval_seconds
+            self._sequences.append(sequence)
+        else:
+            self._new_sequences.append(sequence)
+        if self._scheduled_call is None or (self._is_waiting_for_timer and self._new_sequences):
+            self._schedule_steps()
+
+    def _schedule_steps(self) -> None:
+        if self._scheduled_call is not None:
+            self._scheduled_call.cancel()
+            self._scheduled_call = None
+        if not (self._new_sequences or self._sequences):
+            return
+        loop = asyncio.get_running_loop()
+        delay = 0.0 if self._new_sequences else self._sequences[0].due_seconds - time.monotonic()
+        self._is_waiting_for_timer = delay > 0
+        if self._is_waiting_for_timer:
+            delay = max(delay, _TIMER_RESOLUTION_SECONDS)  # uvloop rounds less than this to 0.
+            self._scheduled_call = loop.call_later(delay, self._run_steps)
+        else:
+            self._scheduled_call = loop.call_soon(self._run_steps)
+
+    def _run_steps(self) -> None:
+        now = time.monotonic()
+        end_seconds = now + _TIME_SLICE_SECONDS
+        try:
+            while now < end_seconds:
+                has_due_step = bool(self._sequences) and self._sequences[0].due_seconds <= now
+                if not (has_due_step or self._new_sequences):
+                    break
+                # The two queues alternate, so that neither starves the other.
+                if self._new_sequences:
+                    self._step_sequence(self._new_sequences.popleft(), 1)
+                if has_due_step:
+                    self._step_sequence(self._sequences.popleft(), self._batch_step_count)
+                now = time.monotonic()
+        finally:
+            self._schedule_steps()
+
+    def _step_sequence(self, sequence: _Sequence, max_step_count: int) -> None:
+        if (weights := sequence.weights) is None:
+            return
+        sequence.due_seconds = time.monotonic() + self._step_interval_seconds
+        token_ids = []
+        for _ in range(min(max_step_count, sequence.remaining_count)):
+            token_id, sequence.context = weights.compute_step(
+                sequence.context, self.step_read_bytes
+            )
+            token_ids.append(token_id)
+        if token_ids:
+            sequence.remaining_count -= len(token_ids)
+            sequence.sink.add_tokens(token_ids, format_tokens(token_ids), None)
+        if sequence.remaining_count > 0:
+            self._sequences.append(sequence)
+        elif sequence.weights is not None:
+            sequence.sink.finish("length", sequence.prompt_token_count)
+
+
+class _StandinModel(Model):
+    def __init__(self, engine: StandinEngine, weights: StandinWeights) -> None:
+        self.parameters = {"engine": "standin", "step_read_bytes": engine.step_read_bytes}
+        self._engine = engine
+        self._weights = [weights]  # Emptied by `close`.
+
+    def start(self, request: GenerationRequest, sink: GenerationSink) -> Callable[[], None]:
+        sequence = _Sequence(self._weights[0], request, sink)
+        self._engine.add_sequence(sequence, is_resumed=bool(request.token_ids))
+        return sequence.cancel
+
+    async def close(self) -> None:
+        await asyncio.to_thread(self._weights.clear)  # Unmapping takes about 50 ms per GiB.
+
+
+def create_engine(options: EngineOptions) -> Engine:
+    return StandinEngine(options.step_interval_seconds, options.step_read_bytes)

@@ -1,0 +1,79 @@
+"""The admission record: which versions new requests may use, and until when.
+
+The agent writes it and every worker evaluates it against the clock itself, so a paused or dead
+agent cannot keep its workers admitting past the lease.
+"""
+
+import os
+import struct
+import zlib
+from pathlib import Path
+
+import msgspec
+
+from weightcast.config import MAX_VERSION_LAG
+from weightcast.errors import RequestRefusedError
+from weightcast.versions.layout import ADMISSION_FILE, LAYOUT_FORMAT_VERSION, check_format_version
+
+_HEADER = struct.Struct("<HHI")  # Format version, payload length, CRC-32 of the payload.
+_MAX_RECORD_SIZE = 4096
+_READ_ATTEMPT_COUNT = 8  # A read that overlaps a write fails its checksum.
+
+_REFUSAL_MESSAGES = {
+    "not_ready": "the host has no verified current version or has not reached the origins",
+    "version_lag_exceeded": f"the host is more than {MAX_VERSION_LAG} versions behind",
+    "lease_expired": "the host's lease has expired: it cannot reach a majority of origins",
+}
+
+
+class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
+    agent_id: str = ""  # Random for each start of the agent.
+    sequence_number: int = 0
+    cluster_id: str = ""
+    max_pin_seconds: float | None = None
+    current_version: int = 0
+    lease_version: int = 0  # The oldest version that the lease covers.
+    deadline_boot_seconds: float = 0.0
+    refusal_code: str = "not_ready"  # Applies after the deadline.
+
+    def get_refusal_code(self, now_boot_seconds: float) -> str:
+        """Return why the host refuses new requests, or an empty string if it admits them."""
+        if now_boot_seconds >= self.deadline_boot_seconds:
+            return self.refusal_code or "not_ready"
+        return "" if self.current_version else "not_ready"
+
+    def check_admitting(self, now_boot_seconds: float) -> None:
+        if code := self.get_refusal_code(now_boot_seconds):
+            message = _REFUSAL_MESSAGES.get(code, "the host refuses new requests")
+            raise RequestRefusedError(f"{message} (current_version={self.current_version})", code)
+
+
+_encoder = msgspec.msgpack.Encoder()
+_decoder = msgspec.msgpack.Decoder(AdmissionRecord)
+
+
+def write_admission_record(descriptor: int, record: AdmissionRecord) -> None:
+    payload = _encoder.encode(record)
+    header = _HEADER.pack(LAYOUT_FORMAT_VERSION, len(payload), zlib.crc32(payload))
+    os.pwrite(descriptor, header + payload, 0)
+
+
+def read_admission_record(directory: Path) -> AdmissionRecord:
+    """Return the record in `directory`; a missing or damaged one admits nothing."""
+    try:
+        # Opened by path for each read: the directory may have been replaced.
+        descriptor = os.open(f"{directory}/{ADMISSION_FILE}", os.O_RDONLY)
+    except OSError:
+        return AdmissionRecord()
+    try:
+        for _ in range(_READ_ATTEMPT_COUNT):
+            content = os.pread(descriptor, _MAX_RECORD_SIZE, 0)
+            if len(content) > _HEADER.size:
+                format_version, length, checksum = _HEADER.unpack_from(content)
+                payload = content[_HEADER.size : _HEADER.size + length]
+                if payload and zlib.crc32(payload) == checksum:
+                    check_format_version(format_version)
+                    return _decoder.decode(payload)
+        return AdmissionRecord()
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,95 @@
+"""The files through which an agent and its workers share a data directory.
+
+    admission            the admission record
+    agent.sock           change notices to workers, load reports from them
+    slots/ID/            a spare or downloading slot, which no worker opens
+    versions/VERSION/    a committed slot:
+        files/           the version's files
+        manifest.json
+        record           a header and the log entry; a shared flock on this file is a pin
+
+Each committed version has a new `record` inode, so its header outlives the slot's reuse.
+"""
+
+import os
+import struct
+from enum import IntEnum
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from weightcast.errors import ConfigurationError
+from weightcast.log.entry import LogEntry
+
+LAYOUT_FORMAT_VERSION = 1
+
+ADMISSION_FILE = "admission"
+SOCKET_FILE = "agent.sock"
+SLOTS_DIRECTORY = "slots"
+VERSIONS_DIRECTORY = "versions"
+FILES_DIRECTORY = "files"
+MANIFEST_FILE = "manifest.json"
+RECORD_FILE = "record"
+
+_HEADER = struct.Struct("<BBd")
+
+
+class SlotState(IntEnum):
+    RESIDENT = 1
+    EVICTING = 2  # New pins are refused. Requests that can move do so by the deadline.
+    REVOKING = 3  # The slot is needed now. Every pin is about to be revoked.
+    REMOVED = 4  # The content may be overwritten at any time.
+
+
+class RecordHeader(NamedTuple):
+    state: SlotState
+    eviction_boot_seconds: float = 0.0  # The deadline.
+
+
+def get_version_directory(directory: Path, version: int) -> Path:
+    return directory / VERSIONS_DIRECTORY / str(version)
+
+
+def write_header(descriptor: int, header: RecordHeader) -> None:
+    os.pwrite(descriptor, _HEADER.pack(LAYOUT_FORMAT_VERSION, *header), 0)
+
+
+def read_header(descriptor: int) -> RecordHeader:
+    """Return the header of a `record` file. A damaged header reads as REMOVED."""
+    try:
+        format_version, state, deadline = _HEADER.unpack(os.pread(descriptor, _HEADER.size, 0))
+        header = RecordHeader(SlotState(state), deadline)
+    except (struct.error, ValueError):
+        return RecordHeader(SlotState.REMOVED)
+    check_format_version(format_version)
+    return header
+
+
+def write_entry(descriptor: int, entry: LogEntry) -> None:
+    content = msgspec.msgpack.encode(entry)
+    os.pwrite(descriptor, content, _HEADER.size)
+    os.ftruncate(descriptor, _HEADER.size + len(content))
+
+
+def read_entry(descriptor: int) -> LogEntry:
+    content = os.pread(descriptor, os.fstat(descriptor).st_size, _HEADER.size)
+    return msgspec.msgpack.decode(content, type=LogEntry)
+
+
+_INTACT_PREFIXES = frozenset(
+    bytes((LAYOUT_FORMAT_VERSION, state)) for state in SlotState if state != SlotState.REMOVED
+)
+
+
+def is_content_intact(descriptor: int) -> bool:
+    """A cheaper `read_header(descriptor).state != REMOVED`, which runs before every token."""
+    return os.pread(descriptor, 2, 0) in _INTACT_PREFIXES
+
+
+def check_format_version(format_version: int) -> None:
+    if format_version != LAYOUT_FORMAT_VERSION:
+        raise ConfigurationError(
+            f"the agent directory has {format_version=}, but this release uses "
+            f"{LAYOUT_FORMAT_VERSION}: run the same release of the agent and its workers"
+        )

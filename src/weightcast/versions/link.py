@@ -1,0 +1,167 @@
+"""The Unix socket between an agent and its workers. Safety never depends on its messages.
+
+The agent sends its `agent_id` on connection and after each change to the shared files, which the
+worker then reads itself. A worker sends `WorkerReport`s. Each message replaces the previous one.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import select
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from weightcast.config import KIB
+from weightcast.versions.layout import SOCKET_FILE
+from weightcast.versions.state import WorkerState
+
+logger = logging.getLogger(__name__)
+
+MAX_MESSAGE_BYTES = 16 * KIB
+REPORT_INTERVAL_SECONDS = 0.25
+_RECONNECT_INTERVAL_SECONDS = 0.05
+
+
+class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
+    pin_counts: dict[int, int] = {}  # By version.
+    # The version that a slow engine serves or loads, which the host's lease should cover; or 0.
+    lease_version: int = 0
+    state: WorkerState | None = None  # None for a process that gateways cannot route to.
+
+
+@contextlib.contextmanager
+def _open_socket_path(directory: Path) -> Iterator[str]:
+    """Yield a path of the socket that fits in `sun_path`, however long `directory` is."""
+    descriptor = os.open(directory, os.O_PATH | os.O_DIRECTORY)
+    try:
+        yield f"/proc/self/fd/{descriptor}/{SOCKET_FILE}"
+    finally:
+        os.close(descriptor)
+
+
+def _create_socket() -> socket.socket:
+    return socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+
+
+class LinkServer:
+    """The agent's end, on its event loop. The caller holds the directory's lock."""
+
+    def __init__(self, directory: Path, agent_id: str, on_report: Callable[[], None]) -> None:
+        self.reports: dict[socket.socket, WorkerReport] = {}
+        self._notice = agent_id.encode()
+        self._on_report = on_report
+        self._loop = asyncio.get_running_loop()
+        self._socket_path = directory / SOCKET_FILE
+        self._socket_path.unlink(missing_ok=True)
+        self._listener = _create_socket()
+        with _open_socket_path(directory) as path:
+            self._listener.bind(path)
+        self._listener.listen(socket.SOMAXCONN)
+        self._loop.add_reader(self._listener, self._accept_worker)
+
+    def notify_workers(self) -> None:
+        for connection in self.reports:
+            # A full buffer already holds a notice, and a closed socket is about to be removed.
+            with contextlib.suppress(OSError):
+                connection.send(self._notice, socket.MSG_NOSIGNAL)
+
+    def close(self) -> None:
+        for connection in (self._listener, *self.reports):
+            self._loop.remove_reader(connection)
+            connection.close()
+        self.reports.clear()
+        self._socket_path.unlink(missing_ok=True)
+
+    def _accept_worker(self) -> None:
+        with contextlib.suppress(OSError):
+            connection, _ = self._listener.accept()
+            connection.setblocking(False)
+            self.reports[connection] = WorkerReport()
+            self._loop.add_reader(connection, self._receive_report, connection)
+            connection.send(self._notice, socket.MSG_NOSIGNAL)
+
+    def _receive_report(self, connection: socket.socket) -> None:
+        try:
+            message = connection.recv(MAX_MESSAGE_BYTES)
+            self.reports[connection] = msgspec.msgpack.decode(message, type=WorkerReport)
+        except BlockingIOError:
+            return
+        except (OSError, msgspec.DecodeError):  # The end of the stream decodes as truncated.
+            self._loop.remove_reader(connection)
+            connection.close()
+            del self.reports[connection]
+        self._on_report()
+
+
+class LinkClient:
+    """The worker's end: a thread that reconnects forever and calls `on_notice(agent_id)`."""
+
+    def __init__(
+        self,
+        directory: Path,
+        on_notice: Callable[[str], None],
+        create_report: Callable[[], WorkerReport],
+    ) -> None:
+        self.last_error = "not connected yet"  # Empty while connected.
+        self._directory = directory
+        self._on_notice = on_notice
+        self._create_report = create_report
+        self._connection: socket.socket | None = None
+        self._sent_report: WorkerReport | None = None
+        self._lock = threading.RLock()
+        self._stop = threading.Event()
+        self._thread = threading.Thread(target=self._run, name="weightcast-link", daemon=True)
+
+    def start(self) -> None:
+        self._thread.start()
+
+    def send_report(self) -> None:
+        """Send the report if it has changed; never blocks. A failed send is retried later."""
+        with self._lock, contextlib.suppress(OSError):
+            if self._connection and (report := self._create_report()) != self._sent_report:
+                self._connection.send(msgspec.msgpack.encode(report), socket.MSG_NOSIGNAL)
+                self._sent_report = report
+
+    def close(self) -> None:
+        self._stop.set()
+        with self._lock, contextlib.suppress(OSError):
+            if self._connection:
+                self._connection.shutdown(socket.SHUT_RDWR)
+        if self._thread is not threading.current_thread():
+            self._thread.join(timeout=5.0)
+
+    def _run(self) -> None:
+        while not self._stop.is_set():
+            with _create_socket() as connection:
+                try:
+                    with _open_socket_path(self._directory) as path:
+                        connection.connect(path)
+                    self._connection, self._sent_report, self.last_error = connection, None, ""
+                    self._receive_notices(connection)
+                except OSError as error:
+                    self.last_error = error.strerror or str(error)
+                with self._lock:
+                    self._connection = None
+            self._stop.wait(_RECONNECT_INTERVAL_SECONDS)
+
+    def _receive_notices(self, connection: socket.socket) -> None:
+        poller = select.poll()
+        poller.register(connection, select.POLLIN)
+        report_seconds = 0.0
+        while not self._stop.is_set():
+            if poller.poll(REPORT_INTERVAL_SECONDS * 1000):
+                if not (notice := connection.recv(MAX_MESSAGE_BYTES)):
+                    raise ConnectionResetError("the agent closed the connection")
+                try:
+                    self._on_notice(notice.decode())
+                except Exception:
+                    logger.exception("version callback failed directory=%s", self._directory)
+            if time.monotonic() >= report_seconds:
+                report_seconds = time.monotonic() + REPORT_INTERVAL_SECONDS / 2
+                self.send_report()

@@ -1,0 +1,202 @@
+"""The versions on this host, for a process that serves them. The worker uses the same API."""
+
+import os
+import threading
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+from typing import Self
+
+from weightcast.errors import OperationTimeoutError, RequestRefusedError
+from weightcast.runtime import get_boot_seconds
+from weightcast.versions.admission import AdmissionRecord, read_admission_record
+from weightcast.versions.link import LinkClient, WorkerReport
+from weightcast.versions.pin import Eviction, VersionPin
+from weightcast.versions.state import WorkerState
+
+_ADMISSION_ATTEMPT_COUNT = 4  # An attempt fails if a version is activated during it.
+
+
+class LocalVersions:
+    """Pins versions in the data directory of this host's agent. Thread-safe.
+
+        with weightcast.LocalVersions("/dev/shm/weightcast") as versions:
+            versions.wait_for_version()
+            with versions.pin_current_version() as pin:
+                output = generate(pin.load_tensors(), prompt)
+
+    The agent may start later and may restart. Callbacks run on a background thread and must return
+    quickly.
+    """
+
+    def __init__(self, agent_directory: str | os.PathLike[str]) -> None:
+        self._directory = Path(agent_directory).absolute()
+        self._condition = threading.Condition()
+        self._pins: dict[VersionPin, Eviction | None] = {}  # With the last eviction announced.
+        # A record counts only if it is from an agent that was seen alive and is not older than one
+        # already read. That rejects a directory left from before a reboot or restored from a copy.
+        self._agent_id = ""
+        self._sequence_number = 0
+        self._cluster_id = ""
+        self._highest_admitted_version = 0
+        self._announced_version = 0
+        self._worker_report = WorkerReport()
+        self._change_callbacks: list[Callable[[], object]] = []
+        self._activation_callbacks: list[Callable[[int], object]] = []
+        self._eviction_callbacks: list[Callable[[Eviction], object]] = []
+        self._link = LinkClient(self._directory, self._handle_notice, self._create_report)
+        self._link.start()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Release every pin and disconnect."""
+        self._link.close()
+        with self._condition:
+            self._agent_id = ""
+            pins = list(self._pins)
+        for pin in pins:
+            pin.release()
+
+    def add_activation_callback(self, callback: Callable[[int], object]) -> None:
+        """Call `callback(version)` when the host's current version changes; some may be skipped."""
+        self._activation_callbacks.append(callback)
+
+    def add_eviction_callback(self, callback: Callable[[Eviction], object]) -> None:
+        """Call `callback` when the host asks for a pinned version, or moves the deadline."""
+        self._eviction_callbacks.append(callback)
+
+    def add_change_callback(self, callback: Callable[[], object]) -> None:
+        """Call `callback` after any change of the current version, admission or evictions."""
+        self._change_callbacks.append(callback)
+
+    def wait_for_version(self, min_version: int = 1, timeout_seconds: float = 60.0) -> int:
+        """Return the current version once it is at least `min_version` and admits requests."""
+        cause = ""
+
+        def get_version() -> int:
+            nonlocal cause
+            try:
+                version = self.get_current_version()
+            except RequestRefusedError as error:
+                cause = str(error)
+                return 0
+            cause = f"current_version={version}"
+            return version if version >= min_version else 0
+
+        with self._condition:
+            if version := self._condition.wait_for(get_version, timeout_seconds):
+                return version
+        raise OperationTimeoutError(f"no {min_version=} within {timeout_seconds=}: {cause}")
+
+    def get_current_version(self) -> int:
+        """Return the version for new requests, or raise RequestRefusedError with the cause."""
+        return self._read_admitting_record().current_version
+
+    def pin_current_version(self) -> VersionPin:
+        """Admit a new request, or raise RequestRefusedError."""
+        for attempt_number in range(1, _ADMISSION_ATTEMPT_COUNT + 1):
+            version, pin = self.get_current_version(), None
+            try:
+                pin = self.pin_version(version)
+                self.check_admission(version)
+                return pin
+            except RequestRefusedError:
+                if pin is not None:
+                    pin.release()
+                if attempt_number == _ADMISSION_ATTEMPT_COUNT:
+                    raise
+        raise AssertionError("the last attempt returns or raises")
+
+    def pin_version(self, version: int, digest: str | None = None) -> VersionPin:
+        """Pin a resident version for work that already runs on it, or raise RequestRefusedError."""
+        pin = VersionPin(self._directory, version, self._remove_pin)
+        with self._condition:
+            self._pins[pin] = None
+        try:
+            pin.check_digest(digest)
+        except RequestRefusedError:
+            pin.release()
+            raise
+        return pin
+
+    def check_admission(self, version: int) -> None:
+        """Admit a new request on `version`, which is already pinned, or raise RequestRefusedError.
+
+        This serves a process that holds one pin for many requests. `version` must have been the
+        current version at some time since this object was created.
+        """
+        with self._condition:
+            record = self._read_admitting_record()
+            min_version = max(record.lease_version, self._highest_admitted_version)
+            if not min_version <= version <= record.current_version:
+                raise RequestRefusedError(
+                    f"{version=} is superseded and current_version={record.current_version} is "
+                    "not loaded yet",
+                    "not_ready",
+                )
+            self._highest_admitted_version = version
+
+    def read_admission_record(self) -> AdmissionRecord:
+        with self._condition:
+            record = read_admission_record(self._directory)
+            if record.agent_id != self._agent_id or record.sequence_number < self._sequence_number:
+                return AdmissionRecord()
+            self._sequence_number = record.sequence_number
+            if record.cluster_id and record.cluster_id != self._cluster_id:
+                self._cluster_id, self._highest_admitted_version = record.cluster_id, 0
+            return record
+
+    def report_state(self, state: WorkerState | None = None, lease_version: int = 0) -> None:
+        """Send `state` to the agent, for routing.
+
+        A process that loads slowly passes the version that it serves or loads as `lease_version`.
+        `check_admission` then accepts that version until it is three behind the current one.
+        """
+        self._worker_report = WorkerReport(lease_version=lease_version, state=state)
+        self._link.send_report()
+
+    def _read_admitting_record(self) -> AdmissionRecord:
+        record = self.read_admission_record()
+        if not record.agent_id and (cause := self._link.last_error):
+            message = f"no agent runs on agent_directory={self._directory}: {cause}"
+            raise RequestRefusedError(message, "not_ready")
+        record.check_admitting(get_boot_seconds())
+        return record
+
+    def _remove_pin(self, pin: VersionPin) -> None:
+        with self._condition:
+            eviction = self._pins.pop(pin, None)
+        if eviction is not None:
+            self._link.send_report()  # The agent is waiting for the slot.
+
+    def _create_report(self) -> WorkerReport:
+        pin_counts: Counter[int] = Counter()
+        for pin in self._pins.copy():  # Atomic; the link's lock is held, so ours must not be taken.
+            pin_counts[pin.version] += pin.request_count
+        report = self._worker_report
+        return WorkerReport(dict(pin_counts), report.lease_version, report.state)
+
+    def _handle_notice(self, agent_id: str) -> None:
+        evictions = {}
+        with self._condition:
+            if agent_id != self._agent_id:
+                self._agent_id, self._sequence_number = agent_id, 0
+            version = self.read_admission_record().current_version
+            for pin, announced_eviction in self._pins.items():
+                if (eviction := pin.get_eviction()) and eviction != announced_eviction:
+                    self._pins[pin] = evictions[pin.version] = eviction
+            self._condition.notify_all()
+        for change_callback in self._change_callbacks:
+            change_callback()
+        if version and version != self._announced_version:
+            self._announced_version = version
+            for activation_callback in self._activation_callbacks:
+                activation_callback(version)
+        for eviction in evictions.values():
+            for eviction_callback in self._eviction_callbacks:
+                eviction_callback(eviction)

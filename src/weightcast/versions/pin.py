@@ -1,0 +1,135 @@
+"""A pin: a shared file lock that keeps one version's slot from being refilled."""
+
+import fcntl
+import os
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from types import TracebackType
+from typing import Any, NamedTuple, Self
+
+import msgspec
+
+from weightcast.errors import PinRevokedError, RequestRefusedError
+from weightcast.runtime import get_boot_seconds
+from weightcast.versions import layout
+from weightcast.versions.layout import SlotState
+from weightcast.versions.tensors import TensorView, map_tensors
+
+# A pin outside the agent's directory is safe, but its memory is not counted in the host's bound.
+_ORPHAN_WINDOW_SECONDS = 5.0
+
+
+class Eviction(NamedTuple):
+    """The host's request to release the pins on a version."""
+
+    version: int
+    deadline_boot_seconds: float  # Work that can move to another host should do so by then.
+    is_urgent: bool  # The slot is needed now: the pin is about to be revoked, or has been.
+
+    @property
+    def remaining_seconds(self) -> float:
+        return max(0.0, self.deadline_boot_seconds - get_boot_seconds())
+
+
+class VersionPin:
+    """One complete, verified version. Its files and tensors are valid only while the pin is.
+
+    The host revokes a pin whose slot it urgently needs, so call `check()` after computing a result
+    and before using it. Leaving a `with` block does that, then releases the pin.
+    """
+
+    def __init__(
+        self, agent_directory: Path, version: int, on_release: Callable[["VersionPin"], None]
+    ) -> None:
+        path = layout.get_version_directory(agent_directory, version)
+        self.version = version
+        self.directory = path / layout.FILES_DIRECTORY
+        self.request_count = 1  # How many requests the pin stands for; guides retention.
+        self._record_path = path / layout.RECORD_FILE
+        self._on_release = on_release
+        self._orphan_eviction: Eviction | None = None
+        self._lock = threading.Lock()  # Keeps `release` from closing a descriptor in use.
+        try:
+            self._descriptor = os.open(self._record_path, os.O_RDONLY)
+        except FileNotFoundError:
+            message = f"{version=} is not resident on this host"
+            raise RequestRefusedError(message, "version_unavailable") from None
+        try:
+            fcntl.flock(self._descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            if layout.read_header(self._descriptor).state != SlotState.RESIDENT:
+                raise BlockingIOError
+            entry = layout.read_entry(self._descriptor)
+        except BaseException as error:
+            os.close(self._descriptor)
+            if isinstance(error, BlockingIOError | msgspec.DecodeError):
+                message = f"this host is evicting {version=}"
+                raise RequestRefusedError(message, "version_evicted") from None
+            raise
+        self.digest: str = entry.digest
+        self.metadata: dict[str, Any] = entry.metadata
+
+    def is_valid(self) -> bool:
+        """Return whether everything read from this version so far was intact. About 0.5 µs."""
+        with self._lock:
+            return self._descriptor >= 0 and layout.is_content_intact(self._descriptor)
+
+    def check(self) -> None:
+        if not self.is_valid():
+            cause = "released" if self._descriptor < 0 else "revoked because its slot was needed"
+            raise PinRevokedError(f"the pin on version={self.version} was {cause}")
+
+    def check_digest(self, digest: str | None) -> None:
+        if digest and digest != self.digest:
+            message = f"version={self.version} has digest={self.digest} here, expected {digest}"
+            raise RequestRefusedError(message, "version_unavailable")
+
+    def get_eviction(self) -> Eviction | None:
+        """Return the host's request to release this pin, or None."""
+        with self._lock:
+            if self._descriptor < 0:
+                return None
+            state, deadline = layout.read_header(self._descriptor)
+            if state != SlotState.RESIDENT:
+                return Eviction(self.version, deadline, is_urgent=state != SlotState.EVICTING)
+            if self._orphan_eviction is None and not self._is_in_agent_directory():
+                deadline = get_boot_seconds() + _ORPHAN_WINDOW_SECONDS
+                self._orphan_eviction = Eviction(self.version, deadline, is_urgent=False)
+            return self._orphan_eviction
+
+    def load_tensors(self) -> dict[str, TensorView]:
+        """Map the tensors without copying them. Keep the result for the life of the pin."""
+        try:
+            return map_tensors(self.directory)
+        finally:
+            self.check()  # A revocation explains any failure, and invalidates any result.
+
+    def release(self) -> None:
+        with self._lock:
+            descriptor, self._descriptor = self._descriptor, -1
+        if descriptor >= 0:
+            fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
+            os.close(descriptor)
+            self._on_release(self)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        try:
+            if self._descriptor >= 0 and (error is None or isinstance(error, Exception)):
+                self.check()
+        finally:
+            self.release()
+
+    def _is_in_agent_directory(self) -> bool:
+        """False if the directory was deleted or replaced, so that no agent manages this copy."""
+        try:
+            return os.path.samestat(os.stat(self._record_path), os.fstat(self._descriptor))
+        except OSError:
+            return False

@@ -1,0 +1,146 @@
+"""One request on one pinned version, between the engine and the caller's sink."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from weightcast.engines.interface import GenerationRequest, GenerationSink, Model
+from weightcast.runtime import get_boot_seconds
+from weightcast.versions.pin import VersionPin
+
+_MAX_FIRST_STEP_COUNT = 256
+
+
+@dataclass
+class GenerationCounters:
+    step_count: int = 0
+    completed_count: int = 0
+    handoff_count: int = 0
+    abort_counts: Counter[str] = field(default_factory=Counter)
+    first_step_boot_seconds: dict[int, float] = field(default_factory=dict)  # By version.
+
+    def add_steps(self, version: int, step_count: int) -> None:
+        self.step_count += step_count
+        if version not in self.first_step_boot_seconds:
+            self.first_step_boot_seconds[version] = get_boot_seconds()
+            if len(self.first_step_boot_seconds) > _MAX_FIRST_STEP_COUNT:
+                del self.first_step_boot_seconds[next(iter(self.first_step_boot_seconds))]
+
+
+class Generation:
+    """It is the engine's sink, and forwards output only if the pin is valid after the step."""
+
+    def __init__(
+        self,
+        request: GenerationRequest,
+        sink: GenerationSink,
+        pin: VersionPin,
+        model: Model,
+        counters: GenerationCounters,
+        on_end: Callable[["Generation"], None],
+    ) -> None:
+        self.request = request
+        self.version = pin.version
+        self.digest = pin.digest
+        self.engine_parameters = model.parameters
+        self._sink: GenerationSink | None = sink  # None once ended.
+        self._pin = pin
+        self._model = model
+        self._counters = counters
+        self._on_end = on_end
+        self._cancel_engine: Callable[[], None] | None = None
+        self._timers: dict[str, asyncio.TimerHandle] = {}
+        self._start_boot_seconds = get_boot_seconds()
+        self._pin_deadline_boot_seconds = float("inf")
+        self._step_count = 0
+
+    @property
+    def remaining_token_count(self) -> int:
+        return self.request.max_tokens - len(self.request.token_ids) - self._step_count
+
+    def start_engine(self) -> None:
+        self._cancel_engine = self._model.start(self.request, self)
+
+    def cancel(self) -> None:
+        """Stop without calling the sink again. Does nothing after the end."""
+        self._end()
+
+    def set_pin_timeout(self, max_pin_seconds: float) -> None:
+        remaining_seconds = max_pin_seconds - self.request.pin_age_seconds
+        self._pin_deadline_boot_seconds = self._start_boot_seconds + remaining_seconds
+        self._set_timer("pin_timeout", self._pin_deadline_boot_seconds, self._abort_expired)
+
+    def schedule_handoff(
+        self, start_boot_seconds: float, deadline_boot_seconds: float, code: str, message: str
+    ) -> None:
+        """Abort at the start time, or at the deadline if the request should finish before it."""
+
+        def abort_unless_finishing() -> None:
+            now = get_boot_seconds()
+            step_rate = self._step_count / max(now - self._start_boot_seconds, 1e-6)
+            if step_rate * (deadline_boot_seconds - now) > self.remaining_token_count:
+                self._set_timer("handoff", deadline_boot_seconds, abort_now)
+            else:
+                abort_now()
+
+        def abort_now() -> None:
+            self.hand_off(code, message)
+
+        self._set_timer("handoff", start_boot_seconds, abort_unless_finishing)
+
+    def hand_off(self, code: str, message: str) -> None:
+        """Abort for a cause that is local to this worker, so that the caller may resume."""
+        if not self.request.can_hand_off:
+            self.abort(code, message)
+        elif sink := self._end():
+            self._counters.handoff_count += 1
+            sink.abort(code, message)
+
+    def add_tokens(
+        self, token_ids: Sequence[int], text: str, logprobs: Sequence[float] | None
+    ) -> None:
+        if sink := self._get_sink_if_pinned():
+            self._step_count += len(token_ids)
+            self._counters.add_steps(self.version, len(token_ids))
+            sink.add_tokens(token_ids, text, logprobs)
+
+    def finish(self, finish_reason: str, prompt_token_count: int) -> None:
+        if sink := self._get_sink_if_pinned():
+            self._end()
+            self._counters.completed_count += 1
+            sink.finish(finish_reason, prompt_token_count)
+
+    def abort(self, code: str, message: str) -> None:
+        if sink := self._end():
+            self._counters.abort_counts[code] += 1
+            sink.abort(code, message)
+
+    def _get_sink_if_pinned(self) -> GenerationSink | None:
+        if not self._pin.is_valid():
+            self.hand_off("version_evicted", f"the pin on version={self.version} was revoked")
+        elif get_boot_seconds() > self._pin_deadline_boot_seconds:  # The timer may be late.
+            self._abort_expired()
+        return self._sink
+
+    def _abort_expired(self) -> None:
+        message = f"the request has pinned version={self.version} for more than max_pin_seconds"
+        self.abort("pin_timeout", message)
+
+    def _set_timer(self, name: str, boot_seconds: float, callback: Callable[[], None]) -> None:
+        if (timer := self._timers.get(name)) is not None:
+            timer.cancel()
+        delay_seconds = max(0.0, boot_seconds - get_boot_seconds())
+        self._timers[name] = asyncio.get_running_loop().call_later(delay_seconds, callback)
+
+    def _end(self) -> GenerationSink | None:
+        """Release everything, and return the sink if this call ended the request."""
+        sink, self._sink = self._sink, None
+        if sink is not None:
+            while self._timers:
+                self._timers.popitem()[1].cancel()
+            if self._cancel_engine is not None:
+                self._cancel_engine()
+                self._cancel_engine = None
+            self._on_end(self)
+        return sink

@@ -1,0 +1,133 @@
+"""One version in a worker: its pin, its model and its requests, from loading to retirement."""
+
+import asyncio
+import logging
+import math
+import random
+from collections.abc import Callable
+
+from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
+from weightcast.errors import GenerationError, OperationTimeoutError, WeightcastError
+from weightcast.runtime import get_boot_seconds, run_until_stopped
+from weightcast.versions.pin import VersionPin
+from weightcast.worker.generation import Generation, GenerationCounters
+
+logger = logging.getLogger(__name__)
+
+
+class ServedVersion:
+    """Owns `pin`. Calls `on_change` when it has loaded and when it has closed."""
+
+    def __init__(self, engine: Engine, pin: VersionPin, on_change: Callable[[], None]) -> None:
+        self.pin = pin
+        self.version = pin.version
+        self.generations: set[Generation] = set()
+        self.is_loaded = not engine.has_slow_load
+        self.was_current = False  # Only such a version admits new requests.
+        self.failure: str | None = None
+        self._engine = engine
+        self._model = engine.open_model(pin)
+        self._on_change = on_change
+        self._handoff_deadline = self._abort_deadline = math.inf
+        self._abort_timer: asyncio.TimerHandle | None = None
+        self._is_drained = asyncio.Event()
+        pin.request_count = 0
+        self.task = asyncio.create_task(self._run())
+        self.task.add_done_callback(lambda _: on_change())
+
+    @property
+    def is_retiring(self) -> bool:
+        return self._handoff_deadline < math.inf
+
+    def start_generation(
+        self, request: GenerationRequest, sink: GenerationSink, counters: GenerationCounters
+    ) -> Generation:
+        """If the model is still loading, the request waits for it."""
+        generation = Generation(request, sink, self.pin, self._model, counters, self._remove)
+        if self.is_loaded:
+            generation.start_engine()
+        self.generations.add(generation)
+        self.pin.request_count = len(self.generations)
+        return generation
+
+    def retire(
+        self, code: str, message: str, handoff_boot_seconds: float, abort_boot_seconds: float
+    ) -> None:
+        """Take no more requests, and close after the last. A later call can only be sooner.
+
+        Requests that can move are handed off evenly until the first deadline; the others are
+        aborted at the second.
+        """
+        now = get_boot_seconds()
+        if handoff_boot_seconds < self._handoff_deadline:
+            self._handoff_deadline = handoff_boot_seconds
+            movable = [item for item in self.generations if item.request.can_hand_off]
+            # The longest go first: they have to move anyway, and the others may finish here.
+            movable.sort(key=lambda item: item.remaining_token_count, reverse=True)
+            for index, generation in enumerate(movable):
+                fraction = (index + random.random()) / len(movable)
+                start = now + fraction * (handoff_boot_seconds - now)
+                generation.schedule_handoff(start, handoff_boot_seconds, code, message)
+        if abort_boot_seconds < self._abort_deadline:
+            self._abort_deadline = abort_boot_seconds
+            if self._abort_timer is not None:
+                self._abort_timer.cancel()
+            self._abort_timer = asyncio.get_running_loop().call_later(
+                max(0.0, abort_boot_seconds - now), self._abort_generations, code, message
+            )
+        if not self.generations:
+            self._is_drained.set()
+
+    def _remove(self, generation: Generation) -> None:
+        self.generations.discard(generation)
+        self.pin.request_count = len(self.generations)
+        if self.is_retiring and not self.generations:
+            self._is_drained.set()
+
+    def _abort_generations(self, code: str, message: str) -> None:
+        for generation in list(self.generations):
+            generation.hand_off(code, message)
+
+    async def _run(self) -> None:
+        try:
+            await run_until_stopped(self._is_drained, self._load_and_monitor())
+        except Exception as error:
+            self.failure = f"the engine failed on version={self.version}: {error}"
+            is_expected = isinstance(error, WeightcastError) or not self.pin.is_valid()
+            logger.error("%s", self.failure, exc_info=not is_expected)
+        finally:
+            self.is_loaded = False
+            self._handoff_deadline = 0.0
+            if self._abort_timer is not None:
+                self._abort_timer.cancel()
+            self._abort_generations("worker_lost", self.failure or "the worker is stopping")
+            try:
+                await self._model.close()
+            finally:
+                self.pin.release()
+
+    async def _load_and_monitor(self) -> None:
+        if not self.is_loaded:
+            await self._load_model()
+        await self._model.wait_for_failure()
+        raise WeightcastError("the model stopped")
+
+    async def _load_model(self) -> None:
+        start_seconds = get_boot_seconds()
+        load_timeout_seconds = self._engine.load_timeout_seconds
+        try:
+            async with asyncio.timeout(load_timeout_seconds):
+                await self._model.load()
+        except TimeoutError as error:
+            raise OperationTimeoutError(f"not loaded within {load_timeout_seconds=}") from error
+        self.pin.check()
+        self.is_loaded = True
+        logger.info(
+            "loaded version=%d seconds=%.3f", self.version, get_boot_seconds() - start_seconds
+        )
+        for generation in list(self.generations):
+            try:
+                generation.start_engine()
+            except GenerationError as error:
+                generation.abort(error.code, str(error))
+        self._on_change()
