@@ -207,9 +207,9 @@ class Updater:
     async def _reload_version(self, version: int) -> None:
         entry = await self._log.read_entry(version, timeout_seconds=LOG_TIMEOUT_SECONDS)
         manifest = await self._archive.read_manifest(entry.update_id)
-        if self._host.get_data(version) is None and version < self._host.current_version:
-            if (data := await self._host.acquire_slot(manifest)) is not None:
-                await self._read_from_archive(entry, data)
+        is_needed = self._host.get_data(version) is None and version < self._host.current_version
+        if is_needed and (data := await self._host.acquire_slot(manifest)) is not None:
+            await self._read_from_archive(entry, data)
 
     async def _read_from_archive(self, entry: LogEntry, data: VersionData) -> None:
         try:

@@ -1,0 +1,202 @@
+import asyncio
+import dataclasses
+import random
+
+import aiohttp
+import msgspec
+import pytest
+import trustme
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tests.support.cluster import wait_until_async
+from weightcast.cluster.network import LoopbackNetwork
+from weightcast.config import ClusterConfig, TlsConfig, parse_address
+from weightcast.errors import (
+    AuthenticationError,
+    ConfigurationError,
+    ConnectionFailedError,
+    LimitExceededError,
+    OperationTimeoutError,
+    ProtocolError,
+    PublisherFencedError,
+)
+from weightcast.transport import handshake
+from weightcast.transport.connection import Connection, Empty, dial
+from weightcast.transport.framing import MAX_FRAME_SIZE, FrameDecoder, FrameEncoder
+from weightcast.transport.persistent import PersistentConnection
+from weightcast.transport.router import Role, Router
+from weightcast.transport.server import HttpResponse, Server
+
+CONFIG = ClusterConfig((), "fleet-token-for-tests", "publish-token-for-tests")
+
+
+class Echo(msgspec.Struct, frozen=True):
+    value: bytes
+
+
+class Administer(msgspec.Struct, frozen=True):
+    pass
+
+
+class Hang(msgspec.Struct, frozen=True):
+    pass
+
+
+@pytest.fixture
+def address():
+    network = LoopbackNetwork()
+    return network.allocate_address(network.local_host)
+
+
+def create_server(address, config=CONFIG):
+    def raise_fenced(connection, message):
+        raise PublisherFencedError("epoch=1 is fenced")
+
+    router = Router()
+    router.add(Echo, lambda connection, message: message)
+    router.add(Administer, raise_fenced, Role.PUBLISH)
+    router.add(Hang, lambda connection, message: asyncio.sleep(1))
+    server = Server(config, address, router)
+    server.http_routes["/health"] = lambda: HttpResponse(200, "text/plain", b"ok")
+    return server
+
+
+async def assert_echoes(connection, value=b"value"):
+    assert await connection.call(Echo(value), Echo, timeout_seconds=30) == Echo(value)
+
+
+async def open_unauthenticated_connection(address):
+    connection = Connection(address, Router())
+    await asyncio.get_running_loop().create_connection(lambda: connection, *parse_address(address))
+    connection.transport.write(handshake.CONTROL_MARKER)
+    return connection
+
+
+async def test_calls_keep_values_error_classes_and_limits(address):
+    async with create_server(address):
+        connection = await dial(address, CONFIG, Role.PUBLISH)
+        await assert_echoes(connection, random.Random(1).randbytes(3_000_000))
+        with pytest.raises(PublisherFencedError, match="epoch=1"):
+            await connection.call(Administer(), Empty, timeout_seconds=30)
+        with pytest.raises(OperationTimeoutError, match="Hang"):
+            await connection.call(Hang(), Empty, timeout_seconds=0.01)
+        with pytest.raises(LimitExceededError, match="frame_size"):
+            await assert_echoes(connection, bytes(MAX_FRAME_SIZE))
+        await assert_echoes(connection)
+
+
+async def test_fleet_token_cannot_call_a_publish_handler(address):
+    async with create_server(address):
+        connection = await dial(address, CONFIG, Role.FLEET)
+        with pytest.raises(AuthenticationError, match="needs the publish token"):
+            await connection.call(Administer(), Empty, timeout_seconds=30)
+
+
+@pytest.mark.parametrize("role", [Role.FLEET, Role.PUBLISH])
+async def test_wrong_token_is_named(address, role):
+    config = dataclasses.replace(CONFIG, **{f"{role}_token": "another-token-of-valid-length"})
+    async with create_server(address):
+        with pytest.raises(AuthenticationError, match=f"WEIGHTCAST_{role.upper()}_TOKEN"):
+            await dial(address, config, role)
+
+
+async def test_no_handler_runs_before_the_handshake(address):
+    async with create_server(address):
+        with pytest.raises(ProtocolError, match="does not handle"):
+            await assert_echoes(await open_unauthenticated_connection(address))
+
+
+async def test_other_protocol_version_is_refused(address):
+    async with create_server(address):
+        connection = await open_unauthenticated_connection(address)
+        hello = handshake.Hello(handshake.PROTOCOL_VERSION + 1, Role.FLEET, b"")
+        with pytest.raises(ProtocolError, match="run the same release"):
+            await connection.call(hello, handshake.Challenge, timeout_seconds=30)
+
+
+async def test_used_port_and_unreachable_peer_are_named(address):
+    with pytest.raises(ConnectionFailedError, match=f"{address}: Connection refused"):
+        await dial(address, CONFIG, Role.FLEET)
+    async with create_server(address):
+        with pytest.raises(ConfigurationError, match=f"{address}: Address already in use"):
+            await create_server(address).__aenter__()
+
+
+async def test_persistent_connection_survives_a_server_restart(address):
+    persistent = PersistentConnection(address, CONFIG, Role.FLEET)
+    for _ in range(2):
+        async with create_server(address):
+            await assert_echoes(persistent)
+        await wait_until_async(lambda: persistent.connection is None)
+    persistent.close()
+
+
+async def test_same_port_answers_http(address):
+    async with create_server(address), aiohttp.ClientSession() as session:
+        for path, expected_status in (("/health?x=1", 200), ("/other", 404)):
+            async with session.get(f"http://{address}{path}") as response:
+                assert response.status == expected_status
+
+
+async def test_tls_refuses_wrong_and_missing_certificates(address, tmp_path):
+    def create_config(name, host_name):
+        authority = trustme.CA()
+        ca_file, certificate_file = tmp_path / f"{name}-ca.pem", tmp_path / f"{name}.pem"
+        authority.cert_pem.write_to_path(ca_file)
+        certificate = authority.issue_cert(host_name)
+        certificate.private_key_and_cert_chain_pem.write_to_path(certificate_file)
+        return dataclasses.replace(CONFIG, tls=TlsConfig(str(ca_file), str(certificate_file)))
+
+    config = create_config("valid", parse_address(address)[0])
+    other_config = create_config("other", "other.example")
+    async with create_server(address, config):
+        await assert_echoes(await dial(address, config, Role.FLEET))
+        with pytest.raises(AuthenticationError, match="certificate verify failed"):
+            await dial(address, other_config, Role.FLEET)
+        with pytest.raises(AuthenticationError, match="requires TLS"):
+            await dial(address, CONFIG, Role.FLEET)
+    async with create_server(address, other_config):
+        with pytest.raises(AuthenticationError, match="mismatch"):
+            await dial(address, other_config, Role.FLEET)
+    async with create_server(address):
+        with pytest.raises(AuthenticationError, match="TLS handshake"):
+            await dial(address, config, Role.FLEET)
+    with pytest.raises(ConfigurationError, match="WEIGHTCAST_TLS_CERTIFICATE_FILE"):
+        create_server(address, dataclasses.replace(CONFIG, tls=TlsConfig(config.tls.ca_file)))
+
+
+async def test_server_survives_malformed_authenticated_frames(address):
+    generator = random.Random(2)
+    valid_body = msgspec.msgpack.encode((1, 1, "Echo", Echo(b"value")))
+    async with create_server(address):
+        for _ in range(100):
+            body = bytearray(valid_body)
+            body[generator.randrange(len(body))] = generator.randrange(256)
+            connection = await dial(address, CONFIG, Role.FLEET)
+            connection.transport.write(connection.encoder.encode_frame(bytes(body)))
+            connection.close()
+        await assert_echoes(await dial(address, CONFIG, Role.FLEET))
+
+
+@settings(derandomize=True, max_examples=300, deadline=None, database=None)
+@given(st.lists(st.binary(max_size=50), min_size=1, max_size=4), st.data())
+def test_frames_survive_any_split_and_no_flipped_bit_is_delivered(bodies, data):
+    encoder = FrameEncoder()
+    stream = bytearray(b"".join(map(encoder.encode_frame, bodies)))
+    position = data.draw(st.integers(0, len(stream) - 1))
+    decoder = FrameDecoder()
+    parts = (bytes(stream[:position]), bytes(stream[position:]))
+    assert [body for part in parts for body in decoder.decode_frames(part)] == bodies
+    stream[position] ^= 1 << data.draw(st.integers(0, 7))
+    delivered = []
+    with pytest.raises(ProtocolError):
+        for body in FrameDecoder().decode_frames(bytes(stream)):
+            delivered.append(body)
+    assert delivered == bodies[: len(delivered)]
+
+
+def test_oversized_frame_is_refused_from_its_header_alone():
+    header = (1 << 30).to_bytes(4, "little") + (~(1 << 30) & 0xFFFFFFFF).to_bytes(4, "little")
+    with pytest.raises(ProtocolError, match="exceeds the limit"):
+        list(FrameDecoder().decode_frames(header))
