@@ -69,7 +69,7 @@ def run_publish(
     from weightcast.publisher.publisher import Publisher
 
     parsed_metadata = parse_metadata(metadata or [])
-    with Publisher(origins) as publisher:
+    with Publisher(origins, preallocate=False) as publisher:
         with show_progress(publisher.get_uploaded_fraction):
             published = publisher.publish(
                 path,

@@ -8,8 +8,9 @@ from concurrent.futures import Future
 from typing import Any, Self
 
 from weightcast.config import TlsConfig, load_config
-from weightcast.errors import ConfigurationError
+from weightcast.errors import ConfigurationError, WeightcastError
 from weightcast.format.file_pool import FilePool
+from weightcast.format.manifest import Manifest
 from weightcast.publisher.input_files import InputFiles
 from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.publisher.session import PublishSession
@@ -28,6 +29,7 @@ class Publisher:
 
     Arguments override the `WEIGHTCAST_*` environment variables. It holds two copies of the
     weights: in memory, or for an iterator in `spool_directory` (default: the temporary directory).
+    The second is allocated during the first publish, unless `preallocate` is false.
     """
 
     def __init__(
@@ -38,6 +40,7 @@ class Publisher:
         fleet_token: str | None = None,
         tls: TlsConfig | None = None,
         spool_directory: PathLike | None = None,
+        preallocate: bool = True,
     ) -> None:
         config = load_config(origins, publish_token=publish_token, fleet_token=fleet_token, tls=tls)
         if spool_directory is not None and not os.path.isdir(spool_directory):
@@ -47,6 +50,8 @@ class Publisher:
         self._memory_pool = FilePool()
         self._spool_pool = FilePool(create_file=self._spool.create_mapped_file)
         self._publish_lock = threading.Lock()  # Held from the snapshot until the outcome.
+        self._should_preallocate = preallocate
+        self._preallocation: threading.Thread | None = None
         self._process_id = os.getpid()
         self._is_closed = False
 
@@ -120,6 +125,7 @@ class Publisher:
                 return
             self._is_closed = True
             self._session.close()
+            self._wait_for_preallocation()
             self._memory_pool.close()
             self._spool_pool.close()
             self._spool.close()
@@ -151,6 +157,7 @@ class Publisher:
             source = open_source(weights, extra_files, input_files, self._spool)
             request.scale_default_timeout(source.total_size)
             pool = self._spool_pool if source.is_spooled else self._memory_pool
+            self._wait_for_preallocation()
             snapshot = Snapshot(source, input_files, pool)
             cleanup.callback(snapshot.release)
             if copies_now:
@@ -160,6 +167,19 @@ class Publisher:
 
     def _finish_publish(self, snapshot: Snapshot, request: PublishRequest) -> PublishedVersion:
         try:
+            if self._should_preallocate and not snapshot.is_spooled:
+                self._should_preallocate = False
+                manifest = snapshot.data.manifest
+                self._preallocation = threading.Thread(target=self._preallocate, args=(manifest,))
+                self._preallocation.start()
             return PublishedVersion.from_entry(self._session.publish(snapshot, request))
         finally:
             self._publish_lock.release()
+
+    def _preallocate(self, manifest: Manifest) -> None:
+        with contextlib.suppress(WeightcastError):  # The next publish retries, and reports it.
+            self._memory_pool.prepare(manifest)
+
+    def _wait_for_preallocation(self) -> None:
+        if self._preallocation is not None:
+            self._preallocation.join()

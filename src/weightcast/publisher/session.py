@@ -9,10 +9,11 @@ from weightcast.config import ClusterConfig
 from weightcast.format.parallel import run_in_parallel
 from weightcast.log.entry import LogEntry
 from weightcast.publisher import pipeline as pipeline_module
+from weightcast.publisher.link_meter import LinkMeter
 from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_digest
 from weightcast.publisher.loop_thread import LoopThread
 from weightcast.publisher.origin_upload import OriginUpload
-from weightcast.publisher.pipeline import LinkMeter, UploadPipeline
+from weightcast.publisher.pipeline import UploadPipeline
 from weightcast.publisher.planning import choose_chunk_size, plan_delta_upload
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
@@ -86,7 +87,7 @@ class PublishSession:
             self._pipeline.load_chunks()
             digest = snapshot.data.compute_digest()
             self._loop.call_soon(upload.set_digest, digest)
-            self._pipeline.add_dense_chunks()
+            self._pipeline.add_deferred_chunks()
             self._loop.run(upload.wait_until_durable(request))
         except BaseException:
             self._loop.call_soon(upload.abort)

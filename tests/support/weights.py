@@ -1,0 +1,35 @@
+"""Builds in-memory versions for tests of the format."""
+
+import secrets
+from collections.abc import Mapping
+
+import numpy
+
+from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
+from weightcast.format.mapped_file import MappedFile
+from weightcast.format.version_data import VersionData
+
+
+def create_version_data(
+    contents: Mapping[str, bytes], chunk_size: int = MIN_CHUNK_SIZE, **manifest_fields
+) -> VersionData:
+    specs = tuple(FileSpec(name, len(content)) for name, content in sorted(contents.items()))
+    files = [MappedFile.create_in_memory(spec.size) for spec in specs]
+    for spec, file in zip(specs, files, strict=True):
+        file.view[:] = contents[spec.name]
+    return VersionData(Manifest(secrets.token_hex(16), specs, chunk_size, **manifest_fields), files)
+
+
+def generate_bf16_words(element_count: int, seed: int = 0) -> numpy.ndarray:
+    """Return the bit patterns of normally distributed bf16 weights."""
+    values = numpy.random.default_rng(seed).standard_normal(element_count, numpy.float32) * 0.02
+    return (values.view(numpy.uint32) >> 16).astype(numpy.uint16)
+
+
+def perturb_words(words: numpy.ndarray, fraction: float, seed: int = 1) -> numpy.ndarray:
+    """Return a copy in which `fraction` of the words moved to a neighboring bit pattern."""
+    generator = numpy.random.default_rng(seed)
+    result = words.copy()
+    indexes = numpy.flatnonzero(generator.random(words.size, numpy.float32) < fraction)
+    result.reshape(-1)[indexes] += generator.choice(numpy.array([1, 65535], "u2"), len(indexes))
+    return result
