@@ -1,4 +1,4 @@
-"""Relay faults on a local cluster. The schedule, not the cluster, says which workers are healthy."""
+"""Relay faults on a local cluster. This schedule decides which workers count as healthy."""
 
 import asyncio
 import itertools

@@ -20,3 +20,12 @@ def create_session(config: ClusterConfig, timeout_seconds: float) -> aiohttp.Cli
         timeout=aiohttp.ClientTimeout(total=timeout_seconds, connect=CONNECT_TIMEOUT_SECONDS),
         read_bufsize=1 << 20,
     )
+
+
+async def check_health(session: aiohttp.ClientSession, url: str) -> str | None:
+    """Return None if `url` answers with status 200, or else the problem."""
+    try:
+        async with session.get(url) as response:
+            return None if response.status == 200 else await response.text()
+    except (aiohttp.ClientError, TimeoutError) as error:
+        return str(error) or type(error).__name__

@@ -85,9 +85,9 @@ class FleetCounters:
     ) -> None:
         self.histories = {worker: WorkerHistory() for worker in workers}
         self.last_errors: dict[str, str] = {}
+        self.collected_seconds = -math.inf
         self._config = config
         self._session = session
-        self._lock = asyncio.Lock()
 
     async def collect(self, workers: Sequence[str]) -> None:
         semaphore = asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT)
@@ -96,8 +96,8 @@ class FleetCounters:
             async with semaphore:
                 await self._collect_worker(worker)
 
-        async with self._lock:
-            await asyncio.gather(*map(collect_limited, workers))
+        self.collected_seconds = time.monotonic()
+        await asyncio.gather(*map(collect_limited, workers))
 
     def compute_rates(
         self, workers: Sequence[str], start_seconds: float, end_seconds: float

@@ -1,5 +1,6 @@
 """Options that several commands share. Secrets are never options: `ps` would show them."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -26,3 +27,7 @@ AdvertiseOption = Annotated[
     ),
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON on standard output.")]
+LogDirectoryOption = Annotated[
+    Path | None,
+    typer.Option(file_okay=False, help="Keep the local processes' logs in this directory."),
+]

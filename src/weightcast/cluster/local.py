@@ -165,11 +165,8 @@ class LocalCluster:
 
     def _start(self) -> None:
         spec = self.spec
-        has_shared_memory = os.access(SHARED_MEMORY_DIRECTORY, os.W_OK)
         self.disk_directory = self._create_directory(spec.disk_directory)
-        self.memory_directory = self._create_directory(
-            spec.memory_directory or (SHARED_MEMORY_DIRECTORY if has_shared_memory else None)
-        )
+        self.memory_directory = self._create_directory(get_memory_parent(spec))
         self.log_directory = spec.log_directory or self.disk_directory / "logs"
         self.log_directory.mkdir(parents=True, exist_ok=True)
         self.network = (
@@ -279,6 +276,12 @@ class LocalCluster:
             connection.request("GET", "/health")
             return connection.getresponse().status == 200
         return False
+
+
+def get_memory_parent(spec: ClusterSpec) -> Path:
+    has_shared_memory = os.access(SHARED_MEMORY_DIRECTORY, os.W_OK)
+    default = SHARED_MEMORY_DIRECTORY if has_shared_memory else Path(tempfile.gettempdir())
+    return spec.memory_directory or default
 
 
 def is_listening(process: ServerProcess) -> bool:

@@ -1,0 +1,95 @@
+"""`weightcast cluster up`."""
+
+import shlex
+import signal
+import sys
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from weightcast.cli.options import JsonOption, LogDirectoryOption
+
+run_cluster = typer.Typer(help="Run a cluster on this machine.", no_args_is_help=True)
+
+
+@run_cluster.command("up")
+def start_cluster(
+    agent_count: Annotated[int, typer.Option(min=1, help="The number of hosts.")] = 2,
+    workers_per_agent: Annotated[int, typer.Option(min=0)] = 1,
+    origin_count: Annotated[int, typer.Option(min=1)] = 3,
+    gateway_count: Annotated[int, typer.Option(min=1)] = 1,
+    max_resident_versions: Annotated[int, typer.Option(help="Slots per host.")] = 3,
+    engine: Annotated[str, typer.Option(help="The workers' engine.")] = "standin",
+    step_interval_seconds: Annotated[float, typer.Option(min=0)] = 0.0,
+    lease_seconds: Annotated[float, typer.Option(min=0)] = 60.0,
+    worker_arguments: Annotated[str, typer.Option(help="More options for each worker.")] = "",
+    ip_address: Annotated[str, typer.Option(help="The IPv4 address to listen on.")] = "127.0.0.1",
+    environment_file: Annotated[
+        Path | None, typer.Option(dir_okay=False, help="Also write the export lines to this file.")
+    ] = None,
+    log_directory: LogDirectoryOption = None,
+    json_output: JsonOption = False,
+) -> None:
+    """Start origins, hosts and gateways with new secrets, and print how to connect.
+
+    Runs until Ctrl-C or SIGTERM, then removes every process and every published version.
+    """
+    import json
+
+    from weightcast.cluster.local import ClusterSpec, LocalCluster, describe_exit
+    from weightcast.errors import ConfigurationError
+
+    try:
+        extra_arguments = shlex.split(worker_arguments)
+    except ValueError as error:
+        raise ConfigurationError(f"cannot parse {worker_arguments=}: {error}") from error
+    spec = ClusterSpec(
+        origin_count=origin_count,
+        agent_count=agent_count,
+        workers_per_agent=workers_per_agent,
+        gateway_count=gateway_count,
+        init_arguments=("--lease-seconds", str(lease_seconds)),
+        agent_arguments=("--max-resident-versions", str(max_resident_versions)),
+        worker_arguments=(
+            *("--engine", engine, "--step-interval-seconds", str(step_interval_seconds)),
+            *extra_arguments,
+        ),
+        ip_address=ip_address,
+        log_directory=log_directory,
+    )
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, lambda *_: sys.exit(0))
+    with LocalCluster(spec) as cluster:
+        variables = cluster.variables | {"WEIGHTCAST_GATEWAY_URL": cluster.gateway_url}
+        exports = "".join(
+            f"export {name}={shlex.quote(text)}\n" for name, text in variables.items()
+        )
+        if environment_file is not None:
+            environment_file.unlink(missing_ok=True)
+            environment_file.touch(mode=0o600, exist_ok=False)
+            environment_file.write_text(exports)
+        if json_output:
+            processes = [
+                {"name": process.name, "address": process.address, "pid": process.pid}
+                for process in cluster.processes
+            ]
+            print(json.dumps({"environment": variables, "processes": processes}), flush=True)
+        else:
+            print(exports + USAGE.format(log_directory=cluster.log_directory), flush=True)
+        running = cluster.processes
+        while True:
+            time.sleep(0.5)
+            for process in [process for process in running if not process.is_running]:
+                running.remove(process)
+                print(describe_exit(process), file=sys.stderr)
+
+
+USAGE = """
+# The cluster is running; Ctrl-C removes it. Logs: {log_directory}
+# Paste the lines above into another shell, then:
+#   weightcast publish PATH
+#   weightcast status
+#   curl $WEIGHTCAST_GATEWAY_URL/v1/completions -H "Authorization: Bearer $WEIGHTCAST_API_KEY" \\
+#       --json '{{"prompt": "hello", "max_tokens": 4}}'"""

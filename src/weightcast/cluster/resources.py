@@ -1,0 +1,52 @@
+"""Whether this machine has the memory and disk that a local cluster needs."""
+
+import contextlib
+import shutil
+import tempfile
+from pathlib import Path
+
+from weightcast.cluster.local import ClusterSpec, get_memory_parent
+from weightcast.config import MIB
+
+PROCESS_BYTES = 60 * MIB
+ORIGIN_COPY_COUNT = 3  # In memory: the head, a staged version and a spare.
+LEARNER_COPY_COUNT = 4
+# Each pair of files has a control group's limit and usage: version 2, then version 1.
+CGROUP_FILES = (
+    ("memory.max", "memory.current"),
+    ("memory/memory.limit_in_bytes", "memory/memory.usage_in_bytes"),
+)
+
+
+def read_available_memory_bytes() -> int:
+    fields = dict(line.split(":") for line in Path("/proc/meminfo").read_text().splitlines())
+    available_bytes = int(fields["MemAvailable"].split()[0]) * 1024
+    for names in CGROUP_FILES:
+        with contextlib.suppress(OSError, ValueError):  # The file is missing, or says "max".
+            limit, usage = (int(Path("/sys/fs/cgroup", name).read_text()) for name in names)
+            available_bytes = min(available_bytes, limit - min(usage, limit // 2))
+    return available_bytes
+
+
+def find_resource_shortage(
+    spec: ClusterSpec, model_bytes: int, slot_count: int, archived_copy_count: int
+) -> str | None:
+    """Return a description of the first resource that is too small, or None."""
+    slot_bytes = spec.agent_count * slot_count * (model_bytes + MIB // 8)
+    process_count = spec.origin_count + spec.agent_count * (1 + spec.workers_per_agent) + 4
+    copy_count = spec.origin_count * ORIGIN_COPY_COUNT + LEARNER_COPY_COUNT
+    memory_bytes = slot_bytes + copy_count * model_bytes + process_count * PROCESS_BYTES
+    archive_bytes = spec.origin_count * archived_copy_count * model_bytes + 64 * MIB
+    memory_parent = get_memory_parent(spec)
+    disk_parent = spec.disk_directory or tempfile.gettempdir()
+    for name, required_bytes, available_bytes in (
+        (str(memory_parent), slot_bytes, shutil.disk_usage(memory_parent).free),
+        ("memory", memory_bytes, read_available_memory_bytes()),
+        (str(disk_parent), archive_bytes, shutil.disk_usage(disk_parent).free),
+    ):
+        if required_bytes > available_bytes:
+            return (
+                f"{spec.agent_count} hosts with a {model_bytes / MIB:g} MiB model need "
+                f"{required_bytes // MIB:,} MiB of {name}, which has {available_bytes // MIB:,} MiB"
+            )
+    return None
