@@ -31,12 +31,18 @@ class LeaseHolder:
         self._clock = clock
         self._on_admission = on_admission
         self._sequence = 0
-        self.serving_version = 0  # Never decreases. Set it only after the activation.
+        self.serving_version = 0
 
     @property
     def has_reached_floor(self) -> bool:
         """Whether the host serves the head that it read at start, so no restart lowers it (P3)."""
         return self.serving_version >= self._floor_version
+
+    def set_serving_version(self, version: int) -> ReleaseLease | None:
+        """Record the lowest version that new requests can get. A lease covers no lower one."""
+        release = self.release_lease(NOT_READY) if version < self.serving_version else None
+        self.serving_version = version
+        return release
 
     def renew_lease(self) -> Operation[bool]:
         if not self.has_reached_floor:

@@ -43,6 +43,7 @@ class Replica:
         # A current disk cannot be told from an old one, so every start begins with recovery.
         self.is_active = False
         self.inactive_reason = "the origin is recovering its log from its peers"
+        self._highest_chosen_version = 0
         self._clock = clock
         self._can_accept = can_accept
         self._entries_by_request_id = {entry.request_id: entry for entry in self.entries}
@@ -58,6 +59,10 @@ class Replica:
     @property
     def accepted_version(self) -> int:
         return self.head_version + (self.acceptor.accepted is not None)
+
+    @property
+    def is_behind(self) -> bool:
+        return self.head_version < self._highest_chosen_version
 
     def handle_request(self, request: msgspec.Struct) -> msgspec.Struct | None:
         match request:
@@ -80,6 +85,7 @@ class Replica:
 
     def learn_entry(self, entry: LogEntry) -> None:
         """Record a chosen entry. One that would leave a gap is ignored; catch-up fetches it."""
+        self._highest_chosen_version = max(self._highest_chosen_version, entry.version)
         if entry.version == self.head_version + 1:
             self._check_parent(entry)
             self.entries.append(entry)

@@ -1,0 +1,37 @@
+"""`weightcast origin`."""
+
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from weightcast.cli.options import AdvertiseOption, ListenOption, OriginsOption
+
+
+def run_origin(
+    listen: ListenOption,
+    data_directory: Annotated[
+        Path, typer.Option(help="Holds the log and the archive; it must be on durable storage.")
+    ],
+    origins: OriginsOption = None,
+    advertise: AdvertiseOption = None,
+    archive_limit_bytes: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            help="Old versions are dropped to keep the archive within this size.",
+            show_default="half of the available space",
+        ),
+    ] = None,
+) -> None:
+    """Run one replica of the manifest log and the archive."""
+    from weightcast.config import load_config, select_advertised_address
+    from weightcast.origin.process import serve_origin
+    from weightcast.runtime import run_service
+
+    config = load_config(origins)
+    address = advertise or listen
+    if address not in config.origins:
+        address = select_advertised_address(listen, advertise)
+    run_service(partial(serve_origin, config, listen, address, data_directory, archive_limit_bytes))

@@ -1,0 +1,156 @@
+"""Reads the log, and appends to it, from any process."""
+
+import secrets
+import time
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from weightcast.errors import (
+    HeadChangedError,
+    PublisherFencedError,
+    PublishOutcomeUnknownError,
+    VersionUnavailableError,
+    WeightcastError,
+)
+from weightcast.log import proposer, reads
+from weightcast.log.driver import run_operation
+from weightcast.log.entry import (
+    ClusterSettings,
+    LogEntry,
+    compute_entry_digest,
+    get_version,
+    normalize_metadata,
+    validate_request_id,
+)
+from weightcast.log.rounds import Operation, Quorum, ResultT
+from weightcast.transport.persistent import OriginConnections
+
+DEFAULT_TIMEOUT_SECONDS = 30.0
+_READ_DESCRIPTION = "read the manifest log"
+
+
+class LogClient:
+    """Every read is linearizable. `acquire_epoch` and `append` need the publish token."""
+
+    def __init__(self, origins: OriginConnections) -> None:
+        self._origins = origins
+        self._quorum: Quorum | None = None
+        self._epoch: proposer.PublisherEpoch | None = None
+
+    async def read_settings(
+        self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> ClusterSettings:
+        operation = self._read_quorum()
+        quorum = await run_operation(self._origins, operation, _READ_DESCRIPTION, timeout_seconds)
+        return quorum.settings
+
+    async def read_head(
+        self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> LogEntry | None:
+        return await self._run(reads.read_head, _READ_DESCRIPTION, timeout_seconds)
+
+    async def read_entries(
+        self, first_version: int = 1, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> list[LogEntry]:
+        return await self._run(
+            lambda quorum: reads.read_entries(quorum, first_version),
+            _READ_DESCRIPTION,
+            timeout_seconds,
+        )
+
+    async def read_entry(
+        self, version: int, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> LogEntry:
+        """Raise VersionUnavailableError if `version` is not published."""
+
+        def read(quorum: Quorum) -> Operation[LogEntry]:
+            head_version = get_version((yield from reads.read_head(quorum)))
+            if not 1 <= version <= head_version:
+                latest = f"the latest is {head_version}" if head_version else "the log is empty"
+                raise VersionUnavailableError(f"version {version} is not published; {latest}")
+            return (yield from reads.read_page(quorum, version, version))[0]
+
+        return await self._run(read, _READ_DESCRIPTION, timeout_seconds)
+
+    async def find_request(
+        self, request_id: str, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> LogEntry | None:
+        validate_request_id(request_id)
+        return await self._run(
+            lambda quorum: reads.find_request(quorum, request_id),
+            _READ_DESCRIPTION,
+            timeout_seconds,
+        )
+
+    async def acquire_epoch(self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> int:
+        """Fence every earlier publisher. Read the head afterward: they may have moved it."""
+        self._epoch = await self._run(
+            proposer.acquire_epoch, "acquire a publisher epoch", timeout_seconds
+        )
+        return self._epoch.number
+
+    async def append(
+        self,
+        *,
+        epoch: int,
+        expected_head: LogEntry | None,
+        digest: str,
+        update_id: str,
+        request_id: str,
+        metadata: Mapping[str, Any] | None,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> LogEntry:
+        """Publish the version after `expected_head`, or return the entry that has `request_id`.
+
+        After any error but PublishOutcomeUnknownError, this call has published nothing.
+        """
+        validate_request_id(request_id)
+        entry = LogEntry(
+            version=get_version(expected_head) + 1,
+            digest=digest,
+            update_id=update_id,
+            parent_entry_digest=compute_entry_digest(expected_head),
+            publisher_epoch=epoch,
+            request_id=request_id,
+            metadata=normalize_metadata(metadata),
+        )
+        start_time = time.monotonic()
+        quorum = Quorum(await self.read_settings(timeout_seconds=timeout_seconds))
+        remaining_seconds = timeout_seconds - (time.monotonic() - start_time)
+        may_skip_prepare = (
+            self._epoch is not None
+            and self._epoch.number == epoch
+            and self._epoch.claim_first_round(entry.version)
+        )
+        attempt = proposer.Proposer(quorum, epoch, expected_head, secrets.token_hex(16))
+        operation = attempt.append_entry(entry, may_skip_prepare)
+        try:
+            description = f"commit version {entry.version}"
+            return await run_operation(self._origins, operation, description, remaining_seconds)
+        except (HeadChangedError, PublisherFencedError, PublishOutcomeUnknownError):
+            raise
+        except WeightcastError as error:
+            if attempt.chosen is not None:  # Only the commit notice failed.
+                return attempt.get_result(entry)
+            if attempt.has_proposed:
+                raise PublishOutcomeUnknownError(
+                    f"{error}. It may still be published: retry with request_id={request_id}"
+                ) from error
+            raise
+
+    def _read_quorum(self) -> Operation[Quorum]:
+        if self._quorum is None:
+            self._quorum = Quorum((yield from reads.read_settings(len(self._origins))))
+        return self._quorum
+
+    async def _run(
+        self,
+        create_operation: Callable[[Quorum], Operation[ResultT]],
+        description: str,
+        timeout_seconds: float,
+    ) -> ResultT:
+        def run_with_quorum() -> Operation[ResultT]:
+            quorum = yield from self._read_quorum()
+            return (yield from create_operation(quorum))
+
+        return await run_operation(self._origins, run_with_quorum(), description, timeout_seconds)

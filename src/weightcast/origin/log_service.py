@@ -1,0 +1,240 @@
+"""Connects an origin's log replica to the network, the disk and the clock."""
+
+import asyncio
+import logging
+import random
+import secrets
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+
+from weightcast.errors import ConfigurationError, WeightcastError
+from weightcast.log import messages
+from weightcast.log.driver import run_operation
+from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.log.recovery import Recovery, catch_up, resolve_next_version
+from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
+from weightcast.log.rounds import Quorum
+from weightcast.log.storage import LogStorage
+from weightcast.runtime import get_boot_seconds, wait_for_event
+from weightcast.transport.connection import Connection
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role, Router
+
+logger = logging.getLogger(__name__)
+
+RECOVERY_ATTEMPT_SECONDS = 300.0
+REPAIR_INTERVAL_SECONDS = 1.0
+REPAIR_ATTEMPT_SECONDS = 30.0
+# How long an entry stays undecided before an origin competes with its publisher to decide it.
+RESOLUTION_DELAY_SECONDS = 0.2
+
+_FLEET_REQUEST_TYPES = (
+    messages.ReadSettings,
+    messages.ReadTail,
+    messages.ReadEntries,
+    messages.FindRequest,
+    messages.ConfirmIncarnation,
+    messages.AcquireLease,
+    messages.ReleaseLease,
+)
+
+
+class LogService:
+    """`address` is this origin's entry in the origin list; the caller locks `data_directory`."""
+
+    def __init__(
+        self, address: str, data_directory: Path, router: Router, peers: OriginConnections
+    ) -> None:
+        # Whether this origin has fsynced everything that is needed to rebuild the version.
+        self.can_accept: Callable[[LogEntry], bool] = lambda _: False
+        self._own_index = peers.config.origins.index(address)
+        self._peers = peers
+        self._storage = storage = LogStorage(data_directory)
+        if (settings := storage.acceptor.settings) and settings.origin_count != len(peers):
+            storage.close()
+            raise ConfigurationError(
+                f"the origin list has {len(peers)} addresses but {data_directory} belongs to a "
+                f"cluster of {settings.origin_count} origins"
+            )
+        self._replica = Replica(
+            origin_count=len(peers),
+            incarnation=secrets.token_hex(16),
+            acceptor=storage.acceptor,
+            entries=storage.entries,
+            clock=get_boot_seconds,
+            can_accept=lambda entry: self.can_accept(entry),
+        )
+        self._storage_thread = ThreadPoolExecutor(1, thread_name_prefix="log-storage")
+        self._storage_lock = asyncio.Lock()
+        self._saved_acceptor = storage.acceptor
+        self._saved_version = self._announced_version = len(storage.entries)
+        self._announced_request = 0
+        self._chosen_callbacks: list[Callable[[LogEntry], object]] = []
+        self._watchers: set[Connection] = set()
+        self._activated = asyncio.Event()
+        self._repair_requested = asyncio.Event()
+        self._logged_wait_cause = ""
+        for fleet_type in _FLEET_REQUEST_TYPES:
+            router.add(fleet_type, self._handle_read_request)
+        for durable_type in DURABLE_REQUEST_TYPES:
+            router.add(durable_type, self._handle_durable_request, Role.PUBLISH)
+        router.add(messages.ReadReplicaState, self._handle_read_request, Role.PUBLISH)
+        router.add(messages.WatchLog, self._add_watcher)
+
+    @property
+    def is_active(self) -> bool:
+        """Whether recovery has finished. Until then the other properties may be outdated."""
+        return self._replica.is_active
+
+    @property
+    def inactive_reason(self) -> str:
+        return self._replica.inactive_reason
+
+    @property
+    def settings(self) -> ClusterSettings | None:
+        return self._replica.acceptor.settings
+
+    @property
+    def head(self) -> LogEntry | None:
+        return self._replica.head
+
+    @property
+    def highest_epoch(self) -> int:
+        return self._replica.acceptor.epoch
+
+    @property
+    def lease_count(self) -> int:
+        return len(self._replica.leases)
+
+    def get_entry(self, version: int) -> LogEntry | None:
+        entries = self._replica.entries
+        return entries[version - 1] if 1 <= version <= len(entries) else None
+
+    def get_undecided_entries(self) -> list[LogEntry]:
+        """Return the accepted entries that may yet be chosen. Their weights must be kept."""
+        accepted = self._replica.acceptor.accepted
+        return [accepted.entry] if accepted else []
+
+    def add_chosen_callback(self, callback: Callable[[LogEntry], object]) -> None:
+        """Call `callback` in order, while active, for each entry after those found on disk."""
+        self._chosen_callbacks.append(callback)
+
+    async def wait_until_active(self) -> None:
+        await self._activated.wait()
+
+    async def run(self) -> None:
+        await self._repair_forever(Quorum(await self._recover()))
+
+    def close(self) -> None:
+        self._storage_thread.shutdown()
+        self._storage.close()
+
+    def _handle_read_request(self, _: Connection, request: msgspec.Struct) -> msgspec.Struct | None:
+        return self._replica.handle_request(request)
+
+    async def _handle_durable_request(
+        self, _: Connection, request: msgspec.Struct
+    ) -> msgspec.Struct | None:
+        reply = self._replica.handle_request(request)
+        self._announce_changes()  # A chosen entry is final, so its notice need not wait for fsync.
+        if self._replica.is_behind:
+            self._repair_requested.set()
+        await self._save_replica()
+        return reply
+
+    async def _save_replica(self) -> None:
+        """Return once the replica's present state, or a later one, is durable."""
+        async with self._storage_lock:
+            acceptor = self._replica.acceptor
+            new_entries = self._replica.entries[self._saved_version :]
+            if new_entries or acceptor != self._saved_acceptor:
+                await asyncio.get_running_loop().run_in_executor(
+                    self._storage_thread, self._storage.save_state, acceptor, new_entries
+                )
+                self._saved_acceptor = acceptor
+                self._saved_version += len(new_entries)
+
+    async def _recover(self) -> ClusterSettings:
+        replica = self._replica
+        while not replica.is_active:
+            recovery = Recovery(replica, self._own_index).recover_state()
+            try:
+                await run_operation(
+                    self._peers, recovery, "recover", RECOVERY_ATTEMPT_SECONDS, self._log_wait
+                )
+                await self._save_replica()
+                replica.is_active = True
+            except WeightcastError as error:
+                replica.inactive_reason = str(error)
+                self._log_wait(str(error))
+                await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
+        settings = replica.acceptor.settings
+        assert settings is not None, "recovery finished without settings"
+        logger.info(
+            "log recovered: cluster_id=%s head_version=%d epoch=%d",
+            settings.cluster_id,
+            replica.head_version,
+            replica.acceptor.epoch,
+        )
+        self._activated.set()
+        self._notify_watchers(self._watchers)
+        self._announce_changes()
+        return settings
+
+    async def _repair_forever(self, quorum: Quorum) -> None:
+        """Fetch the entries that this origin missed, and decide those that a publisher left."""
+        replica = self._replica
+        undecided_version = None
+        while True:
+            self._repair_requested.clear()
+            try:
+                if undecided_version == replica.head_version + 1:
+                    resolution = resolve_next_version(replica, quorum, secrets.token_hex(16))
+                    await run_operation(self._peers, resolution, "decide", REPAIR_ATTEMPT_SECONDS)
+                is_undecided = await run_operation(
+                    self._peers, catch_up(replica, quorum), "catch up", REPAIR_ATTEMPT_SECONDS
+                )
+                undecided_version = replica.head_version + 1 if is_undecided else None
+                self._announce_changes()
+                await self._save_replica()
+            except WeightcastError as error:
+                undecided_version = None
+                self._log_wait(str(error))
+            replica.leases.remove_expired()
+            seconds = RESOLUTION_DELAY_SECONDS if undecided_version else REPAIR_INTERVAL_SECONDS
+            await wait_for_event(self._repair_requested, seconds * random.uniform(0.5, 1.5))
+
+    def _announce_changes(self) -> None:
+        replica = self._replica
+        if not replica.is_active:
+            return
+        new_entries = replica.entries[self._announced_version :]
+        requested_version = replica.leases.requested_version
+        if new_entries or requested_version > self._announced_request:
+            self._notify_watchers(self._watchers)
+        self._announced_version = replica.head_version
+        self._announced_request = requested_version
+        for entry in new_entries:
+            for callback in self._chosen_callbacks:
+                callback(entry)
+
+    def _add_watcher(self, connection: Connection, _: messages.WatchLog) -> None:
+        if connection not in self._watchers:
+            self._watchers.add(connection)
+            connection.add_close_callback(lambda: self._watchers.discard(connection))
+        self._notify_watchers({connection})
+
+    def _notify_watchers(self, watchers: set[Connection]) -> None:
+        if self.is_active and self.settings is not None:
+            requested_version = self._replica.leases.requested_version
+            notice = messages.LogNotice(self.settings.cluster_id, self.head, requested_version)
+            for connection in watchers:
+                connection.send(notice)
+
+    def _log_wait(self, cause: str) -> None:
+        if cause != self._logged_wait_cause:
+            self._logged_wait_cause = cause
+            logger.info("log is waiting: cause=%r", cause)
