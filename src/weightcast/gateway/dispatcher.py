@@ -144,7 +144,7 @@ class Dispatcher:
             raise self.describe_refusal()
         if len(self._tasks) >= self._limits.max_concurrent_requests:
             raise RequestRefusedError(
-                f"this gateway is at max_concurrent_requests={self._limits.max_concurrent_requests}",
+                f"the gateway has reached max_concurrent_requests={len(self._tasks)}",
                 code="overloaded",
             )
 

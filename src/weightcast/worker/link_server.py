@@ -13,7 +13,8 @@ from weightcast.api import link
 from weightcast.config import ClusterConfig
 from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import ConnectionFailedError, GenerationError, InvalidRequestError
-from weightcast.worker.executor import Executor, Generation
+from weightcast.worker.executor import Executor
+from weightcast.worker.generation import Generation
 
 logger = logging.getLogger(__name__)
 

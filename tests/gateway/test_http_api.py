@@ -1,0 +1,216 @@
+"""The HTTP API, the `openai` client and `weightcast.Client` against one healthy cluster."""
+
+import asyncio
+import io
+import json
+
+import openai
+import pytest
+
+import weightcast
+from tests.support.http_api import compute_tokens, get_token_ids, open_http_api, publish_version
+from weightcast.api.requests import MAX_BODY_BYTES
+from weightcast.api.responses import assemble_stream
+from weightcast.cluster.local import ClusterSpec, LocalCluster
+
+READ_BYTES = 64
+MESSAGES = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": "héllo"}]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    spec = ClusterSpec(
+        origin_count=1, gateway_count=2, worker_arguments=["--step-read-bytes", str(READ_BYTES)]
+    )
+    with LocalCluster(spec) as cluster, pytest.MonkeyPatch.context() as monkeypatch:
+        for name, value in cluster.variables.items():
+            monkeypatch.setenv(name, value)
+        publish_version(1)
+        cluster.wait_until_serving()
+        yield cluster
+
+
+@pytest.fixture
+async def api(cluster):
+    async with open_http_api(cluster) as api:
+        yield api
+
+
+@pytest.fixture(params=["workers", "gateways"])
+def server(request, cluster):
+    return getattr(cluster, request.param)[0]
+
+
+@pytest.fixture
+async def openai_client(cluster):
+    base_url = f"{cluster.gateway_url}/v1"
+    async with openai.AsyncOpenAI(base_url=base_url, api_key=cluster.config.api_key) as client:
+        yield client
+
+
+def compute_expected_tokens(prompt, token_count, seed=0):
+    return compute_tokens(1, prompt, token_count, seed, READ_BYTES)
+
+
+async def test_completion_and_stream_match_the_specification(api, server):
+    body = {"prompt": "héllo", "max_tokens": 3000, "seed": 7, "model": "any"}
+    expected = compute_expected_tokens("héllo", 3000, seed=7)
+    status, response = await api.complete(server, **body)
+    assert (status, response["weight_version"], response["model"]) == (200, 1, "any")
+    assert response["choices"][0]["token_ids"] == expected
+    assert response["usage"]["completion_tokens"] == 3000
+    stream = await api.open_stream(server, **body)
+    events = await stream.read()
+    assert stream.has_done_marker
+    assert {event["weight_digest"] for event in events} == {response["weight_digest"]}
+    assert assemble_stream(events)["choices"] == response["choices"]
+
+
+async def test_concurrent_requests_get_their_own_tokens_from_every_worker(api, cluster):
+    name = "weightcast_worker_completed_total"
+    counts = [await api.read_metric(name, worker) for worker in cluster.workers]
+    results = await asyncio.gather(
+        *(api.complete(prompt="p", seed=seed, max_tokens=1 + seed) for seed in range(200))
+    )
+    for seed, (_, response) in enumerate(results):
+        assert get_token_ids([response]) == compute_expected_tokens("p", 1 + seed, seed)
+    for worker, count in zip(cluster.workers, counts, strict=True):
+        assert await api.read_metric(name, worker) > count
+
+
+async def test_errors_have_a_status_and_a_code(api, server):
+    async def get_error(method, path, **options):
+        status, body = await api.call(method, path, server, **options)
+        return status, body["error"]["code"]
+
+    path = "/v1/completions"
+    for authorization in ("", "Bearer", "Bearer wrong", api.cluster.config.api_key):
+        headers = {"Authorization": authorization}
+        assert await get_error("POST", path, headers=headers) == (401, "invalid_api_key")
+    assert await get_error("POST", path, data=b"{") == (400, "invalid_request")
+    assert await get_error("POST", "/v2") == (404, "not_found")
+    oversized_body = io.BytesIO(bytes(MAX_BODY_BYTES + 1))
+    assert await get_error("POST", path, data=oversized_body) == (413, "request_too_large")
+    body = {"prompt": "a", "resume": {"resume_token": "x", "token_ids": [1]}}
+    assert await get_error("POST", path, json=body) == (400, "invalid_resume_token")
+
+
+async def test_large_prompt_is_served(api):
+    prompt = "x" * (MAX_BODY_BYTES - 100)
+    body = io.BytesIO(json.dumps({"prompt": prompt, "max_tokens": 2}).encode())
+    _, response = await api.call("POST", "/v1/completions", data=body)
+    assert get_token_ids([response]) == compute_expected_tokens(prompt, 2)
+
+
+async def test_worker_rejects_a_session_and_a_link_without_the_fleet_token(api, cluster):
+    assert (await api.complete(cluster.workers[0], "0" * 32, prompt="a"))[0] == 400
+    assert (await api.call("GET", "/internal/link", cluster.workers[0]))[0] == 401
+
+
+async def test_stalled_reader_holds_no_pin_and_loses_no_token(api, server):
+    stream = await api.open_stream(server, prompt="slow", max_tokens=300_000)
+    for worker in api.cluster.workers:
+        await api.wait_for_metric("weightcast_worker_active_requests", 0, worker)
+    assert get_token_ids(await stream.read()) == compute_expected_tokens("slow", 300_000)
+
+
+@pytest.mark.parametrize("event_index", [0, -1])
+async def test_caller_resumes_from_any_event(api, server, event_index):
+    body = {"prompt": "r", "max_tokens": 5000}
+    events = await (await api.open_stream(api.cluster.gateways[1], **body)).read()
+    prefix = get_token_ids(events[: event_index % len(events) + 1])
+    resume = {"resume_token": events[event_index]["resume_token"], "token_ids": prefix}
+    status, response = await api.complete(server, **body, resume=resume)
+    assert (status, response["first_token_index"]) == (200, len(prefix))
+    assert prefix + get_token_ids([response]) == compute_expected_tokens("r", 5000)
+
+
+async def test_session_works_on_any_gateway_until_deleted(api, cluster):
+    _, session = await api.call("POST", "/v1/sessions")
+    session_id, other_gateway = session["session_id"], cluster.gateways[1]
+    status, response = await api.complete(other_gateway, session_id, prompt="a")
+    assert (status, response["weight_version"], session["weight_version"]) == (200, 1, 1)
+    assert (await api.call("DELETE", f"/v1/sessions/{session_id}"))[0] == 200
+    for expired_id in (session_id, "0" * 32, "unknown", ""):
+        status, response = await api.complete(other_gateway, expired_id, prompt="a")
+        assert (status, response["error"]["code"]) == (410, "session_expired")
+
+
+async def test_openai_client_completions(openai_client):
+    model = (await openai_client.models.list()).data[0].id
+    assert (await openai_client.models.retrieve(model)).id == model
+    completion = await openai_client.completions.create(
+        model=model, prompt="a", max_tokens=9, seed=3
+    )
+    assert completion.weight_version == 1
+    assert completion.choices[0].token_ids == compute_expected_tokens("a", 9, seed=3)
+    stream = await openai_client.completions.create(
+        model=model, prompt="a", max_tokens=9, seed=3, stream=True
+    )
+    assert "".join([chunk.choices[0].text async for chunk in stream]) == completion.choices[0].text
+
+
+async def test_openai_client_chat(openai_client):
+    arguments = {"model": "m", "messages": MESSAGES, "max_completion_tokens": 50}
+    completion = await openai_client.chat.completions.create(**arguments)
+    assert len(completion.choices[0].token_ids) == completion.usage.completion_tokens == 50
+    stream = await openai_client.chat.completions.create(
+        **arguments, stream=True, stream_options={"include_usage": True}
+    )
+    *chunks, usage_chunk = [chunk async for chunk in stream]
+    assert (chunks[0].choices[0].delta.role, usage_chunk.usage) == ("assistant", completion.usage)
+    text = "".join(chunk.choices[0].delta.content for chunk in chunks)
+    assert text == completion.choices[0].message.content != ""
+
+
+async def test_openai_client_raises_on_an_abort_without_a_retry(api, openai_client):
+    session = await openai_client.post("/sessions", cast_to=object)
+    headers = {"X-Weightcast-Session": session["session_id"]}
+    client = openai_client.with_options(default_headers=headers)
+    assert (await client.completions.create(model="m", prompt=[5, 0, 5])).weight_version == 1
+    await openai_client.delete(f"/sessions/{session['session_id']}", cast_to=object)
+    request_count = await api.read_metric("weightcast_gateway_requests_total")
+    with pytest.raises(openai.APIStatusError) as raised:
+        await client.completions.create(model="m", prompt="a")
+    assert (raised.value.status_code, raised.value.code) == (410, "session_expired")
+    assert await api.read_metric("weightcast_gateway_requests_total") == request_count + 1
+
+
+async def test_python_client(cluster):
+    async with weightcast.Client() as client:
+        completion = await client.generate("a", max_tokens=20, seed=2)
+        assert completion.token_ids == compute_expected_tokens("a", 20, seed=2)
+        async with client.open_session() as session:
+            batches = [b async for b in client.stream("a", max_tokens=20, seed=2, session=session)]
+        assert [token for batch in batches for token in batch.token_ids] == completion.token_ids
+        with pytest.raises(weightcast.RequestAbortedError, match="deleted or expired"):
+            await client.generate("a", session=session)
+        with pytest.raises(weightcast.InvalidRequestError, match="max_tokens"):
+            await client.generate("a", max_tokens=0)
+
+
+@pytest.mark.parametrize("secret_name", ["fleet_token", "api_key"])
+async def test_python_client_names_a_wrong_secret(cluster, secret_name):
+    async with weightcast.Client(**{secret_name: "w" * 16}, admission_timeout_seconds=3) as client:
+        with pytest.raises(weightcast.RequestRefusedError, match=r"(?i)fleet.token"):
+            await client.generate("a")
+
+
+async def test_every_kind_of_response_passes_the_audit(api, cluster, tmp_path):
+    body = {"prompt": "audit", "max_tokens": 2000, "temperature": 0.7}
+    events = await (await api.open_stream(**body)).read()
+    resume = {"resume_token": events[0]["resume_token"], "token_ids": get_token_ids(events[:1])}
+    _, resumed = await api.complete(**body, resume=resume)
+    records = [
+        {"request": body, "response": assemble_stream(events)},
+        {"request": body | {"resume": resume}, "response": resumed},
+    ]
+    async with weightcast.Client() as client:
+        records += [(await client.generate(p)).audit_record for p in ("a", [1, 2], MESSAGES)]
+    path = tmp_path / "records.jsonl"
+    path.write_text("".join(json.dumps(record) + "\n" for record in records))
+    result = cluster.run_command("audit", path)
+    assert result.returncode == 0, result.stdout + result.stderr
+    resumed["choices"][0]["token_ids"][-1] ^= 1
+    path.write_text(json.dumps(records[1]))
+    assert cluster.run_command("audit", path).returncode == 1

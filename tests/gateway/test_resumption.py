@@ -1,0 +1,249 @@
+"""Requests across publishes, faults and shutdowns of real processes."""
+
+import asyncio
+import signal
+from contextlib import AsyncExitStack
+
+import aiohttp
+import openai
+import pytest
+import trustme
+
+import weightcast
+from tests.support.cluster import wait_until_async
+from tests.support.http_api import compute_tokens, get_token_ids, open_http_api, publish_version
+
+PACED = ["--step-interval-seconds", "0.01"]
+ENDLESS_TOKEN_COUNT = 1_000_000
+
+
+@pytest.fixture
+async def start_api(start_cluster):
+    async with AsyncExitStack() as stack:
+
+        async def start(version=1, worker_arguments=(), **fields):
+            cluster = start_cluster(
+                origin_count=1, worker_arguments=[*PACED, *worker_arguments], **fields
+            )
+            api = await stack.enter_async_context(open_http_api(cluster))
+            if version:
+                await api.publish(version)
+            return api
+
+        yield start
+
+
+async def check_stream_continues(stream, version, prompt, added_count=50):
+    """Read more tokens than the stream can have buffered, and verify all of them."""
+    await stream.read(len(get_token_ids(stream.events)) + added_count)
+    assert "error" not in stream.events[-1], stream.events[-1]
+    token_ids = get_token_ids(stream.events)
+    assert {event["weight_version"] for event in stream.events} == {version}
+    assert token_ids == compute_tokens(version, prompt, len(token_ids))
+
+
+async def test_servers_refuse_until_the_first_publish(start_api):
+    api = await start_api(version=None, agent_count=1)
+    worker = api.cluster.workers[0]
+    for server in (worker, api.cluster.gateways[0]):
+        status, response = await api.complete(server, prompt="a", stream=True)
+        assert (status, response["error"]["code"]) == (503, "not_ready")
+        assert (await api.call("GET", "/health", server))[0] == 503
+    assert (await api.call("POST", "/v1/sessions"))[0] == 503
+    headers = {"X-Weightcast-Min-Version": "1"}
+    (status, response), _ = await asyncio.gather(
+        api.call("POST", "/v1/completions", worker, json={"prompt": "a"}, headers=headers),
+        api.publish(1),
+    )
+    assert (status, get_token_ids([response])) == (200, compute_tokens(1, "a", 16))
+    _, statistics = await api.call("GET", "/v1/statistics", worker)
+    assert ([item["version"] for item in statistics["versions"]], statistics["step_count"]) == (
+        [1],
+        16,
+    )
+
+
+async def test_streams_and_session_turns_keep_their_version_across_a_publish(start_api):
+    """Scenarios B3 and B26."""
+    api = await start_api()
+    servers = (api.cluster.workers[0], api.cluster.gateways[0])
+    streams = [
+        await api.open_stream(s, prompt="a", max_tokens=ENDLESS_TOKEN_COUNT) for s in servers
+    ]
+    for stream in streams:
+        await stream.read(10)
+    turn_prompts, turn_outputs = [[7, 0, 0, 4_000_000_000]], []
+    for _ in range(3):
+        _, response = await api.complete(
+            servers[0], prompt=turn_prompts[-1], max_tokens=3, logprobs=1
+        )
+        turn_outputs.append(response["choices"])
+        turn_prompts.append(turn_prompts[-1] + get_token_ids([response]))
+    _, session = await api.call("POST", "/v1/sessions")
+    await api.publish(2)
+    for prompt, expected in zip(turn_prompts, turn_outputs, strict=False):
+        _, response = await api.complete(
+            session_id=session["session_id"], prompt=prompt, max_tokens=3, logprobs=1
+        )
+        assert (response["weight_version"], response["choices"]) == (1, expected)
+    _, response = await api.complete(prompt="a", max_tokens=100)
+    assert (response["weight_version"], get_token_ids([response])) == (
+        2,
+        compute_tokens(2, "a", 100),
+    )
+    for stream in streams:
+        await check_stream_continues(stream, 1, "a", added_count=300)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
+async def test_requests_resume_when_their_worker_is_lost(start_api, signal_number):
+    api = await start_api()
+    tasks = [asyncio.create_task(api.complete(prompt=f"p{i}", max_tokens=300)) for i in range(6)]
+    streams = [await api.open_stream(prompt=f"s{i}", max_tokens=300) for i in range(6)]
+    (worker, *_) = await api.find_busy_workers()
+    worker.send_signal(signal_number)
+    for index, stream in enumerate(streams):
+        assert get_token_ids(await stream.read()) == compute_tokens(1, f"s{index}", 300)
+        assert stream.has_done_marker
+    for index, (status, response) in enumerate(await asyncio.gather(*tasks)):
+        assert (status, get_token_ids([response])) == (200, compute_tokens(1, f"p{index}", 300))
+    if signal_number == signal.SIGTERM:
+        assert await asyncio.to_thread(worker.wait_for_exit) == 0
+    else:
+        assert await api.read_metric("weightcast_gateway_resumes_total") > 0
+
+
+async def test_request_waits_for_its_only_worker_to_restart(start_api):
+    api = await start_api(agent_count=1)
+    stream = await api.open_stream(prompt="a", max_tokens=ENDLESS_TOKEN_COUNT)
+    await asyncio.to_thread(api.cluster.workers[0].restart)
+    await check_stream_continues(stream, 1, "a")
+
+
+async def test_requests_outlive_more_versions_than_a_host_has_slots(start_api):
+    api = await start_api(agent_count=6)
+    streams = {}
+    for version in range(1, 6):
+        streams[version] = [
+            await api.open_stream(prompt="a", max_tokens=ENDLESS_TOKEN_COUNT) for _ in range(4)
+        ]
+        await api.publish(version + 1)
+    await api.wait_for_metric("weightcast_gateway_waiting_requests", 0)
+    assert await api.read_metric("weightcast_gateway_resumes_total") > 0
+    assert await api.read_metric("weightcast_gateway_active_requests") == 20
+    for version, version_streams in streams.items():
+        for stream in version_streams:
+            await check_stream_continues(stream, version, "a", added_count=200)
+
+
+async def test_version_is_reloaded_from_the_archive_for_a_caller(start_api):
+    api = await start_api(gateway_count=2)
+    body = {"prompt": "a", "max_tokens": 1000}
+    stream = await api.open_stream(**body)
+    events = await stream.read(5)
+    api.cluster.gateways.pop(0).kill()
+    with pytest.raises(aiohttp.ClientError):
+        await stream.read()
+    for version in range(2, 7):
+        await api.publish(version)
+    token_ids = get_token_ids(events)
+    resume = {"resume_token": events[-1]["resume_token"], "token_ids": token_ids}
+    status, response = await api.complete(prompt="a", max_tokens=len(token_ids) + 20, resume=resume)
+    assert (status, response.get("weight_version")) == (200, 1), response
+    assert token_ids + get_token_ids([response]) == compute_tokens(1, "a", len(token_ids) + 20)
+
+
+async def test_one_host_aborts_explicitly_when_it_has_no_slot(start_api):
+    api = await start_api(agent_count=1, agent_arguments=["--max-resident-versions", "2"])
+    worker, config = api.cluster.workers[0], api.cluster.config
+    direct_task = asyncio.create_task(
+        api.complete(worker, prompt="a", max_tokens=ENDLESS_TOKEN_COUNT)
+    )
+    base_url = f"{api.cluster.gateway_url}/v1"
+    async with openai.AsyncOpenAI(base_url=base_url, api_key=config.api_key) as client:
+        stream = await client.completions.create(
+            model="m", prompt="a", max_tokens=ENDLESS_TOKEN_COUNT, stream=True
+        )
+        await api.wait_for_metric("weightcast_worker_active_requests", 2, worker)
+        for version in (2, 3):
+            await api.publish(version)
+        with pytest.raises(openai.APIError) as raised:
+            async for chunk in stream:
+                assert (chunk.weight_version, chunk.choices[0].finish_reason) == (1, None)
+    assert raised.value.code == "version_unavailable"
+    status, response = await direct_task
+    assert (status, response["error"]["code"]) == (410, "version_evicted")
+
+
+async def test_pins_and_sessions_expire(start_api):
+    api = await start_api(agent_count=1, init_arguments=["--max-pin-seconds", "2"])
+    _, session = await api.call("POST", "/v1/sessions")
+    stream = await api.open_stream(prompt="a", max_tokens=ENDLESS_TOKEN_COUNT)
+    assert (await stream.read())[-1]["error"]["code"] == "pin_timeout"
+    assert not stream.has_done_marker
+    status, response = await api.complete(session_id=session["session_id"], prompt="a")
+    assert (status, response["error"]["code"]) == (410, "session_expired")
+
+
+async def test_overload_is_refused_and_a_disconnect_frees_capacity(start_api):
+    api = await start_api(agent_count=1, worker_arguments=["--max-concurrent-requests", "2"])
+    worker = api.cluster.workers[0]
+    for server in (worker, api.cluster.gateways[0]):
+        body = {"prompt": "a", "max_tokens": ENDLESS_TOKEN_COUNT}
+        stream = await api.open_stream(server, **body)
+        task = asyncio.create_task(api.complete(server, **body))
+        await api.wait_for_metric("weightcast_worker_active_requests", 2, worker)
+        status, response = await api.complete(server, **body)
+        assert (status, response["error"]["code"]) == (503, "overloaded")
+        stream.response.close()
+        task.cancel()
+        await api.wait_for_metric("weightcast_worker_active_requests", 0, worker)
+
+
+@pytest.mark.parametrize(
+    ("role", "expected_code"), [("gateways", "gateway_lost"), ("workers", "worker_lost")]
+)
+async def test_sigterm_finishes_short_requests_and_aborts_long_ones(start_api, role, expected_code):
+    arguments = ["--drain-timeout-seconds", "4"]
+    api = await start_api(agent_count=1, worker_arguments=arguments, gateway_arguments=arguments)
+    server = getattr(api.cluster, role)[0]
+    long_stream = await api.open_stream(server, prompt="a", max_tokens=ENDLESS_TOKEN_COUNT)
+    short_stream = await api.open_stream(server, prompt="b", max_tokens=30)
+    server.send_signal(signal.SIGTERM)
+
+    async def is_refusing():
+        return (await api.complete(server, prompt="c", max_tokens=1))[0] == 503
+
+    await wait_until_async(is_refusing)
+    assert get_token_ids(await short_stream.read()) == compute_tokens(1, "b", 30)
+    assert (await long_stream.read())[-1]["error"]["code"] == expected_code
+    assert await asyncio.to_thread(server.wait_for_exit) == 0
+    assert "Traceback" not in server.read_log(1000)
+
+
+async def test_python_client_resumes_when_its_worker_dies(start_api):
+    api = await start_api(gateway_count=0)
+    async with weightcast.Client() as client:
+        task = asyncio.create_task(client.generate("a", max_tokens=300))
+        (worker,) = await wait_until_async(api.find_busy_workers)
+        await asyncio.to_thread(publish_version, 2)
+        worker.kill()
+        completion = await task
+    assert (completion.weight_version, completion.token_ids) == (1, compute_tokens(1, "a", 300))
+
+
+async def test_tls_covers_the_listeners_and_the_link(start_api, tmp_path):
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    ip_address = "127.0.77.1"
+    certificate = authority.issue_cert(ip_address)
+    certificate.private_key_and_cert_chain_pem.write_to_path(tmp_path / "server.pem")
+    tls = weightcast.TlsConfig(str(tmp_path / "ca.pem"), str(tmp_path / "server.pem"))
+    api = await start_api(agent_count=1, tls=tls, ip_address=ip_address)
+    for server in (api.cluster.workers[0], api.cluster.gateways[0]):
+        stream = await api.open_stream(server, prompt="a", max_tokens=5)
+        assert get_token_ids(await stream.read()) == compute_tokens(1, "a", 5)
+        async with aiohttp.ClientSession() as untrusting_session:
+            for scheme in ("http", "https"):
+                with pytest.raises(aiohttp.ClientError):
+                    await untrusting_session.get(f"{scheme}://{server.address}/health")

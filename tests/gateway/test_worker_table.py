@@ -1,0 +1,98 @@
+"""Worker selection, without sockets."""
+
+from collections import Counter
+
+from weightcast.fleet.messages import HostReport, RetentionPlan
+from weightcast.gateway.worker_table import WorkerTable
+from weightcast.versions.state import HostState, ResidentVersion, WorkerState
+
+
+def add_host(table, name, versions=(1,), evicting=(), retained=(), refusal_code="", **fields):
+    worker = WorkerState(name, serving_version=max(versions), **{"capacity": 1000} | fields)
+    state = HostState(
+        current_version=max(versions),
+        is_admitting=not refusal_code,
+        refusal_code=refusal_code,
+        versions=tuple(ResidentVersion(v, is_evicting=v in evicting) for v in versions),
+        workers=(worker,),
+    )
+    table.update_host(name, HostReport(name, "", state, RetentionPlan(retained_versions=retained)))
+
+
+def assign_requests(table, request_count, version=None):
+    counts = Counter()
+    for _ in range(request_count):
+        worker = table.choose_worker(version)
+        worker.own_count += 1
+        counts[worker.address] += 1
+    return counts
+
+
+def test_load_is_even_over_2000_workers():
+    table = WorkerTable(seed=1)
+    for index in range(2000):
+        add_host(table, f"w{index}")
+    counts = assign_requests(table, 40_000)
+    assert len(counts) == 2000
+    assert max(counts.values()) <= 23
+
+
+def test_first_worker_with_a_new_version_is_preferred_but_not_flooded():
+    table = WorkerTable(seed=1)
+    add_host(table, "new", versions=(1, 2))
+    for index in range(49):
+        add_host(table, f"w{index}")
+    assert 110 <= assign_requests(table, 5000)["new"] <= 130
+
+
+def test_load_from_other_gateways_and_capacity_count():
+    table = WorkerTable(seed=1)
+    add_host(table, "busy", active_count=500)
+    add_host(table, "small", capacity=100)
+    add_host(table, "large", capacity=900)
+    assert assign_requests(table, 100) == {"small": 10, "large": 90}
+
+
+def test_full_worker_on_the_newest_version_loses_to_a_free_one():
+    table = WorkerTable(seed=1)
+    add_host(table, "new", versions=(2,), capacity=10, active_count=10)
+    add_host(table, "old", capacity=10, active_count=9)
+    assert table.choose_worker(None).address == "old"
+
+
+def test_resumption_prefers_retainers_and_avoids_evicting_or_draining_workers():
+    table = WorkerTable(seed=1)
+    add_host(table, "evicting", versions=(1, 2), evicting=(1,))
+    add_host(table, "draining", versions=(1, 2), retained=(1,), is_draining=True)
+    add_host(table, "holder", versions=(1, 2))
+    add_host(table, "retainer", (1, 2), retained=(1,), refusal_code="lease_expired", capacity=5)
+    assert assign_requests(table, 5, version=1) == {"retainer": 5}
+    assert assign_requests(table, 5, version=1) == {"holder": 5}
+    assert set(assign_requests(table, 50)) == {"evicting", "holder"}
+    assert table.choose_worker(3) is None
+
+
+def test_unreachable_excluded_and_removed_workers_are_not_chosen():
+    table = WorkerTable(seed=1)
+    add_host(table, "a")
+    worker = table.choose_worker(None)
+    assert table.choose_worker(None, {worker}) is None
+    table.set_reachable(worker, False)
+    add_host(table, "a")
+    assert table.choose_worker(1) is None
+    table.set_reachable(worker, True)
+    assert table.choose_worker(1) is worker
+    table.update_host("a", None)
+    assert (table.choose_worker(None), table.choose_worker(1), table.worker_count) == (
+        None,
+        None,
+        0,
+    )
+
+
+def test_refusal_code_is_the_most_common_one():
+    table = WorkerTable(seed=1)
+    assert table.get_refusal_code() == "not_ready"
+    for name, code in [("a", "lease_expired"), ("b", "lease_expired"), ("c", "not_ready")]:
+        add_host(table, name, refusal_code=code)
+    assert table.get_refusal_code() == "lease_expired"
