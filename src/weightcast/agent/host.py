@@ -52,6 +52,13 @@ class _Resident:
     revocation_boot_seconds: float = math.inf
 
 
+def _start_task(tasks: set[asyncio.Task[None]], operation: Awaitable[None]) -> asyncio.Task[None]:
+    task = asyncio.ensure_future(operation)
+    tasks.add(task)
+    task.add_done_callback(tasks.discard)
+    return task
+
+
 class Host:
     """Awaits `release_data(data)` before it reuses the files of `data`."""
 
@@ -73,13 +80,14 @@ class Host:
         self._residents: dict[int, _Resident] = {}
         self._filling_slots: dict[VersionData, Slot] = {}
         self._evictions: set[asyncio.Task[None]] = set()
+        self._releases: set[asyncio.Task[None]] = set()  # Each frees a slot within milliseconds.
         self._eviction_wakeup = asyncio.Event()
         self._record = AdmissionRecord(agent_id=uuid.uuid4().hex)
         self._refusal_code = "not_ready"  # As last announced to the callbacks.
         self._highest_activated_version = 0
         self._lock_descriptor = self._admission_descriptor = -1
         self._link: LinkServer | None = None
-        self._change_callbacks: list[Callable[[], None]] = []
+        self._change_callbacks: list[Callable[[], object]] = []
         self._lease_callbacks: list[Callable[[int], None]] = []
 
     async def open(self) -> list[tuple[LogEntry, VersionData]]:
@@ -115,9 +123,10 @@ class Host:
 
     async def close(self) -> None:
         """Leave the committed versions and the admission deadline in place for the workers."""
-        for eviction in self._evictions:
-            eviction.cancel()
-        await asyncio.gather(*self._evictions, return_exceptions=True)
+        tasks = self._evictions | self._releases
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
         if self._link is not None:
             self._link.close()
             self._link = None
@@ -127,7 +136,7 @@ class Host:
                 os.close(descriptor)
         self._lock_descriptor = self._admission_descriptor = -1
 
-    def add_change_callback(self, callback: Callable[[], None]) -> None:
+    def add_change_callback(self, callback: Callable[[], object]) -> None:
         """Call `callback` whenever `get_state()` may have changed, worker load included."""
         self._change_callbacks.append(callback)
 
@@ -144,7 +153,8 @@ class Host:
     def has_free_slot(self) -> bool:
         # On a full file system, an old version has to go even though the bound permits it.
         is_space_limited = self._pool.is_out_of_space and len(self._residents) > 1
-        return self._pool.has_spare_slot or (self._pool.can_add_slot and not is_space_limited)
+        can_add_slot = self._pool.can_add_slot and not is_space_limited
+        return self._pool.has_spare_slot or bool(self._releases) or can_add_slot
 
     def get_versions(self) -> list[int]:
         return sorted(version for version, item in self._residents.items() if item.is_adopted)
@@ -184,6 +194,8 @@ class Host:
 
     async def acquire_slot(self, manifest: Manifest) -> VersionData | None:
         """Return files for `manifest`, with arbitrary content, or None if no slot is free."""
+        if self._releases and not self._pool.has_spare_slot:
+            await asyncio.wait(self._releases, return_when=asyncio.FIRST_COMPLETED)
         try:
             if (acquired := await self._pool.acquire_slot(manifest)) is None:
                 return None
@@ -200,7 +212,7 @@ class Host:
     async def discard(self, data: VersionData) -> None:
         """Free the slot of `data`, unless it has been committed or discarded."""
         if (slot := self._filling_slots.pop(data, None)) is not None:
-            await asyncio.shield(self._start_eviction_task(self._release_slot(slot, data)))
+            await self._release_slot(slot, data)
 
     def commit(self, data: VersionData, entry: LogEntry) -> None:
         """Make `data`, which the caller has verified against `entry`, pinnable by number."""
@@ -254,15 +266,9 @@ class Host:
         )
         self._eviction_wakeup.set()
         if resident.eviction is None:
-            resident.eviction = self._start_eviction_task(self._run_eviction(resident))
+            resident.eviction = _start_task(self._evictions, self._run_eviction(resident))
             self._announce_change()
         await asyncio.shield(resident.eviction)
-
-    def _start_eviction_task(self, operation: Awaitable[None]) -> asyncio.Task[None]:
-        task = asyncio.ensure_future(operation)
-        self._evictions.add(task)
-        task.add_done_callback(self._evictions.discard)
-        return task
 
     async def _run_eviction(self, resident: _Resident) -> None:
         version, slot = resident.entry.version, resident.slot
@@ -301,9 +307,12 @@ class Host:
         await wait_for_event(self._eviction_wakeup, _EVICTION_POLL_SECONDS)
 
     async def _release_slot(self, slot: Slot, data: VersionData) -> None:
-        await self._release_data(data)
-        self._pool.release_slot(slot)
-        self._announce_change()
+        async def release() -> None:
+            await self._release_data(data)
+            self._pool.release_slot(slot)
+            self._announce_change()
+
+        await asyncio.shield(_start_task(self._releases, release()))
 
     def _get_reports(self) -> list[WorkerReport]:
         return list(self._link.reports.values()) if self._link else []

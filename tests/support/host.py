@@ -1,0 +1,131 @@
+"""A real `Host` that tests fill directly, without origins, and a sink that records its calls."""
+
+import asyncio
+import contextlib
+import random
+import time
+import uuid
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from pathlib import Path
+
+from weightcast.agent.host import Host
+from weightcast.engines.interface import Engine
+from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
+from weightcast.format.parallel import hash_all_chunks
+from weightcast.format.safetensors import encode_header
+from weightcast.format.version_data import VersionData
+from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.runtime import get_boot_seconds
+from weightcast.worker.executor import Executor
+
+TIMEOUT_SECONDS = 60.0
+
+
+async def wait_until(predicate: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not predicate():
+        assert time.monotonic() < deadline, f"condition is false after {TIMEOUT_SECONDS} s"
+        await asyncio.sleep(0.005)
+
+
+def encode_safetensors(tensors: Mapping[str, bytes]) -> bytes:
+    header = encode_header((name, "U8", (len(content),)) for name, content in tensors.items())
+    return header + b"".join(tensors.values())
+
+
+def create_files(seed: int, size: int = 300_000) -> dict[str, bytes]:
+    return {"model.safetensors": encode_safetensors({"w": random.Random(seed).randbytes(size)})}
+
+
+def create_manifest(files: Mapping[str, bytes]) -> Manifest:
+    specs = tuple(FileSpec(name, len(files[name])) for name in sorted(files))
+    return Manifest(uuid.uuid4().hex, specs, MIN_CHUNK_SIZE)
+
+
+async def ignore_release(data: VersionData) -> None:
+    pass
+
+
+@contextlib.asynccontextmanager
+async def open_host(
+    directory: Path, max_resident_versions: int = 3, max_pin_seconds: float = 900.0
+) -> AsyncIterator[Host]:
+    """Open a host, as an agent does, with every intact stored version adopted."""
+    host = Host(directory, max_resident_versions, ignore_release)
+    try:
+        for entry, _ in await host.open():
+            host.adopt(entry)
+        host.set_settings(ClusterSettings("cluster", 60.0, max_pin_seconds))
+        yield host
+    finally:
+        await host.close()
+
+
+def open_admission(host: Host) -> None:
+    host.set_admission(get_boot_seconds() + 3600, "lease_expired")
+
+
+async def install_version(
+    host: Host, version: int, files: Mapping[str, bytes] | None = None
+) -> LogEntry:
+    """Commit and activate `files`, by default `create_files(version)`, and open admission."""
+    files = files or create_files(version)
+    data = await host.acquire_slot(create_manifest(files))
+    assert data is not None, f"no free slot for {version=}"
+    for spec, file in zip(data.manifest.files, data.files, strict=True):
+        file.view[:] = files[spec.name]
+    hash_all_chunks(data)
+    entry = LogEntry(version, data.compute_digest(), data.update_id, "", 1, "", {"step": version})
+    host.commit(data, entry)
+    host.activate(version)
+    open_admission(host)
+    return entry
+
+
+@contextlib.asynccontextmanager
+async def run_executor(directory: Path, engine: Engine, **options) -> AsyncIterator[Executor]:
+    executor = Executor(directory, engine, "127.0.0.1:1", **options)
+    task = asyncio.create_task(executor.run())
+    try:
+        await asyncio.sleep(0)
+        yield executor
+    finally:
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+
+async def wait_for_serving_version(executor: Executor, version: int) -> None:
+    await wait_until(
+        lambda: executor.get_refusal() is None and executor.get_state().serving_version == version
+    )
+
+
+class RecordingSink:
+    def __init__(self) -> None:
+        self.token_ids: list[int] = []
+        self.text = ""
+        self.logprobs: list[float] = []
+        self.token_seconds: list[float] = []
+        self.outcome: str | None = None  # The finish reason or the error code.
+        self.end_seconds = 0.0
+
+    def add_tokens(
+        self, token_ids: Sequence[int], text: str, logprobs: Sequence[float] | None
+    ) -> None:
+        assert self.outcome is None, "tokens after the end"
+        self.token_ids += token_ids
+        self.text += text
+        self.logprobs += logprobs or ()
+        self.token_seconds.append(time.monotonic())
+
+    def finish(self, finish_reason: str, prompt_token_count: int) -> None:
+        self.abort(finish_reason, "")
+
+    def abort(self, code: str, message: str) -> None:
+        assert self.outcome is None, "a second end"
+        self.outcome, self.end_seconds = code, time.monotonic()
+
+    async def wait_for_outcome(self) -> str | None:
+        await wait_until(lambda: self.outcome)
+        return self.outcome

@@ -1,0 +1,227 @@
+"""The executor with the stand-in engine, on a real host directory."""
+
+import asyncio
+import itertools
+import shutil
+import time
+
+import pytest
+
+from tests.support.host import (
+    RecordingSink,
+    create_files,
+    install_version,
+    open_admission,
+    open_host,
+    run_executor,
+    wait_for_serving_version,
+    wait_until,
+)
+from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.standin import StandinEngine, StandinWeights, compute_tokens
+from weightcast.errors import GenerationError
+
+STEP_INTERVAL_SECONDS = 0.005
+ENDLESS = 1 << 20
+
+
+@pytest.fixture
+async def host(tmp_path):
+    async with open_host(tmp_path) as host:
+        await install_version(host, 1)
+        yield host
+
+
+@pytest.fixture
+async def executor(tmp_path, host):
+    async with run_executor(
+        tmp_path, StandinEngine(STEP_INTERVAL_SECONDS), capacity=40
+    ) as executor:
+        await wait_for_serving_version(executor, 1)
+        yield executor
+
+
+def start_request(executor, max_tokens: int = ENDLESS, **fields):
+    sink = RecordingSink()
+    return executor.start(GenerationRequest("prompt", max_tokens, 7, **fields), sink), sink
+
+
+def get_error_code(executor, **fields) -> str:
+    with pytest.raises(GenerationError) as raised:
+        start_request(executor, **fields)
+    return raised.value.code
+
+
+def assert_matches_version(token_ids: list[int], version: int) -> None:
+    files = {name: memoryview(content) for name, content in create_files(version).items()}
+    assert token_ids
+    assert token_ids == compute_tokens(StandinWeights(files), "prompt", 7, len(token_ids))
+
+
+async def test_b3_request_keeps_its_version_across_activations(host, executor):
+    old_generation, old_sink = start_request(executor)
+    await wait_until(lambda: len(old_sink.token_ids) >= 10)
+    entry = await install_version(host, 2)
+    new_generation, new_sink = start_request(executor, 20)  # Before the notice has arrived.
+    later_turn, turn_sink = start_request(executor, 20, version=1, digest=old_generation.digest)
+    assert await new_sink.wait_for_outcome() == await turn_sink.wait_for_outcome() == "length"
+    assert (new_generation.version, new_generation.digest) == (2, entry.digest)
+    assert (old_generation.version, later_turn.version, old_sink.outcome) == (1, 1, None)
+    assert_matches_version(old_sink.token_ids, 1)
+    assert_matches_version(turn_sink.token_ids, 1)
+    assert_matches_version(new_sink.token_ids, 2)
+    await wait_until(lambda: [item.pin_count for item in host.get_state().versions] == [1, 0])
+
+
+async def test_steps_are_paced(executor):
+    start_seconds = time.monotonic()
+    sinks = [start_request(executor, 20)[1] for _ in range(30)]
+    for sink in sinks:
+        await sink.wait_for_outcome()
+        assert len(sink.token_ids) == len(sink.token_seconds) == 20
+        assert sink.token_seconds[-1] - start_seconds >= 19 * STEP_INTERVAL_SECONDS
+    assert executor.get_state().step_count == 600
+
+
+async def test_unpaced_requests_share_the_loop(tmp_path, host):
+    async with run_executor(tmp_path, StandinEngine()) as executor:
+        await wait_for_serving_version(executor, 1)
+        _, endless_sink = start_request(executor)
+        _, short_sink = start_request(executor, 101)
+        assert await short_sink.wait_for_outcome() == "length"
+        assert (len(short_sink.token_ids), endless_sink.outcome) == (101, None)
+        assert_matches_version(short_sink.token_ids, 1)
+    assert endless_sink.outcome == "worker_lost"
+
+
+@pytest.mark.parametrize("prefix_length", [5, 12])
+async def test_resumption_bypasses_admission_and_continues_the_output(
+    host, executor, prefix_length
+):
+    _, whole = start_request(executor, 12)
+    await whole.wait_for_outcome()
+    await install_version(host, 2)
+    host.set_admission(0.0, "version_lag_exceeded")
+    assert get_error_code(executor) == "version_lag_exceeded"
+    _, rest = start_request(executor, 12, version=1, token_ids=whole.token_ids[:prefix_length])
+    assert await rest.wait_for_outcome() == "length"
+    assert rest.token_ids == whole.token_ids[prefix_length:]
+    assert get_error_code(executor, version=1, digest="other") == "version_unavailable"
+    assert get_error_code(executor, version=9) == "version_unavailable"
+
+
+async def test_capacity_is_bounded_and_cancellation_frees_it(executor):
+    started = [start_request(executor) for _ in range(40)]
+    assert get_error_code(executor) == "overloaded"
+    generation, cancelled_sink = started[0]
+    generation.cancel()
+    assert await start_request(executor, 3)[1].wait_for_outcome() == "length"
+    assert (cancelled_sink.token_ids, cancelled_sink.outcome) == ([], None)
+
+
+async def test_pin_age_carries_over_to_the_timeout(executor):
+    _, sink = start_request(executor, version=1, pin_age_seconds=899.9)
+    assert await sink.wait_for_outcome() == "pin_timeout"
+    assert get_error_code(executor, version=1, pin_age_seconds=900.0) == "pin_timeout"
+
+
+async def test_eviction_staggers_handoffs_and_aborts_others_only_when_urgent(host, executor):
+    movable = [start_request(executor, ENDLESS - i, can_hand_off=True)[1] for i in range(10)]
+    _, direct = start_request(executor)
+    await install_version(host, 2)
+    start_seconds = time.monotonic()
+    eviction = asyncio.create_task(host.evict(1, 1.0))
+    await wait_until(lambda: movable[0].outcome)
+    assert get_error_code(executor, version=1) == "version_evicted"
+    for sink in movable:
+        assert await sink.wait_for_outcome() == "version_evicted"
+    assert movable[0].end_seconds < movable[-1].end_seconds
+    assert all(sink.end_seconds > start_seconds + i / 10 - 0.05 for i, sink in enumerate(movable))
+    assert direct.outcome is None and not eviction.done()
+    await host.evict(1, 0)
+    assert await direct.wait_for_outcome() == "version_evicted"
+    state = executor.get_state()
+    assert (state.handoff_count, state.abort_counts) == (10, {"version_evicted": 1})
+
+
+async def test_request_that_fits_in_the_window_is_not_handed_off(host, executor):
+    sinks = [start_request(executor, 100, can_hand_off=True)[1] for _ in range(30)]
+    await wait_until(lambda: all(sink.token_ids for sink in sinks))
+    await install_version(host, 2)
+    await host.evict(1, 100.0)
+    assert {sink.outcome for sink in sinks} == {"length"}
+
+
+async def test_no_token_is_emitted_from_a_revoked_slot(host, executor):
+    _, sink = start_request(executor)
+    await wait_until(lambda: sink.token_ids)
+    await install_version(host, 2)
+    # What a worker finds when it continues after SIGSTOP: no notice yet, and other content.
+    resident = host._residents[1]
+    resident.slot.remove_version()
+    resident.data.files[0].view[-300_000:] = bytes(300_000)
+    token_count = len(sink.token_ids)
+    assert await sink.wait_for_outcome() == "version_evicted"
+    assert len(sink.token_ids) == token_count
+    assert_matches_version(sink.token_ids, 1)
+
+
+async def test_evicting_the_current_version_suspends_admission(host, executor):
+    await host.evict(1, 0)
+    assert (host.current_version, get_error_code(executor)) == (0, "not_ready")
+    await install_version(host, 2)
+    assert start_request(executor)[0].version == 2
+
+
+async def test_drain_hands_off_and_lets_direct_requests_finish(host, executor):
+    _, movable = start_request(executor, can_hand_off=True)
+    _, direct = start_request(executor, 50)
+    await executor.drain(60.0)
+    assert (movable.outcome, direct.outcome) == ("worker_lost", "length")
+    assert get_error_code(executor) == get_error_code(executor, version=1) == "not_ready"
+    await wait_until(lambda: [worker.is_draining for worker in host.get_state().workers] == [True])
+
+
+async def test_unusable_version_is_refused_with_its_cause(host, executor):
+    await install_version(host, 2, {"config.json": b"{}"})
+    assert "no tensor bytes" in str(executor.get_refusal())
+    await install_version(host, 3)
+    assert start_request(executor)[0].version == 3
+
+
+@pytest.mark.parametrize("is_directory_lost", [False, True])
+async def test_b5_request_survives_an_agent_restart(tmp_path, is_directory_lost):
+    directory = tmp_path / "agent"
+    async with run_executor(directory, StandinEngine(STEP_INTERVAL_SECONDS)) as executor:
+        assert get_error_code(executor) == "not_ready"
+        async with open_host(directory) as host:
+            await install_version(host, 5)
+            await wait_for_serving_version(executor, 5)
+            _, sink = start_request(executor, 100)
+        if is_directory_lost:
+            shutil.rmtree(directory)
+        async with open_host(directory) as host:
+            assert get_error_code(executor) == "not_ready"
+            if is_directory_lost:
+                await install_version(host, 5)
+            else:
+                host.activate(5)
+                open_admission(host)
+            await wait_for_serving_version(executor, 5)
+            await wait_until(lambda: host.get_state().workers)
+            outcomes = {"length", "version_evicted"} if is_directory_lost else {"length"}
+            assert await sink.wait_for_outcome() in outcomes
+            assert_matches_version(sink.token_ids, 5)
+
+
+async def test_admitted_versions_never_decrease_under_load(host, executor):
+    started = []
+    for version in range(2, 30):
+        await host.evict(version - 3, 0)
+        await install_version(host, version)
+        started.append(start_request(executor, 8))
+    assert all(a.version < b.version for (a, _), (b, _) in itertools.pairwise(started))
+    for generation, sink in started:
+        assert await sink.wait_for_outcome() in ("length", "version_evicted")
+        if sink.token_ids:
+            assert_matches_version(sink.token_ids, generation.version)

@@ -1,0 +1,162 @@
+"""Admission when a version is resident on the host but the engine has not loaded it yet."""
+
+import asyncio
+from collections import defaultdict
+
+import pytest
+
+from tests.support.host import (
+    RecordingSink,
+    install_version,
+    open_host,
+    run_executor,
+    wait_for_serving_version,
+    wait_until,
+)
+from weightcast.engines.interface import Engine, GenerationRequest, Model
+from weightcast.engines.standin import StandinEngine
+from weightcast.errors import RequestRefusedError, WeightcastError
+
+
+class GatedEngine(Engine):
+    """The stand-in engine, with loads that finish and models that fail when the test says so."""
+
+    has_slow_load = True
+    handoff_window_seconds = 0.05
+
+    def __init__(self, max_loaded_versions: int | None = None) -> None:
+        self.max_loaded_versions = max_loaded_versions
+        self.load_gates: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
+        self.models: dict[int, GatedModel] = {}
+        self.max_model_count = 0
+        self.standin = StandinEngine(0.005)
+
+    def open_model(self, pin) -> Model:
+        self.models[pin.version] = GatedModel(self, pin)
+        self.max_model_count = max(self.max_model_count, len(self.models))
+        return self.models[pin.version]
+
+
+class GatedModel(Model):
+    def __init__(self, engine: GatedEngine, pin) -> None:
+        self.parameters = {"engine": "gated"}
+        self.has_failed = asyncio.Event()
+        self._engine, self._pin = engine, pin
+
+    async def load(self) -> None:
+        await self._engine.load_gates[self._pin.version].wait()
+        self._model = self._engine.standin.open_model(self._pin)
+
+    def start(self, request, sink):
+        return self._model.start(request, sink)
+
+    async def wait_for_failure(self) -> None:
+        await self.has_failed.wait()
+        raise WeightcastError("the server exited")
+
+    async def close(self) -> None:
+        del self._engine.models[self._pin.version]
+
+
+def start_request(executor, max_tokens: int = 1 << 20, **fields):
+    sink = RecordingSink()
+    return executor.start(GenerationRequest("prompt", max_tokens, **fields), sink), sink
+
+
+async def serve_version(host, engine, executor, version: int) -> None:
+    engine.load_gates[version].set()
+    await wait_for_serving_version(executor, version)
+    await wait_until(
+        lambda: any(worker.serving_version == version for worker in host.get_state().workers)
+    )
+
+
+@pytest.fixture
+async def host(tmp_path):
+    async with open_host(tmp_path, max_resident_versions=6) as host:
+        await install_version(host, 1)
+        yield host
+
+
+async def test_lease_covers_the_version_that_the_engine_serves(tmp_path, host):
+    engine, lease_versions = GatedEngine(), [1]
+    host.add_lease_callback(lease_versions.append)
+    async with run_executor(tmp_path, engine) as executor:
+        await wait_until(lambda: "loading version=1" in str(executor.get_refusal()))
+        await serve_version(host, engine, executor, 1)
+        for version in (2, 3):
+            await install_version(host, version)
+            await wait_until(lambda: 2 in engine.models)
+            assert (start_request(executor)[0].version, lease_versions) == (1, [1])
+        # A lease on version 1 would now block version 5, so the host stops covering it.
+        await install_version(host, 4)
+        assert lease_versions == [1, 2]
+        with pytest.raises(RequestRefusedError, match="loading version=4"):
+            start_request(executor)
+        await serve_version(host, engine, executor, 2)
+        await serve_version(host, engine, executor, 4)
+        assert 3 not in engine.models
+        await wait_until(lambda: lease_versions == [1, 2, 4])
+
+
+async def test_restarted_worker_never_admits_a_version_loaded_for_a_resumption(tmp_path, host):
+    slow_engine, engine = GatedEngine(), GatedEngine()
+    async with run_executor(tmp_path, slow_engine) as slow_executor:
+        await serve_version(host, slow_engine, slow_executor, 1)
+        await install_version(host, 2)
+        async with run_executor(tmp_path, engine) as executor:
+            await wait_until(lambda: 2 in engine.models)
+            _, sink = start_request(executor, 3, version=1)
+            engine.load_gates[1].set()
+            assert await sink.wait_for_outcome() == "length"
+            assert slow_executor.get_refusal() is None
+            assert executor.get_refusal().code == "not_ready"
+
+
+async def test_eviction_waits_for_the_engine_to_load_the_next_version(tmp_path, host):
+    engine = GatedEngine()
+    async with run_executor(tmp_path, engine) as executor:
+        await serve_version(host, engine, executor, 1)
+        await install_version(host, 2)
+        eviction = asyncio.create_task(host.evict(1, 500.0))
+        assert not (await asyncio.wait([eviction], timeout=0.3))[0]
+        assert executor.get_refusal() is None
+        await serve_version(host, engine, executor, 2)
+        await eviction
+        assert list(engine.models) == [2]
+
+
+async def test_in_place_engine_hands_off_before_it_reloads(tmp_path, host):
+    engine = GatedEngine(max_loaded_versions=1)
+    async with run_executor(tmp_path, engine) as executor:
+        await serve_version(host, engine, executor, 1)
+        _, sink = start_request(executor, can_hand_off=True)
+        await install_version(host, 2)
+        assert await sink.wait_for_outcome() == "version_evicted"
+        assert executor.get_refusal().code == "not_ready"
+        await serve_version(host, engine, executor, 2)
+        with pytest.raises(RequestRefusedError, match="cannot load another"):
+            start_request(executor, version=1)
+        assert engine.max_model_count == 1
+
+
+async def test_b5_failed_engine_admits_nothing_until_it_has_reloaded(tmp_path, host):
+    engine = GatedEngine()
+    async with run_executor(tmp_path, engine) as executor:
+        await serve_version(host, engine, executor, 1)
+        _, sink = start_request(executor)
+        engine.load_gates[1].clear()
+        failed_model = engine.models[1]
+        failed_model.has_failed.set()
+        assert await sink.wait_for_outcome() == "worker_lost"
+        await wait_until(lambda: engine.models.get(1) not in (None, failed_model))
+        assert "the server exited" in str(executor.get_refusal())
+        await serve_version(host, engine, executor, 1)
+
+
+async def test_load_that_hangs_times_out(tmp_path, host):
+    engine = GatedEngine()
+    engine.load_timeout_seconds = 0.05
+    async with run_executor(tmp_path, engine) as executor:
+        await wait_until(lambda: "load_timeout_seconds=0.05" in str(executor.get_refusal()))
+        await serve_version(host, engine, executor, 1)
