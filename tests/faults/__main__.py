@@ -1,0 +1,139 @@
+"""The fault harness as a command: `python -m tests.faults --help`, from the repository root."""
+
+import argparse
+import json
+import os
+import resource
+import sys
+import time
+from contextlib import closing
+from pathlib import Path
+
+from tests.faults.campaign import Campaign
+from tests.faults.checker import Report, check_history
+from tests.faults.cluster import MISSING_PRIVILEGES, has_privileges
+from tests.faults.harness import MIB, Scenario, start_harness
+from tests.faults.history import Setup, read_fault_schedule, read_history
+from tests.faults.recorder import Recorder
+from tests.faults.workload import LoadProfile
+
+
+def build_profile(options: argparse.Namespace) -> LoadProfile:
+    return LoadProfile(
+        gateway_client_count=options.client_count,
+        worker_client_count=options.client_count // 8,
+        session_client_count=options.client_count // 8,
+        long_client_count=options.client_count // 8,
+        min_token_count=options.min_tokens,
+        max_token_count=options.max_tokens,
+        step_interval_seconds=options.step_interval_seconds,
+        probe_interval_seconds=options.probe_interval_seconds,
+    )
+
+
+def print_report(report: Report) -> int:
+    print(json.dumps(report.figures, indent=1))
+    print(report.format_violations() or "no promise was violated")
+    return 1 if report.violations else 0
+
+
+def record_history(options: argparse.Namespace) -> int:
+    """Load a running cluster with an empty log, and record a history. Faults come from outside."""
+    setup = Setup(
+        origins=options.origins.split(","),
+        gateways=options.gateways.split(","),
+        worker_hosts={w: w.rpartition(":")[0] for w in options.workers.split(",")},
+        model_bytes=int(options.model_mib * MIB),
+        step_read_bytes=options.step_read_bytes,
+        max_resident_versions=options.max_resident_versions,
+        max_pin_seconds=options.max_pin_seconds,
+        seed=options.seed,
+    )
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    profile = build_profile(options)
+    with closing(Recorder(setup, profile, os.environ, options.output_directory)) as recorder:
+        read = recorder.read_log()
+        if read.entries != []:
+            sys.exit(read.detail or "the log has versions whose weights this run cannot rebuild")
+        version = recorder.publish_versions()
+        recorder.start_load()
+        recorder.wait_until_served(version)
+        time.sleep(options.steady_seconds)
+        print(f"publishing from unix_seconds={time.time():.1f}", flush=True)
+        recorder.start_publishing(options.publish_interval_seconds)
+        time.sleep(options.duration_seconds)
+        try:
+            recorder.finish_recording()
+        except TimeoutError as error:  # Only the fault schedule tells whether this is a violation.
+            print(error)
+            recorder.read_log()
+    print(f"recorded {options.output_directory / 'history.jsonl'}")
+    return 0
+
+
+def check_recording(options: argparse.Namespace) -> int:
+    """Check a recorded history against P1-P8. The exit status is 1 if a promise was violated."""
+    history = read_history(options.output_directory / "history.jsonl")
+    for fault in read_fault_schedule(options.fault_file) if options.fault_file else ():
+        history.add_record(fault)
+    return print_report(check_history(history, is_throughput_checked=options.check_throughput))
+
+
+def run_campaign(options: argparse.Namespace) -> int:
+    """Start a local cluster, inject random faults under load, and check the history."""
+    is_privileged = has_privileges()
+    if not is_privileged:
+        print(f"omitting network and full-disk faults: each {MISSING_PRIVILEGES}")
+    scenario = Scenario(
+        seed=options.seed,
+        origin_count=options.origin_count,
+        agent_count=options.agent_count,
+        workers_per_agent=options.workers_per_agent,
+        model_bytes=int(options.model_mib * MIB),
+        profile=build_profile(options),
+        link_mbit=1000 if is_privileged else None,
+        disk_bytes=(16 << 30) if is_privileged else None,
+    )
+    with start_harness(scenario, options.output_directory) as harness:
+        campaign = Campaign(harness, has_privileges=is_privileged)
+        campaign.run(options.fault_count, options.output_count)
+        exit_status = print_report(harness.finish_run())
+        defects = harness.find_process_defects()
+    print("\n".join(defects) or "no process exited, logged a traceback or exceeded its slots")
+    return 1 if defects else exit_status
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m tests.faults")
+    subparsers = parser.add_subparsers(required=True)
+    commands = {"record": record_history, "check": check_recording, "campaign": run_campaign}
+    for name, function in commands.items():
+        subparser = subparsers.add_parser(name, help=function.__doc__, description=function.__doc__)
+        subparser.add_argument("output_directory", type=Path, help="holds history.jsonl and logs")
+        subparser.set_defaults(function=function)
+    record, check, campaign = (subparsers.choices[name] for name in commands)
+
+    def add_numbers(subparser: argparse.ArgumentParser, **defaults: float) -> None:
+        for name, value in defaults.items():
+            flag = "--" + name.replace("_", "-")
+            subparser.add_argument(flag, type=type(value), default=value, help=f"default: {value}")
+
+    for subparser in (record, campaign):
+        add_numbers(subparser, seed=1, model_mib=4.0, client_count=48, min_tokens=4, max_tokens=300)
+        add_numbers(subparser, step_interval_seconds=0.02, probe_interval_seconds=0.1)
+    for flag in ("--origins", "--gateways", "--workers"):
+        record.add_argument(flag, required=True, metavar="HOST:PORT,...")
+    add_numbers(record, duration_seconds=120.0, steady_seconds=10.0, publish_interval_seconds=3.0)
+    add_numbers(record, step_read_bytes=65536, max_resident_versions=3, max_pin_seconds=900.0)
+    check.add_argument("--fault-file", type=Path, help=read_fault_schedule.__doc__)
+    check.add_argument("--check-throughput", action="store_true", help="fail below P7's 85%%")
+    add_numbers(campaign, fault_count=200, output_count=100_000)
+    add_numbers(campaign, origin_count=3, agent_count=8, workers_per_agent=1)
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    parsed_options = parse_options()
+    sys.exit(parsed_options.function(parsed_options))

@@ -1,0 +1,145 @@
+"""A seeded random schedule of overlapping faults on every role."""
+
+import random
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from functools import partial
+
+from tests.faults.harness import Harness
+from tests.faults.history import Completion, Fault
+from weightcast.cluster.network import NetworkHost
+from weightcast.cluster.process import ServerProcess
+
+FaultFactory = Callable[[], AbstractContextManager[None]]
+
+PUBLISH_INTERVAL_SECONDS = 0.7
+ROUNDS_PER_CONVERGENCE = 6
+BURST_VERSION_COUNT = 8
+
+
+class Campaign:
+    """Stays within the fault model: one origin at a time has an old, empty or corrupt disk."""
+
+    def __init__(self, harness: Harness, *, has_privileges: bool) -> None:
+        self._harness = harness
+        self._cluster = harness.cluster
+        self._injector = harness.injector
+        self._has_privileges = has_privileges
+        self._generator = random.Random(f"campaign-{harness.history.setup.seed}")
+        self._unreliable_origin = self._cluster.origins[0]
+
+    def run(self, fault_count: int, output_count: int = 0) -> None:
+        """Inject faults until both counts are reached."""
+        harness = self._harness
+        while not self._has_reached(fault_count, output_count):
+            harness.wait_for_archives()
+            for process in [*self._cluster.origins, *self._cluster.agents]:
+                self._injector.save_disk(process)
+            self._unreliable_origin = self._generator.choice(self._cluster.origins)
+            harness.recorder.start_publishing(PUBLISH_INTERVAL_SECONDS)
+            for _ in range(ROUNDS_PER_CONVERGENCE):
+                self._run_round()
+            harness.recorder.stop_publishing()
+            harness.advance_fleet()
+            print(f"injected {len(harness.history.get_records(Fault))} faults", flush=True)
+
+    def _has_reached(self, fault_count: int, output_count: int) -> bool:
+        history = self._harness.history
+        finished_count = sum(c.outcome == "finished" for c in history.get_records(Completion))
+        return len(history.get_records(Fault)) >= fault_count and finished_count >= output_count
+
+    def _run_round(self) -> None:
+        generator, cluster = self._generator, self._cluster
+        if generator.random() < 0.04:
+            faults = [partial(self._injector.kill, *cluster.processes)]
+        else:
+            agents = generator.sample(cluster.agents, 2)
+            origins = generator.sample(cluster.origins, 2 if generator.random() < 0.15 else 1)
+            candidates = [
+                *(self._list_host_faults(agent) for agent in agents),
+                *(self._list_origin_faults(origin) for origin in origins),
+                self._list_server_faults(generator.choice(cluster.gateways)),
+                self._list_learner_faults(),
+            ]
+            chosen = generator.sample(candidates, generator.randint(1, 4))
+            faults = [generator.choice(factories) for factories in chosen]
+        with ExitStack() as stack:
+            for fault in faults:
+                stack.enter_context(fault())
+                time.sleep(generator.uniform(0, 0.4))
+            time.sleep(generator.choice([0.1, 0.5, 1.0, 2.5, 5.0]))
+        time.sleep(generator.uniform(0.2, 2.5))
+
+    def _list_network_faults(self, host: NetworkHost) -> list[FaultFactory]:
+        injector = self._injector
+        if not self._has_privileges:
+            return []
+        return [
+            partial(injector.partition, host),
+            partial(injector.partition, host, "inbound"),
+            partial(injector.partition, host, "outbound"),
+            partial(injector.slow_link, host, 4),
+            partial(injector.corrupt_packets, host),
+        ]
+
+    def _list_server_faults(self, process: ServerProcess) -> list[FaultFactory]:
+        injector = self._injector
+        faults = [partial(f, process) for f in (injector.kill, injector.pause, injector.terminate)]
+        if self._has_privileges and process.data_directory is not None:
+            faults.append(partial(injector.fill_disk, process))
+        return faults + self._list_network_faults(process.host)
+
+    def _list_host_faults(self, agent: ServerProcess) -> list[FaultFactory]:
+        injector = self._injector
+        processes = injector.get_host_processes(agent)
+        worker = self._generator.choice(processes[1:])
+        return [
+            *self._list_server_faults(agent),
+            *(partial(f, worker) for f in (injector.kill, injector.pause, injector.terminate)),
+            partial(injector.pause, *processes),
+            partial(injector.kill, *processes),
+            partial(injector.kill, *processes, disk="empty"),
+            partial(injector.kill, *processes, disk="old"),
+            partial(injector.kill, agent, disk="empty"),
+            partial(injector.kill, agent, disk="old"),
+        ]
+
+    def _list_origin_faults(self, origin: ServerProcess) -> list[FaultFactory]:
+        faults = self._list_server_faults(origin)
+        if origin is self._unreliable_origin:
+            faults += 3 * [
+                partial(self._injector.kill, origin, disk="empty"),
+                partial(self._injector.kill, origin, disk="old"),
+            ]
+            if origin is self._cluster.origins[0]:  # Corruption can stay undetected for long.
+                faults += 6 * [partial(self._injector.corrupt_archive, origin)]
+        return faults
+
+    def _list_learner_faults(self) -> list[FaultFactory]:
+        injector, learner = self._injector, self._harness.recorder.training.learner
+        return [
+            partial(injector.kill_learner, learner),
+            partial(injector.pause_learner, learner),
+            self._publish_from_second_learner,
+            self._publish_burst,
+            *self._list_network_faults(injector.learner_host),
+        ]
+
+    @contextmanager
+    def _publish_from_second_learner(self) -> Iterator[None]:
+        recorder = self._harness.recorder
+        with self._injector.record_fault("second"):
+            learner = recorder.start_learner()
+            learner.publish_content(*recorder.training.draw_update(), timeout_seconds=5)
+            yield
+            learner.publish_content(*recorder.training.draw_update(), timeout_seconds=5)
+            learner.close()
+
+    @contextmanager
+    def _publish_burst(self) -> Iterator[None]:
+        with self._injector.record_fault("burst"):
+            for _ in range(BURST_VERSION_COUNT):
+                if self._harness.recorder.training.attempt_publish(timeout_seconds=5).error:
+                    break
+            yield

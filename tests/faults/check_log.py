@@ -1,0 +1,152 @@
+"""P2: checks of publishes, log reads and fetches against each other."""
+
+import math
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import accumulate, groupby
+from typing import NamedTuple
+
+from tests.faults.history import (
+    LEARNER_DIED,
+    Completion,
+    Entry,
+    History,
+    LogRead,
+    Publish,
+    Record,
+    Session,
+)
+from tests.faults.reference import Content
+
+# Any other error of `publish` promises that the attempt published nothing.
+UNKNOWN_OUTCOME_ERRORS = ("PublishOutcomeUnknownError", LEARNER_DIED)
+
+
+class Violation(NamedTuple):
+    promise: str
+    message: str
+    records: tuple[Record, ...] = ()
+
+
+class VersionObservations:
+    """Finds the highest version that a client had seen before a given time."""
+
+    def __init__(self, observations: Iterable[tuple[float, int, Record]]) -> None:
+        ordered = sorted(observations, key=lambda observation: observation[0])
+        self._times = [time for time, _, _ in ordered]
+        self._maxima = list(
+            accumulate(ordered, lambda best, other: other if other[1] > best[1] else best)
+        )
+
+    def find_highest_before(self, time: float) -> tuple[int, tuple[Record, ...]]:
+        """Return the version and the record that showed it, or (0, ())."""
+        index = bisect_left(self._times, time)
+        return (self._maxima[index - 1][1], (self._maxima[index - 1][2],)) if index else (0, ())
+
+    def find_first_time(self, version: int) -> float:
+        """Return when `version` or a higher one was first seen; infinity if never."""
+        index = bisect_left(self._maxima, version, key=lambda observation: observation[1])
+        return self._times[index] if index < len(self._times) else math.inf
+
+
+class ObservedLog:
+    """The log as all clients together saw it, and the content that each version must have."""
+
+    def __init__(self, history: History) -> None:
+        self.publishes = history.get_records(Publish)
+        self.reads = [read for read in history.get_records(LogRead) if read.entries is not None]
+        self.attempts: dict[str | None, list[Publish]] = defaultdict(list)
+        self.claims: list[tuple[Entry, Record]] = []
+        observations: list[tuple[float, int, Record]] = []
+        for publish in self.publishes:
+            self.attempts[publish.request_id].append(publish)
+            if publish.version is not None:
+                entry = Entry(publish.version, publish.digest, publish.request_id)
+                self.claims.append((entry, publish))
+                observations.append((publish.end, publish.version, publish))
+        for read in self.reads:
+            self.claims += [(entry, read) for entry in read.entries]
+            observations.append((read.end, len(read.entries), read))
+        observations += [(s.end, s.version, s) for s in history.get_records(Session)]
+        observations += [
+            (completion.first_token_time, completion.version, completion)
+            for completion in history.get_records(Completion)
+            if completion.labels
+        ]
+        self.entries = {entry.version: entry for entry, _ in reversed(self.claims)}
+        # Every one of these observations proves that the version was published by then.
+        self.published = VersionObservations(observations)
+
+    def get_content(self, version: int) -> Content | None:
+        entry = self.entries.get(version)
+        attempts = self.attempts.get(entry.request_id) if entry else None
+        return attempts[0].content if attempts else None
+
+
+def check_log(log: ObservedLog) -> Iterator[Violation]:
+    yield from _check_agreement(log)
+    yield from _check_real_time_order(log)
+    yield from _check_entries(log)
+    yield from _check_fencing(log)
+
+
+def _check_agreement(log: ObservedLog) -> Iterator[Violation]:
+    for entry, record in log.claims:
+        if entry != log.entries[entry.version]:
+            message = f"{entry} differs from {log.entries[entry.version]}"
+            yield Violation("P2", message, (record,))
+    for read in log.reads:
+        if [entry.version for entry in read.entries] != list(range(1, len(read.entries) + 1)):
+            yield Violation("P2", "versions do not count from 1 without gaps", (read,))
+
+
+def _check_real_time_order(log: ObservedLog) -> Iterator[Violation]:
+    for read in log.reads:
+        version, evidence = log.published.find_highest_before(read.start)
+        if len(read.entries) < version:
+            message = f"a log read ends at version {len(read.entries)} after {version=} was seen"
+            yield Violation("P2", message, (*evidence, read))
+    for version, entry in log.entries.items():
+        attempts = log.attempts.get(entry.request_id)
+        if attempts and log.published.find_first_time(version) < min(a.start for a in attempts):
+            yield Violation("P2", f"{version=} was seen before its publish began", tuple(attempts))
+
+
+def _check_entries(log: ObservedLog) -> Iterator[Violation]:
+    request_counts = Counter(entry.request_id for entry in log.entries.values())
+    digests: dict[Content, str] = {}
+    contents: dict[str, Content] = {}
+    for version, entry in sorted(log.entries.items()):
+        attempts = tuple(log.attempts.get(entry.request_id, ()))
+        if not attempts:
+            yield Violation("P2", f"no recorded publish produced {entry}")
+            continue
+        if request_counts[entry.request_id] > 1:
+            yield Violation("P2", f"{entry.request_id=} was published twice", attempts)
+        if all(a.error not in (None, *UNKNOWN_OUTCOME_ERRORS) for a in attempts):
+            message = f"{version=} is published, but every attempt reported a definite failure"
+            yield Violation("P2", message, attempts)
+        content = attempts[0].content
+        if (
+            digests.setdefault(content, entry.digest) != entry.digest
+            or contents.setdefault(entry.digest, content) != content
+        ):
+            message = f"the digest of {version=} does not identify {content}"
+            yield Violation("P2", message, attempts)
+
+
+def _check_fencing(log: ObservedLog) -> Iterator[Violation]:
+    """Once another publisher's entry follows a publisher's entry, the first is fenced for good."""
+    authors = []
+    for _, entry in sorted(log.entries.items()):
+        publishers = {attempt.publisher for attempt in log.attempts.get(entry.request_id, ())}
+        if len(publishers) == 1:  # A request that two publishers sent has no known author.
+            authors.append((publishers.pop(), entry))
+    earlier_publishers = set()
+    for publisher, group in groupby(authors, key=lambda author: author[0]):
+        if publisher in earlier_publishers:
+            entry = next(group)[1]
+            message = f"fenced {publisher=} published version {entry.version}"
+            yield Violation("P2", message, tuple(log.attempts[entry.request_id]))
+        earlier_publishers.add(publisher)

@@ -1,0 +1,154 @@
+"""P1, P3, P5 and P6: checks of each request against the weights, the log and earlier requests."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from hashlib import sha256
+
+from tests.faults.check_log import ObservedLog, VersionObservations, Violation
+from tests.faults.history import Completion, Fetch, History, Session, SessionDeletion
+from tests.faults.reference import WeightsBuilder, compute_tokens
+from tests.faults.timeline import FaultTimeline, overlaps
+
+MAX_VERSION_LAG = 3
+REFUSAL_CODES = {"not_ready", "version_lag_exceeded", "lease_expired", "overloaded"}
+ABORT_CODES = {
+    "version_evicted",
+    "version_unavailable",
+    "pin_timeout",
+    "worker_lost",
+    "session_expired",
+}
+# Expiry is measured on other machines' clocks, from a moment inside the creating request.
+EXPIRY_MARGIN_SECONDS = 5.0
+
+
+def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
+    """P1, P2: recompute every token received, of unfinished outputs too, and every fetched copy."""
+    records_by_version: dict[int, list[Completion | Fetch]] = defaultdict(list)
+    for completion in history.get_records(Completion):
+        if len(completion.labels) > 1 or (completion.token_ids and not completion.labels):
+            yield Violation("P1", "an output does not carry exactly one version", (completion,))
+        elif completion.labels and not completion.is_resume_altered:
+            records_by_version[completion.version].append(completion)
+    for fetch in history.get_records(Fetch):
+        if fetch.weights_sha256 is not None:
+            records_by_version[fetch.version].append(fetch)
+    builder = WeightsBuilder(history.setup.model_bytes)
+    for version, records in sorted(records_by_version.items()):
+        content = log.get_content(version)
+        if content is None:
+            yield Violation("P2", f"{version=} was served but is not published", (records[0],))
+            continue
+        weights = memoryview(builder.build_elements(content)).cast("B")
+        for record in records:
+            if isinstance(record, Fetch):
+                if record.weights_sha256 != sha256(weights).hexdigest():
+                    yield Violation("P2", f"fetch of {version=} is not {content}", (record,))
+            elif record.labels[0][1] != log.entries[version].digest:
+                yield Violation("P1", f"the digest is not that of {version=}", (record,))
+            else:
+                yield from _check_tokens(record, weights, history.setup.step_read_bytes)
+
+
+def _check_tokens(
+    completion: Completion, weights: memoryview, step_read_bytes: int
+) -> Iterator[Violation]:
+    actual = completion.resumed_token_ids + completion.token_ids
+    expected = compute_tokens(
+        weights, completion.prompt, completion.seed, len(actual), step_read_bytes
+    )
+    if actual != expected:
+        index = next(i for i in range(len(actual)) if actual[i] != expected[i])
+        message = (
+            f"token {index=} is {actual[index]}, but version {completion.version} "
+            f"gives {expected[index]}"
+        )
+        yield Violation("P1", message, (completion,))
+
+
+def observe_workers(history: History) -> dict[str, VersionObservations]:
+    """Return the versions on which each worker admitted new requests sent straight to it."""
+    observations: dict[str, list] = {worker: [] for worker in history.setup.worker_hosts}
+    for completion in history.get_records(Completion):
+        if completion.address in observations and completion.is_new_work and completion.labels:
+            observation = (completion.first_token_time, completion.version, completion)
+            observations[completion.address].append(observation)
+    return {worker: VersionObservations(items) for worker, items in observations.items()}
+
+
+def check_admission(
+    history: History, log: ObservedLog, workers: dict[str, VersionObservations]
+) -> Iterator[Violation]:
+    """P3 and P5. A request is admitted after it is sent, so earlier observations bound it."""
+    admitted = [c for c in history.get_records(Completion) if c.is_new_work and c.labels]
+    for completion in admitted:
+        if completion.address in workers:
+            version, evidence = workers[completion.address].find_highest_before(completion.start)
+            if completion.version < version:
+                message = f"{completion.address} went from {version=} to {completion.version}"
+                yield Violation("P3", message, (*evidence, completion))
+    for record in [*admitted, *history.get_records(Session)]:
+        head, evidence = log.published.find_highest_before(record.start)
+        if head - record.version > MAX_VERSION_LAG:
+            message = f"new work was admitted on version {record.version} after {head=}"
+            yield Violation("P5", message, (*evidence, record))
+
+
+def check_endings(history: History, timeline: FaultTimeline) -> Iterator[Violation]:
+    """P6: a request finishes whole, or gets a documented error, or its server was impaired."""
+    for completion in history.get_records(Completion):
+        if message := _find_ending_defect(completion, timeline):
+            yield Violation("P6", message, (completion,))
+
+
+def _find_ending_defect(completion: Completion, timeline: FaultTimeline) -> str | None:
+    token_count = len(completion.resumed_token_ids) + len(completion.token_ids)
+    code, status = completion.error_code, completion.status
+    if completion.outcome == "malformed":
+        return f"malformed response: {completion.detail}"
+    if completion.outcome in ("disconnected", "timeout"):
+        faults = timeline.get_process_faults(completion.address)
+        if not overlaps(faults, completion.start, completion.end):
+            return f"{completion.outcome} without a reason from a healthy server"
+    if completion.is_resume_altered:
+        return "an altered resumption produced output" if completion.labels else None
+    if completion.labels and completion.resumed_version not in (None, completion.version):
+        return f"resumption switched from version {completion.resumed_version}"
+    if token_count > completion.max_tokens or (
+        completion.outcome == "finished" and token_count != completion.max_tokens
+    ):
+        return f"{token_count=} but max_tokens={completion.max_tokens}"
+    if completion.outcome == "error":
+        if code not in REFUSAL_CODES | ABORT_CODES:
+            return f"undocumented error {code=}"
+        if status not in ((200, 503) if code in REFUSAL_CODES else (200, 410)):
+            return f"error {code=} has {status=}"
+        if code in REFUSAL_CODES and completion.token_ids:
+            return f"refusal {code=} follows tokens; an admitted request needs an abort"
+    return None
+
+
+def check_sessions(history: History) -> Iterator[Violation]:
+    """P6: a session keeps its version, and never runs again after deletion or expiry."""
+    sessions = {session.session_id: session for session in history.get_records(Session)}
+    deletions = {
+        deletion.session_id: deletion
+        for deletion in reversed(history.get_records(SessionDeletion))
+        if deletion.is_acknowledged
+    }
+    for completion in history.get_records(Completion):
+        if completion.session_id is None or not completion.labels:
+            continue
+        session, deletion = (
+            sessions.get(completion.session_id),
+            deletions.get(completion.session_id),
+        )
+        lifetime_seconds = history.setup.max_pin_seconds + EXPIRY_MARGIN_SECONDS
+        if session is None:
+            yield Violation("P6", "an unknown session got a pin", (completion,))
+        elif completion.version != session.version:
+            yield Violation("P6", "a session changed its version", (session, completion))
+        elif deletion and deletion.end < completion.start:
+            yield Violation("P6", "a deleted session ran", (session, deletion, completion))
+        elif completion.start > session.end + lifetime_seconds:
+            yield Violation("P6", "an expired session ran", (session, completion))

@@ -1,0 +1,232 @@
+"""A local cluster under recorded load, with a fault injector."""
+
+import json
+import re
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from contextlib import ExitStack, closing, contextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tests.faults.checker import Report, check_history
+from tests.faults.cluster import FaultCluster
+from tests.faults.history import Completion, Session, Setup, get_time
+from tests.faults.injector import Injector, list_files
+from tests.faults.recorder import Recorder, wait_until
+from tests.faults.workload import LoadProfile
+from weightcast.archive.messages import ArchiveState, ReadArchiveState
+from weightcast.cluster.local import ClusterSpec
+from weightcast.cluster.process import ServerProcess
+from weightcast.errors import WeightcastError
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
+
+MIB = 1 << 20
+HEADER_ALLOWANCE_BYTES = 64 * 1024
+
+
+@dataclass(frozen=True, kw_only=True)
+class Scenario:
+    seed: int = 1
+    origin_count: int = 3
+    agent_count: int = 4
+    workers_per_agent: int = 1
+    gateway_count: int = 2
+    model_bytes: int = 4 * MIB
+    lease_seconds: float = 2.0
+    max_pin_seconds: float = 120.0
+    profile: LoadProfile = field(default_factory=LoadProfile)
+    link_mbit: float | None = None  # If set, every host is a network namespace.
+    disk_bytes: int | None = None  # If set, every data directory is a tmpfs of this size.
+    defect: str | None = None  # A name in defects.py.
+
+
+class Harness:
+    def __init__(self, cluster: FaultCluster, recorder: Recorder, injector: Injector) -> None:
+        self.cluster = cluster
+        self.recorder = recorder
+        self.history = recorder.history
+        self.injector = injector
+        self.peak_resident_bytes = 0
+
+    def get_other_workers(self, *processes: ServerProcess) -> list[str]:
+        """Return the addresses of the workers that neither are, nor depend on, `processes`."""
+        addresses = {process.address for process in processes}
+        worker_hosts = self.history.setup.worker_hosts
+        return [w for w, agent in worker_hosts.items() if not addresses & {w, agent}]
+
+    def advance_fleet(self, version_count: int = 1, *excluded: ServerProcess) -> int:
+        """Publish, then wait until every worker but the excluded serves the last version."""
+        version = self.recorder.publish_versions(version_count)
+        self.recorder.wait_until_served(version, self.get_other_workers(*excluded))
+        return version
+
+    def wait_for_refusal(self, worker: ServerProcess) -> str:
+        """Wait until `worker` refuses a request sent from now on, and return the code."""
+        start = get_time()
+
+        def find_codes() -> list[str]:
+            return [
+                completion.error_code
+                for completion in self.history.get_records(Completion)
+                if completion.address == worker.address
+                and completion.start > start
+                and completion.status == 503
+            ]
+
+        return wait_until(find_codes, f"{worker.name} refused a request")[0]
+
+    def wait_for_archives(self) -> None:
+        """Wait until no origin has versions to refill, so that the next one may lose its disk."""
+
+        async def count_missing_versions() -> int | None:
+            async with OriginConnections(self.cluster.config, Role.FLEET) as origins:
+                try:
+                    states = [
+                        await origin.call(ReadArchiveState(), ArchiveState, timeout_seconds=5)
+                        for origin in origins
+                    ]
+                except WeightcastError:
+                    return None
+            return sum(state.missing_version_count for state in states)
+
+        run_coroutine = self.recorder.run_coroutine
+        wait_until(lambda: run_coroutine(count_missing_versions()) == 0, "the archives were full")
+
+    def start_request(
+        self, server: ServerProcess, max_tokens: int, session: Session | None = None
+    ) -> tuple[Completion, Future[str | None]]:
+        """Start a stream, and return once it has a token or has ended."""
+        completion = Completion(
+            address=server.address,
+            prompt="scenario",
+            seed=max_tokens,
+            max_tokens=max_tokens,
+            is_stream=True,
+            start=get_time(),
+            session_id=session and session.session_id,
+            pin_start=session and session.start,
+        )
+        future = self.recorder.submit_coroutine(self.recorder.client.send_completion(completion))
+        wait_until(lambda: completion.token_ids or future.done(), "the request started")
+        return completion, future
+
+    def run_request(
+        self, server: ServerProcess, max_tokens: int = 5, session: Session | None = None
+    ) -> Completion:
+        completion, future = self.start_request(server, max_tokens, session)
+        future.result()
+        return completion
+
+    def create_session(self, version: int) -> Session:
+        """Return a session on `version`, which every worker must already serve."""
+        client, address = self.recorder.client, self.cluster.gateways[0].address
+
+        def attempt_creation() -> Session | None:
+            session = self.recorder.run_coroutine(client.create_session(address))
+            if session is not None and session.version != version:
+                self.recorder.run_coroutine(client.delete_session(address, session.session_id))
+                return None
+            return session
+
+        return wait_until(attempt_creation, f"a session on {version=} was created")
+
+    def finish_run(self, *, is_throughput_checked: bool = False) -> Report:
+        self.recorder.finish_recording()
+        return check_history(self.history, is_throughput_checked=is_throughput_checked)
+
+    def find_process_defects(self) -> list[str]:
+        """Return what no client sees: exits, tracebacks and weights beyond the memory bound."""
+        defects = [
+            f"{process.name} exited with status {process.exit_status}"
+            for process in self.cluster.processes
+            if not process.is_running
+        ]
+        for log_path in sorted(self.cluster.log_directory.glob("*.log")):
+            log = log_path.read_text(errors="replace")
+            if match := re.search(r"(.*\n)?Traceback .*\n( .*\n)*.*", log):
+                defects.append(f"{log_path.name} has a traceback:\n{match[0][-2500:]}")
+        setup = self.history.setup
+        limit_bytes = setup.max_resident_versions * (setup.model_bytes + HEADER_ALLOWANCE_BYTES)
+        if self.peak_resident_bytes > limit_bytes:
+            defects.append(f"a host held {self.peak_resident_bytes} bytes, over {limit_bytes=}")
+        return defects
+
+    def assert_promises_kept(self) -> Report:
+        report = self.finish_run()
+        print(json.dumps(report.figures))
+        assert not report.violations, report.format_violations()
+        defects = self.find_process_defects()
+        assert not defects, "\n".join(defects)
+        return report
+
+    def sample_memory(self, stop: threading.Event) -> None:
+        while not stop.wait(0.1):
+            for agent in list(self.cluster.agents):
+                # A scan is not atomic: it can count a file and the file that replaces it.
+                byte_count = min(_measure_weights_bytes(agent.data_directory) for _ in range(2))
+                self.peak_resident_bytes = max(self.peak_resident_bytes, byte_count)
+
+
+StartScenario = Callable[..., Harness]
+
+
+def _measure_weights_bytes(directory: Path) -> int:
+    sizes = {}
+    for path in list_files(directory):
+        with suppress(FileNotFoundError):
+            status = path.stat()
+            sizes[status.st_ino] = status.st_size if path.suffix == ".safetensors" else 0
+    return sum(sizes.values())
+
+
+@contextmanager
+def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harness]:
+    """On entry every worker serves version 1 under load. Logs and history stay in the directory."""
+    step_interval = str(scenario.profile.step_interval_seconds)
+    spec = ClusterSpec(
+        origin_count=scenario.origin_count,
+        agent_count=scenario.agent_count,
+        workers_per_agent=scenario.workers_per_agent,
+        gateway_count=scenario.gateway_count,
+        init_arguments=[
+            f"--lease-seconds={scenario.lease_seconds}",
+            f"--max-pin-seconds={scenario.max_pin_seconds}",
+        ],
+        worker_arguments=["--step-interval-seconds", step_interval],
+        link_mbit=scenario.link_mbit,
+        log_directory=output_directory,
+    )
+    with ExitStack() as stack:
+        cluster = stack.enter_context(FaultCluster(spec, scenario.disk_bytes, scenario.defect))
+        setup = Setup(
+            origins=[origin.address for origin in cluster.origins],
+            gateways=[gateway.address for gateway in cluster.gateways],
+            worker_hosts={
+                worker.address: agent.address
+                for agent in cluster.agents
+                for worker in cluster.get_agent_workers(agent)
+            },
+            model_bytes=scenario.model_bytes,
+            max_pin_seconds=scenario.max_pin_seconds,
+            seed=scenario.seed,
+        )
+        learner_host = cluster.network.add_host()
+        recorder = Recorder(
+            setup,
+            scenario.profile,
+            cluster.environment,
+            output_directory,
+            learner_host.wrap_command([]),
+        )
+        stack.enter_context(closing(recorder))
+        harness = Harness(cluster, recorder, Injector(cluster, recorder.history, learner_host))
+        stop_sampling = threading.Event()
+        sampler = threading.Thread(target=harness.sample_memory, args=(stop_sampling,))
+        sampler.start()
+        stack.callback(sampler.join)
+        stack.callback(stop_sampling.set)
+        recorder.start_load()
+        harness.advance_fleet()
+        yield harness

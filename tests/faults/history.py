@@ -1,0 +1,201 @@
+"""What clients sent and received, and the fault schedule: the checker's only input.
+
+Times are Unix times derived from one monotonic clock on the driver, so clock steps do not reorder
+them. A history file is JSON Lines, one tagged record per line, starting with `Setup`.
+"""
+
+import math
+import threading
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+from tests.faults.reference import Content
+
+_CLOCK_OFFSET = time.time() - time.monotonic()
+
+
+def get_time() -> float:
+    return time.monotonic() + _CLOCK_OFFSET
+
+
+class Setup(msgspec.Struct, tag=True, kw_only=True):
+    """The deployment as its operator configured it."""
+
+    origins: list[str]
+    gateways: list[str]
+    worker_hosts: dict[str, str]  # Worker address -> its agent's address, or its machine's name.
+    model_bytes: int
+    step_read_bytes: int = 65536
+    max_resident_versions: int = 3
+    max_pin_seconds: float = 900.0
+    seed: int = 0
+
+
+# finished: saw finish_reason. error: saw an error object. disconnected, timeout: the transport
+# failed or stalled. cancelled: the client closed on purpose. malformed: any other ending.
+Outcome = Literal["finished", "error", "disconnected", "timeout", "cancelled", "malformed"]
+
+
+class Completion(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
+    """One HTTP request to /v1/completions."""
+
+    address: str
+    prompt: str
+    seed: int
+    max_tokens: int
+    is_stream: bool
+    start: float
+    session_id: str | None = None
+    resumed_version: int | None = None  # Set when the caller resumes.
+    resumed_token_ids: list[int] = []
+    is_resume_altered: bool = False  # The prompt or tokens do not belong to the resume token.
+    pin_start: float | None = None  # When the session or the first attempt began.
+    status: int | None = None
+    labels: list[tuple[int, str]] = []  # Each distinct (weight_version, weight_digest) received.
+    token_ids: list[int] = []
+    first_token_time: float | None = None
+    max_gap_seconds: float = 0.0  # Between two events of a stream.
+    end: float = math.inf
+    outcome: Outcome = "cancelled"
+    error_code: str | None = None
+    detail: str = ""
+
+    @property
+    def version(self) -> int | None:
+        return self.labels[0][0] if self.labels else None
+
+    @property
+    def is_new_work(self) -> bool:
+        return self.session_id is None and self.resumed_version is None
+
+
+class Session(msgspec.Struct, tag=True, kw_only=True):
+    """A session that a gateway created."""
+
+    session_id: str
+    version: int
+    start: float
+    end: float
+
+
+class SessionDeletion(msgspec.Struct, tag=True, kw_only=True):
+    session_id: str
+    is_acknowledged: bool
+    start: float
+    end: float
+
+
+class Publish(msgspec.Struct, tag=True, kw_only=True):
+    """One call of `Publisher.publish`. Retries repeat `request_id`, which is also the metadata."""
+
+    publisher: str
+    request_id: str
+    content: Content
+    start: float
+    end: float = math.inf
+    version: int | None = None
+    digest: str | None = None
+    error: str | None = None  # The exception's class name, or LEARNER_DIED.
+    detail: str = ""
+
+
+LEARNER_DIED = "LearnerDied"
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True):
+    version: int
+    digest: str
+    request_id: str | None
+
+
+class LogRead(msgspec.Struct, tag=True, kw_only=True):
+    """One run of `weightcast versions --json`; `entries` is None if it failed."""
+
+    start: float
+    end: float
+    entries: list[Entry] | None
+    detail: str = ""
+
+
+class Fetch(msgspec.Struct, tag=True, kw_only=True):
+    """One run of `weightcast fetch`; `weights_sha256` is None if it failed."""
+
+    version: int
+    start: float
+    end: float
+    weights_sha256: str | None
+    detail: str = ""
+
+
+class TokenCount(msgspec.Struct, tag=True, kw_only=True):
+    """The streamed tokens that the load clients received in one short interval."""
+
+    start: float
+    end: float
+    count: int
+
+
+class Fault(msgspec.Struct, tag=True, kw_only=True):
+    """One injected fault. A target is a `HOST:PORT`, or a `HOST` for every process on it."""
+
+    kind: str
+    targets: list[str]
+    start: float
+    end: float | None = None  # None: never repaired.
+
+    def affects(self, address: str) -> bool:
+        return address in self.targets or address.rpartition(":")[0] in self.targets
+
+
+Record = (
+    Setup | Completion | Session | SessionDeletion | Publish | LogRead | Fetch | TokenCount | Fault
+)
+RecordType = TypeVar("RecordType", bound=Record)
+
+
+class History:
+    """Records in memory, mirrored to a file if `path` is given. Thread-safe."""
+
+    def __init__(self, setup: Setup, path: Path | None = None) -> None:
+        self.setup = setup
+        self._records: dict[type, list] = {}
+        self._lock = threading.Lock()
+        self._file = path.open("wb") if path else None
+        self.add_record(setup)
+
+    def add_record(self, record: Record) -> None:
+        with self._lock:
+            self._records.setdefault(type(record), []).append(record)
+            if self._file:
+                self._file.write(msgspec.json.encode(record) + b"\n")
+
+    def get_records(self, record_type: type[RecordType], first_index: int = 0) -> list[RecordType]:
+        with self._lock:
+            return self._records.get(record_type, [])[first_index:]
+
+    def close(self) -> None:
+        with self._lock:
+            if self._file:
+                self._file.close()
+                self._file = None
+
+
+def build_history(setup: Setup, records: Iterable[Record]) -> History:
+    history = History(setup)
+    for record in records:
+        history.add_record(record)
+    return history
+
+
+def read_history(path: Path) -> History:
+    setup, *records = msgspec.json.Decoder(Record).decode_lines(path.read_bytes())
+    return build_history(setup, records)
+
+
+def read_fault_schedule(path: Path) -> list[Fault]:
+    """Read JSON Lines of `{"kind", "targets", "start", "end"}`, with Unix times."""
+    return msgspec.json.Decoder(Fault).decode_lines(path.read_bytes())

@@ -1,0 +1,244 @@
+"""Faults on a local cluster. Each is a context manager that repairs it and records its span."""
+
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Literal
+
+from tests.faults.cluster import FaultCluster
+from tests.faults.history import Fault, History, get_time
+from tests.faults.publishers import Learner
+from tests.faults.recorder import wait_until
+from weightcast.cluster.network import NetworkHost
+from weightcast.cluster.process import ServerProcess
+
+Direction = Literal["both", "inbound", "outbound"]
+DiskState = Literal["intact", "empty", "old"]
+
+
+def list_files(directory: Path) -> list[Path]:
+    """Unlike `Path.rglob`, tolerates directories that are renamed or deleted meanwhile."""
+    return sorted(Path(parent, name) for parent, _, names in os.walk(directory) for name in names)
+
+
+def flip_bytes(path: Path, generator: random.Random, byte_count: int) -> None:
+    with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+        size = os.fstat(file.fileno()).st_size
+        for offset in generator.sample(range(size), min(size, byte_count)):
+            if byte := os.pread(file.fileno(), 1, offset):
+                os.pwrite(file.fileno(), bytes([byte[0] ^ 0xFF]), offset)
+
+
+class Injector:
+    def __init__(self, cluster: FaultCluster, history: History, learner_host: NetworkHost) -> None:
+        self.learner_host = learner_host
+        self.corrupted_packet_count = 0
+        self._cluster = cluster
+        self._history = history
+        self._generator = random.Random(f"injector-{history.setup.seed}")
+        self._table_indexes = itertools.count()
+
+    def get_host_processes(self, agent: ServerProcess) -> list[ServerProcess]:
+        return [agent, *self._cluster.get_agent_workers(agent)]
+
+    @contextmanager
+    def record_fault(self, kind: str, processes: Sequence[ServerProcess] = ()) -> Iterator[None]:
+        """A fault without `processes` is one of the learner."""
+        roles = sorted({process.name.split("-")[-1].rstrip("0123456789") for process in processes})
+        fault = Fault(
+            kind=f"{kind} {'+'.join(roles) or 'learner'}",
+            targets=[process.address for process in processes],
+            start=get_time(),
+        )
+        try:
+            yield
+        finally:
+            fault.end = get_time()
+            self._history.add_record(fault)
+
+    @contextmanager
+    def kill(self, *processes: ServerProcess, disk: DiskState = "intact") -> Iterator[None]:
+        """SIGKILL, then restart. For `disk="old"`, call `save_disk` some time before."""
+        with self.record_fault("kill" if disk == "intact" else f"{disk}_disk", processes):
+            for process in processes:
+                process.pause()  # No process of a failing host observes another's exit.
+            for process in processes:
+                process.kill()
+            yield
+            for process in processes:
+                if disk != "intact" and process.data_directory is not None:
+                    self._replace_disk(process, disk)
+            self._restart_exited(processes)
+
+    @contextmanager
+    def terminate(self, process: ServerProcess) -> Iterator[None]:
+        with self.record_fault("terminate", [process]):
+            exit_status = process.terminate(timeout_seconds=90)
+            assert exit_status == 0, f"{process.name} has {exit_status=} after SIGTERM"
+            yield
+            self._restart_exited([process])
+
+    @contextmanager
+    def pause(self, *processes: ServerProcess) -> Iterator[None]:
+        with self.record_fault("pause", processes):
+            for process in processes:
+                process.pause()
+            yield
+            for process in processes:
+                process.resume()
+
+    @contextmanager
+    def pause_learner(self, learner: Learner) -> Iterator[None]:
+        with self.record_fault("pause"):
+            learner.process.send_signal(signal.SIGSTOP)
+            yield
+            learner.process.send_signal(signal.SIGCONT)
+
+    @contextmanager
+    def kill_learner(self, learner: Learner) -> Iterator[None]:
+        with self.record_fault("kill"):
+            learner.process.kill()
+            yield
+
+    @contextmanager
+    def partition(
+        self,
+        host: NetworkHost,
+        direction: Direction = "both",
+        peers: Sequence[ServerProcess] | None = None,
+    ) -> Iterator[None]:
+        """Drop packets between `host` and `peers` (default: all). HTTP clients still reach it."""
+        addresses = self._format_peer_set(host, peers)
+        rules = {"input": f"ip saddr {addresses} drop", "output": f"ip daddr {addresses} drop"}
+        if direction != "both":
+            del rules["output" if direction == "inbound" else "input"]
+        kind = "partition" if direction == "both" else f"{direction}_partition"
+        with self.record_fault(kind, self._find_processes(host)), self._filter_packets(host, rules):
+            yield
+
+    @contextmanager
+    def corrupt_packets(self, host: NetworkHost, percent: int = 10) -> Iterator[None]:
+        """Overwrite a payload byte in packets that `host` sends to the cluster.
+
+        A veth device does not verify TCP checksums, so the byte reaches the receiving process.
+        """
+        rules = [
+            f"ip daddr {self._format_peer_set(host)} ip protocol tcp meta length > {offset + 20}"
+            f" numgen random mod 100 < {percent} counter @th,{offset * 8},8 set 0x5a"
+            for offset in (48, 250)
+        ]
+        with (
+            self.record_fault("corrupt_packets", self._find_processes(host)),
+            self._filter_packets(host, {"output": "\n".join(rules)}) as table,
+        ):
+            yield
+            for item in json.loads(_run_nft(host, f"list table ip {table}", "--json"))["nftables"]:
+                for expression in item.get("rule", {}).get("expr", ()):
+                    self.corrupted_packet_count += expression.get("counter", {}).get("packets", 0)
+
+    @contextmanager
+    def slow_link(self, host: NetworkHost, rate_mbit: float) -> Iterator[None]:
+        network = self._cluster.network
+        with self.record_fault("slow_link", self._find_processes(host)):
+            network.set_upload_rate(host, rate_mbit)
+            yield
+            network.set_upload_rate(host, self._cluster.spec.link_mbit)
+
+    @contextmanager
+    def fill_disk(self, *processes: ServerProcess) -> Iterator[None]:
+        """Shrink each process's tmpfs to what it uses. A process may exit; it is restarted."""
+        sizes = {}
+        with self.record_fault("full_disk", processes):
+            for process in processes:
+                assert process.data_directory.is_mount(), f"{process.name} has no disk of its own"
+                sizes[process] = shutil.disk_usage(process.data_directory).total
+                for _ in range(100):  # The usage can grow between the two calls.
+                    if _resize_disk(
+                        process, max(1, shutil.disk_usage(process.data_directory).used)
+                    ):
+                        break
+            yield
+            for process, size in sizes.items():
+                assert _resize_disk(process, size)
+            self._restart_exited(processes)
+
+    @contextmanager
+    def corrupt_archive(self, origin: ServerProcess, bytes_per_file: int = 3) -> Iterator[None]:
+        with self.record_fault("corrupt_archive", [origin]):
+            for path in list_files(origin.data_directory / "archive"):
+                flip_bytes(path, self._generator, bytes_per_file)
+            yield
+
+    def save_disk(self, process: ServerProcess) -> None:
+        """Take a crash-consistent copy of the data directory, for `kill(disk="old")`."""
+        copy_directory = self._get_copy_directory(process)
+        shutil.rmtree(copy_directory, ignore_errors=True)
+        process.pause()
+        try:
+            stat_paths = list(Path(f"/proc/{process.pid}/task").glob("*/stat"))
+            wait_until(lambda: all(map(_is_stopped, stat_paths)), f"{process.name} stopped")
+            subprocess.run(["cp", "-a", process.data_directory, copy_directory], check=True)
+        finally:
+            process.resume()
+
+    def _get_copy_directory(self, process: ServerProcess) -> Path:
+        return self._cluster.disk_directory / f"{process.name}-copy"
+
+    def _replace_disk(self, process: ServerProcess, disk: DiskState) -> None:
+        directory = process.data_directory
+        subprocess.run(["find", directory, "-mindepth", "1", "-delete"], check=True)
+        if disk == "old":
+            copy_directory = self._get_copy_directory(process)
+            subprocess.run(["cp", "-aT", copy_directory, directory], check=True)
+
+    def _restart_exited(self, processes: Sequence[ServerProcess]) -> None:
+        for process in self._generator.sample(processes, len(processes)):
+            if not process.is_running:
+                process.start()
+        self._cluster.wait_until_listening(processes)
+
+    def _find_processes(self, host: NetworkHost) -> list[ServerProcess]:
+        return [process for process in self._cluster.processes if process.host == host]
+
+    def _format_peer_set(
+        self, host: NetworkHost, peers: Sequence[ServerProcess] | None = None
+    ) -> str:
+        hosts = [process.host for process in peers or self._cluster.processes]
+        hosts += [] if peers else [self.learner_host]
+        return "{" + ",".join({peer.ip_address for peer in hosts} - {host.ip_address}) + "}"
+
+    @contextmanager
+    def _filter_packets(self, host: NetworkHost, rules: dict[str, str]) -> Iterator[str]:
+        table = f"fault{next(self._table_indexes)}"
+        chains = "".join(
+            f"chain {hook} {{\ntype filter hook {hook} priority 0\n{rule}\n}}\n"
+            for hook, rule in rules.items()
+        )
+        _run_nft(host, f"table ip {table} {{\n{chains}}}")
+        yield table
+        _run_nft(host, f"delete table ip {table}")
+
+
+def _run_nft(host: NetworkHost, script: str, *options: str) -> str:
+    assert host.namespace is not None, "packet filters belong in the cluster's own namespaces"
+    command = host.wrap_command(["nft", *options, script])
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+
+def _resize_disk(process: ServerProcess, size: int) -> bool:
+    command = ["mount", "-o", f"remount,size={size}", process.data_directory]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
+def _is_stopped(stat_path: Path) -> bool:
+    try:
+        return stat_path.read_text().rpartition(")")[2].split()[0] in "TZX"
+    except (FileNotFoundError, ProcessLookupError):
+        return True

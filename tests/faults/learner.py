@@ -1,0 +1,61 @@
+"""A learner process: one `Publisher`, one JSON line in and one out per publish.
+
+It is a separate process so that it can be killed, paused and partitioned like any other node.
+"""
+
+import itertools
+import json
+import os
+import signal
+import sys
+
+import weightcast
+from tests.faults.reference import Content, WeightsBuilder
+
+
+def install_crash_point(crash_step: int) -> None:
+    """SIGKILL this process at step `crash_step`; sending a call and its reply are a step each."""
+    from weightcast.transport.connection import Connection
+
+    steps = itertools.count(1)
+    original_call = Connection.call
+
+    def count_step(description: str) -> None:
+        if next(steps) == crash_step:
+            print(f"crash_step={crash_step} {description}", file=sys.stderr, flush=True)
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    async def call_with_crash_point(self, message, *arguments, **options):
+        count_step(f"before {type(message).__name__}")
+        reply = await original_call(self, message, *arguments, **options)
+        count_step(f"after {type(message).__name__}")
+        return reply
+
+    Connection.call = call_with_crash_point
+
+
+def run_learner(model_bytes: int) -> None:
+    builder = WeightsBuilder(model_bytes)
+    with weightcast.Publisher() as publisher:
+        for line in sys.stdin:
+            request = json.loads(line)
+            tensors = builder.build_tensors(Content(*request["content"]))
+            if request["crash_step"] is not None:
+                install_crash_point(request["crash_step"])
+            print("started", flush=True)
+            sys.stdin.readline()  # The recorder answers once it has noted the start time.
+            try:
+                published = publisher.publish(
+                    tensors,
+                    metadata={"request_id": request["request_id"], **request["metadata"]},
+                    request_id=request["request_id"],
+                    timeout_seconds=request["timeout_seconds"],
+                )
+                reply = {"version": published.version, "digest": published.digest}
+            except weightcast.WeightcastError as error:
+                reply = {"error": type(error).__name__, "detail": str(error)}
+            print(json.dumps(reply), flush=True)
+
+
+if __name__ == "__main__":
+    run_learner(int(sys.argv[1]))

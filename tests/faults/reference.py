@@ -1,0 +1,88 @@
+"""The checker's own weights and stand-in engine. Nothing here imports weightcast."""
+
+import json
+import struct
+from hashlib import sha256
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+TENSOR_SHARES = (1, 23, 2, 40, 7, 27)  # Percent of the elements, in ascending order of name.
+SPARSE_FRACTION = 0.01
+
+
+class Content(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """Names one set of weights: a dense draw followed by `sparse_count` sparse updates."""
+
+    dense_seed: int
+    sparse_count: int = 0
+
+
+class WeightsBuilder:
+    """Builds any `Content`. Successive sparse contents cost one update each."""
+
+    def __init__(self, model_bytes: int) -> None:
+        self._element_count = model_bytes // 2
+        self._content: Content | None = None
+        self._elements = np.empty(0, np.uint16)
+
+    def build_elements(self, content: Content) -> np.ndarray:
+        """Return W as 16-bit elements. The array is valid until the next call."""
+        previous = self._content
+        if previous is None or previous.dense_seed != content.dense_seed or previous > content:
+            generator = np.random.default_rng([content.dense_seed, 0])
+            self._elements = generator.integers(0, 1 << 16, self._element_count, np.uint16)
+            if content.dense_seed % 2:  # Odd seeds are compressible, as real weights are.
+                self._elements &= 0x87FF
+            previous = Content(content.dense_seed)
+        for step in range(previous.sparse_count + 1, content.sparse_count + 1):
+            generator = np.random.default_rng([content.dense_seed, step])
+            changed_count = int(self._element_count * SPARSE_FRACTION)
+            indexes = generator.integers(0, self._element_count, changed_count)
+            self._elements[indexes] ^= generator.integers(1, 4, changed_count, np.uint16)
+        self._content = content
+        return self._elements
+
+    def build_tensors(self, content: Content) -> dict[str, np.ndarray]:
+        """Return uneven float16 tensors, in descending order of name."""
+        bounds = np.cumsum(TENSOR_SHARES[:-1]) * self._element_count // 100
+        parts = np.split(self.build_elements(content).view(np.float16), bounds)
+        return {f"layer_{index}.weight": parts[index] for index in reversed(range(len(parts)))}
+
+
+def compute_tokens(
+    weights: memoryview, prompt: str, seed: int, token_count: int, step_read_bytes: int
+) -> list[int]:
+    """Run the stand-in engine as the public interface defines it."""
+    context = sha256(struct.pack("<Q", seed) + prompt.encode()).digest()
+    token_ids = []
+    for _ in range(token_count):
+        offset = struct.unpack_from("<Q", context)[0] % len(weights)
+        hasher = sha256(context)
+        remaining_bytes = step_read_bytes
+        while remaining_bytes:
+            part = weights[offset : offset + remaining_bytes]
+            hasher.update(part)
+            remaining_bytes -= len(part)
+            offset = 0
+        token = hasher.digest()[:4]
+        token_ids.append(struct.unpack("<I", token)[0])
+        context = sha256(context + token).digest()
+    return token_ids
+
+
+def hash_directory_weights(directory: Path) -> str:
+    """Return the SHA-256 of W as read from the safetensors files under `directory`."""
+    tensors = {}
+    for path in directory.rglob("*.safetensors"):
+        content = memoryview(path.read_bytes())
+        data_offset = 8 + struct.unpack_from("<Q", content)[0]
+        for name, fields in json.loads(bytes(content[8:data_offset])).items():
+            if name != "__metadata__":
+                start, end = fields["data_offsets"]
+                tensors[name] = content[data_offset + start : data_offset + end]
+    hasher = sha256()
+    for name in sorted(tensors):
+        hasher.update(tensors[name])
+    return hasher.hexdigest()

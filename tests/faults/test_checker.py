@@ -1,0 +1,192 @@
+"""The checker accepts a correct history, and names the promise that each altered record breaks."""
+
+from hashlib import sha256
+
+import pytest
+from msgspec.structs import replace
+
+from tests.faults.checker import check_history
+from tests.faults.history import (
+    Completion,
+    Entry,
+    Fault,
+    Fetch,
+    History,
+    LogRead,
+    Publish,
+    Record,
+    Session,
+    SessionDeletion,
+    Setup,
+    TokenCount,
+    build_history,
+    read_history,
+)
+from tests.faults.reference import Content, WeightsBuilder, compute_tokens
+
+WORKER, OTHER_WORKER, GATEWAY = "host1:2", "host2:2", "host3:2"
+SETUP = Setup(
+    origins=["origin1:1", "origin2:1", "origin3:1"],
+    gateways=[GATEWAY],
+    worker_hosts={WORKER: "host1", OTHER_WORKER: "host2"},
+    model_bytes=200_000,
+)
+HEAD_VERSION = 6  # Version v is published from time v to v + 0.5.
+
+
+def build_weights(version: int) -> memoryview:
+    elements = WeightsBuilder(SETUP.model_bytes).build_elements(Content(1, version))
+    return memoryview(elements).cast("B")
+
+
+def create_publish(version: int, /, **fields) -> Publish:
+    publish = Publish(
+        publisher="first",
+        request_id=f"request{version}",
+        content=Content(1, version),
+        start=version,
+        end=version + 0.5,
+        version=version,
+        digest=f"digest{version}",
+    )
+    return replace(publish, **fields)
+
+
+def create_read(version_count: int, start: float) -> LogRead:
+    entries = [Entry(v, f"digest{v}", f"request{v}") for v in range(1, version_count + 1)]
+    return LogRead(start=start, end=start + 0.1, entries=entries)
+
+
+def create_output(version: int, start: float, address: str = GATEWAY, **fields) -> Completion:
+    completion = Completion(
+        address=address,
+        prompt="prompt",
+        seed=0,
+        max_tokens=4,
+        is_stream=True,
+        start=start,
+        first_token_time=start + 0.1,
+        end=start + 0.2,
+        status=200,
+        labels=[(version, f"digest{version}")],
+        token_ids=compute_tokens(build_weights(version), "prompt", 0, 4, SETUP.step_read_bytes),
+        outcome="finished",
+    )
+    return replace(completion, **fields)
+
+
+def create_history(*records: Record) -> History:
+    correct_records = [
+        *(create_publish(version) for version in range(1, HEAD_VERSION + 1)),
+        create_read(HEAD_VERSION, 7),
+        create_output(6, 7, WORKER),
+        create_output(6, 7, OTHER_WORKER),
+        Session(session_id="session", version=2, start=2.6, end=2.7),
+        SessionDeletion(session_id="session", is_acknowledged=True, start=9, end=9.1),
+    ]
+    return build_history(SETUP, [*correct_records, *records])
+
+
+TOKENS = create_output(6, 8).token_ids
+OTHER_TOKENS = create_output(5, 8).token_ids
+ABORT = create_output(6, 8, token_ids=TOKENS[:2], outcome="error", error_code="worker_lost")
+DISCONNECT = create_output(6, 8, token_ids=TOKENS[:2], outcome="disconnected")
+LAGGING_WORKER = [create_publish(7), create_output(7, 8, WORKER), create_output(7, 40, WORKER)]
+FAILED_PUBLISH = create_publish(7, version=None, digest=None, error="OperationTimeoutError")
+
+CORRECT_CASES = {
+    "nothing added": [],
+    "lag of three": [create_output(3, 8)],
+    "admitted during a publish": [create_output(2, 6.2)],
+    "session turn behind the head": [create_output(2, 8, session_id="session")],
+    "resumption behind the head": [
+        replace(
+            output := create_output(1, 8, resumed_version=1),
+            resumed_token_ids=output.token_ids[:1],
+            token_ids=output.token_ids[1:],
+        )
+    ],
+    "lost gateway": [DISCONNECT, Fault(kind="kill", targets=["host3"], start=8.1, end=9)],
+    "abort without hosts": [ABORT, Fault(kind="kill", targets=["host1", "host2"], start=8)],
+    "impaired worker lags": [*LAGGING_WORKER, Fault(kind="pause", targets=["host2"], start=20)],
+    "unknown outcome": [
+        replace(FAILED_PUBLISH, error="PublishOutcomeUnknownError"),
+        create_read(7, 8),
+    ],
+    "correct fetch": [
+        Fetch(version=2, start=8, end=9, weights_sha256=sha256(build_weights(2)).hexdigest())
+    ],
+}
+VIOLATING_CASES = {
+    "P1 mixed tokens": [create_output(6, 8, token_ids=TOKENS[:2] + OTHER_TOKENS[2:])],
+    "P1 wrong token before a disconnect": [
+        create_output(6, 8, token_ids=OTHER_TOKENS[:1], outcome="cancelled")
+    ],
+    "P1 two labels": [create_output(6, 8, labels=[(6, "digest6"), (5, "digest5")])],
+    "P1 wrong digest": [create_output(6, 8, labels=[(6, "digest5")])],
+    "P2 unpublished version": [create_output(7, 8)],
+    "P2 served before the commit": [create_output(6, 6.1), create_read(5, 6.3)],
+    "P2 lost version": [create_read(5, 8)],
+    "P2 rewritten version": [create_publish(7), create_publish(7, request_id="x", digest="x")],
+    "P2 published twice": [create_publish(7, request_id="request6", digest="digest6")],
+    "P2 definite failure is published": [FAILED_PUBLISH, create_read(7, 8)],
+    "P2 fenced publisher": [create_publish(7, publisher="second"), create_publish(8)],
+    "P2 wrong fetch": [Fetch(version=2, start=8, end=9, weights_sha256="0")],
+    "P3 version decreases": [create_output(5, 8, WORKER)],
+    "P4 healthy worker lags": LAGGING_WORKER,
+    "P4 one origin fault is no excuse": [
+        *LAGGING_WORKER,
+        Fault(kind="kill", targets=["origin1"], start=7),
+    ],
+    "P5 lag of four": [create_output(2, 8)],
+    "P5 stale session": [Session(session_id="stale", version=2, start=8, end=8.1)],
+    "P6 truncated output": [create_output(6, 8, token_ids=TOKENS[:3])],
+    "P6 unexplained disconnect": [DISCONNECT],
+    "P6 undocumented code": [replace(ABORT, error_code="internal")],
+    "P6 resumption switches": [create_output(6, 8, resumed_version=5)],
+    "P6 altered resumption runs": [create_output(6, 8, resumed_version=6, is_resume_altered=True)],
+    "P6 session switches": [create_output(6, 8, session_id="session")],
+    "P6 deleted session runs": [create_output(2, 10, session_id="session")],
+    "P8 needless abort": [ABORT],
+}
+
+
+def test_reference_engine_matches_the_test_vector():
+    weights = memoryview(bytes(range(251)) * 400 + bytes(range(7)) * 3)
+    assert compute_tokens(weights, "hello", 7, 4, 65536) == [836767, 41853280, 134056156, 188751382]
+
+
+def test_sparse_update_changes_one_percent_whatever_the_build_order():
+    builder = WeightsBuilder(1 << 20)
+    later = builder.build_elements(Content(3, 2)).copy()
+    assert 0.009 < (later != builder.build_elements(Content(3, 1))).mean() <= 0.01
+    assert (later == builder.build_elements(Content(3, 2))).all()
+
+
+@pytest.mark.parametrize("name", CORRECT_CASES)
+def test_correct_history_is_accepted(name: str):
+    report = check_history(create_history(*CORRECT_CASES[name]))
+    assert not report.violations, report.format_violations()
+
+
+@pytest.mark.parametrize("name", VIOLATING_CASES)
+def test_violation_is_reported(name: str):
+    report = check_history(create_history(*VIOLATING_CASES[name]))
+    assert report.violated_promises == {name[:2]}, report.format_violations()
+
+
+@pytest.mark.parametrize(("update_count", "expected"), [(86, set()), (84, {"P7"})])
+def test_throughput_during_an_update_is_compared_with_steady_state(update_count, expected):
+    samples = [
+        TokenCount(start=time, end=time + 1, count=update_count if time == 6 else 100)
+        for time in range(30)
+    ]
+    report = check_history(create_history(*samples), is_throughput_checked=True)
+    assert report.violated_promises == expected
+
+
+def test_history_file_round_trip(tmp_path):
+    history = History(SETUP, tmp_path / "history.jsonl")
+    history.add_record(ABORT)
+    history.close()
+    assert read_history(tmp_path / "history.jsonl").get_records(Completion) == [ABORT]

@@ -1,0 +1,123 @@
+"""Crashes, pauses and restarts of every role, under load and while versions are published."""
+
+import pytest
+
+from tests.faults.harness import StartScenario
+from tests.faults.recorder import wait_until
+from tests.faults.workload import LoadProfile
+
+PUBLISH_INTERVAL_SECONDS = 0.7
+
+
+def test_updates_without_faults_abort_no_gateway_request(start_scenario: StartScenario):
+    harness = start_scenario(agent_count=3, workers_per_agent=2)
+    for is_dense in (True, False, False, True, False):
+        harness.recorder.wait_until_served(harness.recorder.publish_versions(1, is_dense))
+    harness.assert_promises_kept()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "terminate"])
+def test_host_faults(start_scenario: StartScenario, fault: str):
+    harness = start_scenario(seed=2, agent_count=5)
+    inject, cluster = getattr(harness.injector, fault), harness.cluster
+    for process in (cluster.workers[0], cluster.agents[1]):
+        with inject(process):
+            harness.advance_fleet(5, process)
+        harness.advance_fleet()
+    harness.assert_promises_kept()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "terminate"])
+def test_origin_and_gateway_faults(start_scenario: StartScenario, fault: str):
+    harness = start_scenario(seed=3)
+    inject, cluster = getattr(harness.injector, fault), harness.cluster
+    harness.recorder.start_publishing(PUBLISH_INTERVAL_SECONDS)
+    for origin, gateway in zip(cluster.origins, cluster.gateways, strict=False):
+        with inject(origin), inject(gateway):
+            harness.advance_fleet()
+        harness.advance_fleet()
+    report = harness.assert_promises_kept()
+    assert report.figures["caller_resumption_count"] > 0
+
+
+def test_origin_quorum_loss_stops_admission_but_not_requests(start_scenario: StartScenario):
+    harness = start_scenario(seed=4)
+    cluster = harness.cluster
+    completion, future = harness.start_request(cluster.gateways[0], 200)
+    with harness.injector.kill(*cluster.origins[:2]):
+        assert harness.wait_for_refusal(cluster.workers[0]) == "lease_expired"
+        assert harness.recorder.training.attempt_publish(timeout_seconds=1).version is None
+        future.result()
+    assert completion.outcome == "finished", completion
+    harness.assert_promises_kept()
+
+
+def test_whole_cluster_restart_keeps_the_log_and_sessions(start_scenario: StartScenario):
+    harness = start_scenario(seed=5)
+    cluster = harness.cluster
+    session = harness.create_session(harness.advance_fleet())
+    harness.recorder.start_publishing(0.1)
+    wait_until(lambda: harness.recorder.training.head_version > 4, "three more publishes")
+    with harness.injector.kill(*cluster.processes, disk="intact"):
+        pass
+    harness.recorder.stop_publishing()
+    harness.advance_fleet()
+    turn = harness.run_request(cluster.gateways[1], session=session)
+    assert (turn.outcome, turn.version) == ("finished", session.version), turn
+    harness.assert_promises_kept()
+
+
+def test_trajectories_that_span_eight_versions_survive_a_host_loss(start_scenario: StartScenario):
+    profile = LoadProfile(max_token_count=20)
+    harness = start_scenario(seed=6, agent_count=12, profile=profile)
+    cluster = harness.cluster
+    sessions = [harness.create_session(1)]
+    streams = []
+    for _ in range(8):
+        streams.append(harness.start_request(cluster.gateways[0], 400))
+        sessions.append(harness.create_session(harness.advance_fleet()))
+    with harness.injector.kill(*harness.injector.get_host_processes(cluster.agents[0])):
+        turns = [harness.run_request(cluster.gateways[1], session=session) for session in sessions]
+        for _, future in streams:
+            future.result()
+    for completion in [*turns, *(completion for completion, _ in streams)]:
+        assert completion.outcome == "finished", completion
+    harness.assert_promises_kept()
+
+
+def test_version_is_reloaded_when_every_holder_is_lost(start_scenario: StartScenario):
+    harness = start_scenario(seed=7, profile=LoadProfile(max_token_count=20))
+    cluster = harness.cluster
+    session = harness.create_session(harness.advance_fleet(2))
+    harness.advance_fleet(4)
+    with harness.injector.kill(*cluster.agents, *cluster.workers, disk="empty"):
+        pass
+    harness.advance_fleet()
+    turn = harness.run_request(cluster.gateways[0], session=session)
+    assert (turn.outcome, turn.version) == ("finished", session.version), turn
+    harness.assert_promises_kept()
+
+
+def test_single_host_degrades_by_explicit_aborts(start_scenario: StartScenario):
+    harness = start_scenario(seed=8, agent_count=1)
+    streams = []
+    for _ in range(5):
+        streams.append(harness.start_request(harness.cluster.gateways[0], 500))
+        harness.advance_fleet()
+    for _, future in streams:
+        future.result()
+    assert {completion.outcome for completion, _ in streams} == {"finished", "error"}
+    harness.assert_promises_kept()
+
+
+def test_pins_end_at_max_pin_seconds(start_scenario: StartScenario):
+    harness = start_scenario(seed=9, agent_count=2, max_pin_seconds=3)
+    cluster = harness.cluster
+    session = harness.create_session(1)
+    streams = [harness.start_request(s, 5000) for s in (cluster.gateways[0], cluster.workers[0])]
+    for completion, future in streams:
+        future.result()
+        assert completion.error_code == "pin_timeout", completion
+    for gateway in cluster.gateways:
+        assert harness.run_request(gateway, session=session).error_code == "session_expired"
+    harness.assert_promises_kept()

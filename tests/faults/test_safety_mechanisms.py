@@ -1,0 +1,86 @@
+"""Each schedule runs twice: it keeps every promise, and breaks one without its mechanism."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.faults.harness import Harness, StartScenario
+from tests.faults.history import Completion
+from tests.faults.recorder import wait_until
+
+CORRUPTION_STRIDE_BYTES = 32 * 1024  # Every step of the engine reads a corrupt byte.
+
+
+def assert_result(harness: Harness, violated_promise: str | None) -> None:
+    if violated_promise is None:
+        harness.assert_promises_kept()
+    else:
+        report = harness.finish_run()
+        assert violated_promise in report.violated_promises, report.figures
+
+
+@pytest.mark.parametrize(("defect", "violated_promise"), [(None, None), ("pinning", "P1")])
+def test_slot_is_needed_while_a_request_runs(
+    start_scenario: StartScenario, defect: str | None, violated_promise: str | None
+):
+    harness = start_scenario(seed=41, agent_count=2, defect=defect)
+    completion, future = harness.start_request(harness.cluster.workers[0], 100_000)
+    for _ in range(5):
+        harness.recorder.wait_until_served(harness.recorder.publish_versions(1, is_dense=True))
+    token_count = len(completion.token_ids)
+    wait_until(lambda: future.done() or len(completion.token_ids) > token_count + 5, "more steps")
+    future.cancel()
+    if defect is None:
+        assert completion.error_code == "version_evicted", completion
+    assert_result(harness, violated_promise)
+
+
+@pytest.mark.parametrize(("defect", "violated_promise"), [(None, None), ("lease", "P5")])
+def test_paused_relay_refuses_work_then_skips_to_the_head(
+    start_scenario: StartScenario, defect: str | None, violated_promise: str | None
+):
+    harness = start_scenario(seed=42, defect=defect)
+    agent, worker = harness.cluster.agents[0], harness.cluster.workers[0]
+    with harness.injector.pause(agent):
+        head_version = harness.advance_fleet(5, agent)
+        probe = harness.run_request(worker)
+    harness.recorder.wait_until_served(head_version)
+    if defect is None:
+        assert probe.error_code in ("lease_expired", "version_lag_exceeded"), probe
+        completions = harness.history.get_records(Completion)
+        versions = {c.version for c in completions if c.address == worker.address and c.labels}
+        assert versions == {1, head_version}
+    assert_result(harness, violated_promise)
+
+
+def corrupt_file(path: Path) -> bytes:
+    """Flip bytes in place, after the safetensors header, and return the new content."""
+    with path.open("r+b", buffering=0) as file:
+        content = bytearray(file.read())
+        for offset in range(CORRUPTION_STRIDE_BYTES, len(content), CORRUPTION_STRIDE_BYTES):
+            content[offset] ^= 0xFF
+        file.seek(0)
+        file.write(content)
+    return bytes(content)
+
+
+@pytest.mark.parametrize(("defect", "violated_promise"), [(None, None), ("verification", "P1")])
+def test_relay_serves_chunks_that_changed_after_verification(
+    start_scenario: StartScenario, defect: str | None, violated_promise: str | None
+):
+    harness = start_scenario(seed=43, agent_count=1, gateway_count=0, defect=defect)
+    cluster, injector = harness.cluster, harness.injector
+    relays = [cluster.add_agent(worker_count=0) for _ in range(2)]
+    with injector.kill(*injector.get_host_processes(cluster.agents[0]), disk="empty"):
+        version = harness.recorder.publish_versions(1, is_dense=True)
+        directories = [relay.data_directory / "versions" / str(version) for relay in relays]
+        wait_until(lambda: all(d.exists() for d in directories), "the relays had the version")
+        paths = [path for directory in directories for path in directory.rglob("*.safetensors")]
+        corrupt_contents = {path: corrupt_file(path) for path in paths}
+    harness.recorder.wait_until_served(version)
+    if defect is None:
+        wait_until(
+            lambda: any(path.read_bytes() != corrupt_contents[path] for path in paths),
+            "a relay repaired its copy",
+        )
+    assert_result(harness, violated_promise)

@@ -1,0 +1,82 @@
+"""Derives from the fault schedule when each node, and the origin quorum, was impaired."""
+
+import math
+from collections.abc import Iterable
+from itertools import combinations
+
+from tests.faults.history import Fault, History
+
+Interval = tuple[float, float]
+
+# A fault's recorded times are those of the injection commands. Its effect can outlast the repair:
+# after a partition of t seconds, TCP retransmits up to t seconds later.
+FAULT_MARGIN_SECONDS = 1.0
+# A restarted origin counts as failed until it has recovered and refilled its archive. Clients
+# cannot observe that, so a second origin fault within this time counts as simultaneous.
+ORIGIN_RECOVERY_SECONDS = 2.0
+
+
+def overlaps(intervals: Iterable[Interval], start: float, end: float) -> bool:
+    return any(first <= end and start <= last for first, last in intervals)
+
+
+def find_longest_gap(intervals: Iterable[Interval], start: float, end: float) -> float:
+    """Return the length of the longest part of [start, end] that no interval covers."""
+    longest, position = 0.0, start
+    for first, last in sorted(intervals):
+        if first >= end:
+            break
+        longest = max(longest, first - position)
+        position = max(position, last)
+    return max(longest, end - position)
+
+
+class FaultTimeline:
+    def __init__(self, history: History) -> None:
+        self._setup = setup = history.setup
+        self._faults = history.get_records(Fault)
+        self._intervals: dict[str, list[Interval]] = {}
+        self.all_intervals = [self._get_interval(fault) for fault in self._faults]
+        self.quorum_outages = self._find_quorum_outages(setup.origins)
+
+    @staticmethod
+    def _get_interval(fault: Fault) -> Interval:
+        end = math.inf if fault.end is None else fault.end
+        return fault.start - FAULT_MARGIN_SECONDS, end + FAULT_MARGIN_SECONDS
+
+    def get_process_faults(self, address: str) -> list[Interval]:
+        if address not in self._intervals:
+            self._intervals[address] = [
+                self._get_interval(fault) for fault in self._faults if fault.affects(address)
+            ]
+        return self._intervals[address]
+
+    def get_worker_faults(self, address: str) -> list[Interval]:
+        """Return the faults of a worker and of its agent."""
+        agent_faults = self.get_process_faults(self._setup.worker_hosts[address])
+        return self.get_process_faults(address) + agent_faults
+
+    def count_healthy_hosts(self, start: float, end: float) -> int:
+        impaired_hosts = {
+            host
+            for worker, host in self._setup.worker_hosts.items()
+            if overlaps(self.get_worker_faults(worker), start, end)
+        }
+        return len(set(self._setup.worker_hosts.values()) - impaired_hosts)
+
+    def _find_quorum_outages(self, origins: list[str]) -> list[Interval]:
+        """Return the spans in which no majority of the origins was known to be healthy.
+
+        A restarted origin waits for its peers, so an outage lasts until the last fault in it ends.
+        """
+        faults = [
+            (origin, first, last + ORIGIN_RECOVERY_SECONDS)
+            for origin in origins
+            for first, last in self.get_process_faults(origin)
+        ]
+        outages = []
+        for group in combinations(faults, (len(origins) + 1) // 2):
+            names, starts, ends = zip(*group, strict=True)
+            if len(set(names)) == len(names) and max(starts) <= min(ends):
+                outages.append((max(starts), max(ends)))
+        return outages
