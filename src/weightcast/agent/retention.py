@@ -1,0 +1,144 @@
+"""Applies the retention plan to a host: evicts old versions and reloads lost ones."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import Protocol
+
+from weightcast.agent.fleet_reporter import ReportedHost
+from weightcast.errors import WeightcastError
+from weightcast.fleet.eviction import (
+    EvictionCost,
+    HandoffWindow,
+    rank_eviction_candidates,
+    select_early_evictions,
+    select_reload,
+)
+from weightcast.fleet.messages import RetentionPlan
+from weightcast.runtime import wait_for_event
+from weightcast.versions.state import HostState
+
+logger = logging.getLogger(__name__)
+
+# An unpinned version whose slot is not needed stays this long, for hand-offs that are in transit.
+IDLE_RETIREMENT_SECONDS = 2.0
+RELOAD_HANDOFF_WINDOW_SECONDS = 0.5  # Requests are waiting for the reload.
+RELOAD_RETRY_SECONDS = 5.0
+RECHECK_INTERVAL_SECONDS = 0.5
+
+
+class EvictingHost(ReportedHost, Protocol):
+    @property
+    def has_free_slot(self) -> bool: ...
+    async def evict(self, version: int, window_seconds: float) -> None: ...
+
+
+class RetentionController:
+    """`reload_version(version)` must make a version resident, or raise; it may be cancelled."""
+
+    def __init__(
+        self, host: EvictingHost, reload_version: Callable[[int], Awaitable[None]]
+    ) -> None:
+        self._host = host
+        self._reload_version = reload_version
+        self._plan = RetentionPlan()
+        self._window = HandoffWindow()
+        self._current_version = 0
+        self._evicted_versions: dict[asyncio.Task[None], int] = {}  # By running eviction.
+        self._idle_start_times: dict[int, float] = {}
+        self._reload_retry_times: dict[int, float] = {}
+        self._reload: tuple[int, asyncio.Task[None]] | None = None
+        self._has_changed = asyncio.Event()
+        host.add_change_callback(self._has_changed.set)
+
+    def set_plan(self, plan: RetentionPlan) -> None:
+        self._plan = plan
+        self._has_changed.set()
+
+    def get_failed_reload_versions(self) -> tuple[int, ...]:
+        return tuple(self._reload_retry_times)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                self._has_changed.clear()
+                state, now_seconds = self._host.get_state(), time.monotonic()
+                for version, window_seconds in self._select_evictions(state, now_seconds).items():
+                    logger.debug(
+                        "evicting: version=%d window_seconds=%.3f", version, window_seconds
+                    )
+                    eviction = tasks.create_task(self._host.evict(version, window_seconds))
+                    eviction.add_done_callback(self._evicted_versions.pop)
+                    self._evicted_versions[eviction] = version
+                self._update_reload(state, now_seconds, tasks)
+                await asyncio.sleep(0)  # The evictions must be in the next state.
+                await wait_for_event(self._has_changed, RECHECK_INTERVAL_SECONDS)
+
+    async def free_slot(self) -> None:
+        """Free a slot for a committed version now, at the least cost to requests.
+
+        Returns without one only if no version is older than the current one.
+        """
+        while not self._host.has_free_slot:
+            state = self._host.get_state()
+            versions = {resident.version for resident in state.versions}
+            if finishing := [t for t, v in self._evicted_versions.items() if v not in versions]:
+                await asyncio.wait(finishing)  # The version is gone and its slot is about to be.
+            elif candidates := rank_eviction_candidates(state, self._plan):
+                cost, resident = candidates[0]
+                logger.log(
+                    logging.WARNING if cost >= EvictionCost.ABORT else logging.DEBUG,
+                    "evicting at once: version=%d pin_count=%d cost=%s",
+                    resident.version,
+                    resident.pin_count,
+                    cost.name.lower(),
+                )
+                await self._host.evict(resident.version, 0.0)
+            elif self._reload is not None and self._reload[1].cancel():
+                await asyncio.wait([self._reload[1]])
+            else:
+                return
+
+    def _select_evictions(self, state: HostState, now_seconds: float) -> dict[int, float]:
+        """Return the hand-off window of each version to evict, or to go on evicting faster."""
+        versions = select_early_evictions(state, self._plan)
+        if state.current_version != self._current_version:
+            self._current_version = state.current_version
+            self._window.record_activation(now_seconds)
+            versions += [resident.version for resident in state.versions if resident.is_evicting]
+        self._idle_start_times = {
+            resident.version: self._idle_start_times.get(resident.version, now_seconds)
+            for cost, resident in rank_eviction_candidates(state, self._plan)
+            if cost is EvictionCost.NONE and not resident.is_evicting
+        }
+        for version, start_seconds in self._idle_start_times.items():
+            if now_seconds - start_seconds >= IDLE_RETIREMENT_SECONDS:
+                versions.append(version)
+        window_seconds = self._window.get_remaining_seconds(now_seconds)
+        if set(self._plan.retained_versions) - {resident.version for resident in state.versions}:
+            window_seconds = min(window_seconds, RELOAD_HANDOFF_WINDOW_SECONDS)
+        return dict.fromkeys(versions, window_seconds)
+
+    def _update_reload(
+        self, state: HostState, now_seconds: float, tasks: asyncio.TaskGroup
+    ) -> None:
+        for version, retry_seconds in list(self._reload_retry_times.items()):
+            if retry_seconds <= now_seconds:
+                del self._reload_retry_times[version]
+        if self._reload is not None and not self._reload[1].done():
+            if self._reload[0] not in self._plan.retained_versions:
+                self._reload[1].cancel()
+            return
+        missing_version = select_reload(state, self._plan)
+        is_due = missing_version not in self._reload_retry_times and self._host.has_free_slot
+        if missing_version is not None and is_due:
+            self._reload = missing_version, tasks.create_task(self._run_reload(missing_version))
+
+    async def _run_reload(self, version: int) -> None:
+        logger.info("reloading from the archive: version=%d", version)
+        try:
+            await self._reload_version(version)
+        except (WeightcastError, OSError) as error:
+            logger.warning("reload failed: version=%d error=%r", version, str(error))
+            self._reload_retry_times[version] = time.monotonic() + RELOAD_RETRY_SECONDS

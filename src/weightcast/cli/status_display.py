@@ -1,0 +1,177 @@
+"""Displays the fleet's status in a bounded number of lines, whatever the size of the fleet."""
+
+import asyncio
+import contextlib
+import sys
+import time
+from collections import deque
+from collections.abc import Iterable, Mapping
+
+import msgspec
+from rich.console import Console, Group, RenderableType
+from rich.filesize import decimal
+from rich.live import Live
+from rich.table import Table
+from rich.text import Text
+
+from weightcast.config import ClusterConfig
+from weightcast.errors import WeightcastError
+from weightcast.fleet.status import FleetStatus, HostStatus, read_fleet_status
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
+
+WATCH_INTERVAL_SECONDS = 1.0
+THROUGHPUT_SAMPLE_COUNT = 6
+MAX_VERSION_ROW_COUNT = 12
+MAX_HOST_ROW_COUNT = 10
+MAX_LISTED_ADDRESS_COUNT = 3
+_ORIGIN_STYLES = {"ready": "green", "starting": "yellow", "unreachable": "red"}
+
+
+async def show_status(config: ClusterConfig, *, json_output: bool, watch: bool) -> None:
+    """Print the status once, or until cancelled. Only a failure of the first read raises."""
+    console = Console()
+    is_live = watch and console.is_terminal and not json_output
+    samples: deque[tuple[float, FleetStatus]] = deque(maxlen=THROUGHPUT_SAMPLE_COUNT)
+    async with contextlib.AsyncExitStack() as stack:
+        origins = await stack.enter_async_context(OriginConnections(config, Role.FLEET))
+        live = stack.enter_context(Live(console=console, auto_refresh=False)) if is_live else None
+        while True:
+            try:
+                status = await read_fleet_status(origins)
+            except WeightcastError as error:
+                if not samples:
+                    raise
+                if live is not None:
+                    live.update(Text(str(error), style="red"), refresh=True)
+                else:
+                    print(error, file=sys.stderr, flush=True)
+            else:
+                samples.append((time.monotonic(), status))
+                if json_output:
+                    print(msgspec.json.encode(status).decode(), flush=True)
+                elif live is not None:
+                    live.update(render_status(status, _compute_step_rate(samples)), refresh=True)
+                else:
+                    console.print(render_status(status, _compute_step_rate(samples)))
+            if not watch:
+                return
+            await asyncio.sleep(WATCH_INTERVAL_SECONDS)
+
+
+def _compute_step_rate(samples: deque[tuple[float, FleetStatus]]) -> float | None:
+    """Return None while workers join or leave, because their counters do so with them."""
+    (start_seconds, first), (end_seconds, last) = samples[0], samples[-1]
+    step_count = last.totals.step_count - first.totals.step_count
+    if first is last or first.totals.worker_count != last.totals.worker_count or step_count < 0:
+        return None
+    return step_count / (end_seconds - start_seconds)
+
+
+def render_status(status: FleetStatus, steps_per_second: float | None = None) -> RenderableType:
+    parts: list[RenderableType] = [_render_summary(status, steps_per_second)]
+    if status.versions:
+        parts += ["", _render_versions(status)]
+    if status.hosts:
+        parts += ["", _render_hosts(status)]
+    return Group(*parts)
+
+
+def _render_summary(status: FleetStatus, steps_per_second: float | None) -> Table:
+    totals = status.totals
+    grid = Table.grid(padding=(0, 2))
+    grid.add_column(style="bold")
+
+    def add_row(label: str, value: str, style: str = "") -> None:
+        grid.add_row(label, Text(_make_printable(value), style=style))
+
+    if not status.is_initialized:
+        add_row("Head", "the cluster is not initialized: run `weightcast init`", "yellow")
+    elif not status.head_version:
+        add_row("Head", "no version is published")
+    else:
+        style = "red" if totals.max_lag > status.max_version_lag else ""
+        add_row("Head", f"version {status.head_version}, maximum lag {totals.max_lag}", style)
+    for index, origin in enumerate(status.origins):
+        description = f"{origin.address} {origin.state}" + f": {origin.error}" * bool(origin.error)
+        add_row("" if index else "Origins", description, _ORIGIN_STYLES[origin.state])
+    add_row("Hosts", f"{totals.host_count:,}, {totals.admitting_host_count:,} admitting")
+    if totals.refusing_host_counts:
+        add_row("Refusing", _format_counts(totals.refusing_host_counts), "yellow")
+    if status.departed_hosts:
+        latest = ", ".join(status.departed_hosts[-MAX_LISTED_ADDRESS_COUNT:])
+        add_row("Departed", f"{len(status.departed_hosts):,}, latest {latest}", "yellow")
+    add_row("Workers", f"{totals.worker_count:,}, {totals.draining_worker_count:,} draining")
+    add_row(
+        "Requests",
+        f"{totals.active_count:,} running of {totals.capacity:,}, "
+        f"{totals.completed_count:,} completed, {totals.handoff_count:,} handed off",
+    )
+    if steps_per_second is not None:
+        add_row("Throughput", f"{steps_per_second:,.0f} steps/s")
+    add_row("Aborts", _format_counts(totals.abort_counts), "red" if totals.abort_counts else "")
+    largest_size = max((host.resident_bytes for host in status.hosts), default=0)
+    add_row("Memory", f"{decimal(totals.resident_bytes)}, up to {decimal(largest_size)} on a host")
+    return grid
+
+
+def _render_versions(status: FleetStatus) -> Table:
+    table = _create_table(
+        ["Version", "Lag", "Workers", "Hosts", "Retaining", "Evicting", "Pins", "Sessions"]
+    )
+    for row in reversed(status.versions[-MAX_VERSION_ROW_COUNT:]):
+        counts = (
+            status.head_version - row.version,
+            row.serving_worker_count,
+            row.resident_host_count,
+            row.retaining_host_count,
+            row.evicting_host_count,
+            row.pin_count,
+            row.session_count,
+        )
+        table.add_row(str(row.version), *(f"{count:,}" for count in counts))
+    if (hidden_count := len(status.versions) - MAX_VERSION_ROW_COUNT) > 0:
+        table.caption = f"{hidden_count:,} older versions are in --json"
+    return table
+
+
+def _render_hosts(status: FleetStatus) -> Table:
+    table = _create_table(["Host", "Version", "Workers", "Memory", "Version:pins", "State"])
+    for column in (table.columns[0], *table.columns[-2:]):
+        column.justify = "left"
+    for host in sorted(status.hosts, key=_rank_by_severity)[:MAX_HOST_ROW_COUNT]:
+        cells = (
+            host.address + f" ({host.zone})" * bool(host.zone),
+            str(host.current_version or "-"),
+            str(len(host.workers)),
+            decimal(host.resident_bytes),
+            " ".join(
+                f"{resident['version']}:{resident['pin_count']}" for resident in host.versions
+            ),
+            "admitting" if host.is_admitting else host.refusal_code,
+        )
+        style = "" if host.is_admitting and not host.lag else "yellow"
+        table.add_row(*(Text(_make_printable(cell)) for cell in cells), style=style)
+    if (hidden_count := len(status.hosts) - MAX_HOST_ROW_COUNT) > 0:
+        table.caption = f"Refusing, lagging and busy hosts first; {hidden_count:,} more in --json"
+    return table
+
+
+def _rank_by_severity(host: HostStatus) -> tuple[bool, int, int]:
+    return host.is_admitting, -host.lag, -host.pin_count
+
+
+def _create_table(headers: Iterable[str]) -> Table:
+    table = Table(box=None, pad_edge=False, caption_justify="left")
+    for header in headers:
+        table.add_column(header, justify="right", overflow="fold")
+    return table
+
+
+def _format_counts(counts: Mapping[str, int]) -> str:
+    return ", ".join(f"{count:,} {code}" for code, count in counts.items()) or "none"
+
+
+def _make_printable(text: str) -> str:
+    """Hosts choose their own zone names and codes, which must not control the terminal."""
+    return "".join(character if character.isprintable() else "?" for character in text)

@@ -1,0 +1,234 @@
+"""An origin's fleet state: the roster, each host's broadcast sources, and the retention plan.
+
+All of it is rebuilt from heartbeats. Every origin keeps it, and pushes assignments to the hosts
+that selected it (its followers).
+"""
+
+import asyncio
+import logging
+import time
+from collections import Counter, deque
+from typing import NamedTuple, Protocol
+
+from weightcast.broadcast.topology import Topology
+from weightcast.config import ClusterConfig, parse_address
+from weightcast.errors import LimitExceededError
+from weightcast.fleet.messages import (
+    Heartbeat,
+    HostAssignment,
+    HostReport,
+    ReadRoster,
+    ReadRosterSummary,
+    RequestVersion,
+    RosterSummary,
+    RosterUpdate,
+    VersionPlacement,
+)
+from weightcast.fleet.planner import RetentionPlanner
+from weightcast.fleet.roster import Roster
+from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.origin.session_service import SessionService
+from weightcast.runtime import wait_for_event
+from weightcast.transport.connection import Connection
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Router
+
+logger = logging.getLogger(__name__)
+
+SWEEP_INTERVAL_SECONDS = 0.25
+SETTLE_SWEEP_COUNT = 8  # Longer than the longest redial delay.
+MAX_SETTLED_GROWTH = 1.1
+MIN_PLANNING_GAP_SECONDS = 0.01
+MAX_PLANNING_CPU_SHARE = 0.1
+PUSH_GAP_SECONDS = 0.005
+VERSION_REQUEST_LIFETIME_SECONDS = 3.0
+MAX_REQUESTED_VERSION_COUNT = 1024
+MAX_WAIT_SECONDS = 1.0
+
+
+class LogState(Protocol):
+    @property
+    def is_active(self) -> bool: ...
+    @property
+    def settings(self) -> ClusterSettings | None: ...
+    @property
+    def head(self) -> LogEntry | None: ...
+
+
+class _HostLink(NamedTuple):
+    connection: Connection
+    selection_id: int
+
+
+class FleetService:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        address: str,
+        router: Router,
+        peers: OriginConnections,
+        log_service: LogState,
+    ) -> None:
+        self.roster = Roster()
+        self._log = log_service
+        self._topology = Topology(config.origins)
+        self._planner = RetentionPlanner()
+        self._links: dict[str, _HostLink] = {}
+        self._addresses: dict[Connection, str] = {}
+        self._push_addresses: set[str] = set()
+        self._request_deadlines: dict[int, float] = {}
+        self._unplaceable_versions: frozenset[int] = frozenset()
+        # Counts sweeps, so that hosts do not appear silent after this process was paused.
+        self._clock_seconds = 0.0
+        self._has_roster_settled = False
+        self._is_push_due = asyncio.Event()
+        self._is_planning_due = asyncio.Event()
+        self._planning_finished = asyncio.Event()
+        self._roster_changed = asyncio.Event()
+        self.sessions = SessionService(
+            router,
+            [peer for peer in peers if peer.address != address],
+            lambda: log_service.settings,
+            self._is_planning_due.set,
+        )
+        router.add(Heartbeat, self._handle_heartbeat)
+        router.add(ReadRosterSummary, lambda _connection, _message: self._get_summary())
+        router.add(ReadRoster, self._read_roster)
+        router.add(RequestVersion, self._request_version)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.sessions.run())
+            tasks.create_task(self._sweep_forever())
+            tasks.create_task(self._plan_forever())
+            tasks.create_task(self._push_forever())
+
+    def _get_summary(self) -> RosterSummary:
+        return RosterSummary(len(self._links), self._has_roster_settled and self._log.is_active)
+
+    def _get_head_version(self) -> int:
+        head = self._log.head
+        return 0 if head is None else head.version
+
+    def _handle_heartbeat(self, connection: Connection, heartbeat: Heartbeat) -> RosterSummary:
+        report, link = heartbeat.report, _HostLink(connection, heartbeat.selection_id)
+        previous = self.roster.reports.get(report.address)
+        is_new_link = self._links.get(report.address) != link
+        if is_new_link:
+            self._link_host(report, link, previous)
+        if self.roster.record_report(report, self._clock_seconds) or is_new_link:
+            self._planner.update_host(
+                report, is_follower=bool(link.selection_id), adopts_plan=is_new_link
+            )
+            self._is_planning_due.set()
+            self._roster_changed.set()
+        return self._get_summary()
+
+    def _link_host(self, report: HostReport, link: _HostLink, previous: HostReport | None) -> None:
+        connection, address = link.connection, report.address
+        parse_address(address)
+        if connection not in self._addresses:
+            self._addresses[connection] = address
+            connection.add_close_callback(lambda: self._unlink_connection(connection))
+        elif self._addresses[connection] != address:
+            raise LimitExceededError(
+                f"this connection reports host {self._addresses[connection]}, not {address}"
+            )
+        if previous is not None and previous.zone != report.zone:
+            self._schedule_pushes(self._topology.remove_host(address))
+        if previous is None or previous.zone != report.zone:
+            self._schedule_pushes(self._topology.add_host(address, report.zone))
+        self._links[address] = link
+        self._schedule_pushes({address})
+
+    def _unlink_connection(self, connection: Connection) -> None:
+        address = self._addresses.pop(connection)
+        if (link := self._links.get(address)) is not None and link.connection is connection:
+            self._remove_host(address, "disconnected")
+
+    def _remove_host(self, address: str, reason: str) -> None:
+        logger.info("host left: address=%s reason=%s", address, reason)
+        del self._links[address]
+        self.roster.remove_host(address)
+        self._planner.remove_host(address)
+        self._schedule_pushes(self._topology.remove_host(address))
+        self._is_planning_due.set()
+        self._roster_changed.set()
+
+    def _schedule_pushes(self, addresses: set[str] | list[str]) -> None:
+        self._push_addresses.update(addresses)
+        self._is_push_due.set()
+
+    async def _read_roster(self, _: Connection, message: ReadRoster) -> RosterUpdate:
+        if message.cursor == self.roster.cursor:
+            self._roster_changed.clear()
+            await wait_for_event(self._roster_changed, min(MAX_WAIT_SECONDS, message.wait_seconds))
+        return RosterUpdate(
+            self.roster.cursor,
+            *self.roster.read_changes(message.cursor),
+            self._get_summary(),
+            self._get_head_version(),
+            self._log.settings,
+            dict(self.sessions.get_open_counts()),
+        )
+
+    async def _request_version(self, _: Connection, message: RequestVersion) -> VersionPlacement:
+        version = message.version
+        is_new = version not in self._request_deadlines
+        if is_new and len(self._request_deadlines) >= MAX_REQUESTED_VERSION_COUNT:
+            raise LimitExceededError(f"{MAX_REQUESTED_VERSION_COUNT} versions are already awaited")
+        if version < 1:
+            return VersionPlacement(is_placeable=False)
+        self._request_deadlines[version] = self._clock_seconds + VERSION_REQUEST_LIFETIME_SECONDS
+        if is_new:
+            self._is_planning_due.set()
+            await wait_for_event(self._planning_finished, MAX_WAIT_SECONDS)
+        return VersionPlacement(version not in self._unplaceable_versions)
+
+    async def _sweep_forever(self) -> None:
+        host_counts: deque[int] = deque(maxlen=SETTLE_SWEEP_COUNT)
+        while True:
+            await asyncio.sleep(SWEEP_INTERVAL_SECONDS)
+            self._clock_seconds += SWEEP_INTERVAL_SECONDS
+            for address in self.roster.find_silent_hosts(self._clock_seconds):
+                self._remove_host(address, "silent")
+            for version, deadline_seconds in list(self._request_deadlines.items()):
+                if deadline_seconds < self._clock_seconds:
+                    del self._request_deadlines[version]
+                    self._is_planning_due.set()
+            self.sessions.expire_sessions()
+            host_counts.append(len(self._links))
+            if not self._has_roster_settled and len(host_counts) == SETTLE_SWEEP_COUNT:
+                earlier_count = host_counts[SETTLE_SWEEP_COUNT // 2]
+                self._has_roster_settled = host_counts[-1] <= MAX_SETTLED_GROWTH * earlier_count
+                self._is_planning_due.set()
+
+    async def _plan_forever(self) -> None:
+        while await self._is_planning_due.wait():
+            self._is_planning_due.clear()
+            start_seconds = time.thread_time()
+            if any(link.selection_id for link in self._links.values()):
+                waiting_counts = Counter(self.sessions.get_open_counts())
+                waiting_counts.update(self._request_deadlines.keys())
+                result = self._planner.update_plans(
+                    waiting_counts, is_roster_complete=self._has_roster_settled
+                )
+                self._unplaceable_versions = result.unplaceable_versions
+                self._schedule_pushes(result.changed_addresses)
+            else:
+                self._unplaceable_versions = frozenset()
+            self._planning_finished.set()
+            self._planning_finished = asyncio.Event()
+            cpu_seconds = time.thread_time() - start_seconds
+            await asyncio.sleep(max(MIN_PLANNING_GAP_SECONDS, cpu_seconds / MAX_PLANNING_CPU_SHARE))
+
+    async def _push_forever(self) -> None:
+        while await self._is_push_due.wait():
+            self._is_push_due.clear()
+            addresses, self._push_addresses = self._push_addresses, set()
+            for address in addresses:
+                link = self._links.get(address)
+                if link is not None and link.selection_id:
+                    sources = self._topology.get_sources(address)
+                    link.connection.send(HostAssignment(sources, self._planner.get_plan(address)))
+            await asyncio.sleep(PUSH_GAP_SECONDS)
