@@ -13,6 +13,9 @@ from weightcast.api.requests import MAX_BODY_BYTES
 from weightcast.api.responses import assemble_stream
 from weightcast.cluster.local import ClusterSpec, LocalCluster
 
+# The `openai` client marks its completions method as deprecated.
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
+
 READ_BYTES = 64
 MESSAGES = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": "héllo"}]
 

@@ -13,6 +13,9 @@ import weightcast
 from tests.support.cluster import wait_until_async
 from tests.support.http_api import compute_tokens, get_token_ids, open_http_api, publish_version
 
+# The `openai` client marks its completions method as deprecated.
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
+
 PACED = ["--step-interval-seconds", "0.01"]
 ENDLESS_TOKEN_COUNT = 1_000_000
 

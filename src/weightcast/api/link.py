@@ -1,8 +1,8 @@
 """The protocol between a gateway and a worker: one WebSocket that multiplexes every request.
 
-A frame is a MessagePack array of messages. Each try of a request on a worker is an attempt with its
-own number, so a late message of an abandoned attempt can never add a token to the output. The
-gateway's empty frame is a ping; the worker answers it with a `Load`.
+A frame is a MessagePack array of messages and a keyed, sequence-numbered tag. Each try of a request
+on a worker is an attempt with its own number, so a late message of an abandoned attempt can never
+add a token to the output. The worker answers every frame with a `Load`; an empty one is a ping.
 """
 
 import asyncio
@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import ClientWebSocketResponse, WSMsgType, web
+from blake3 import blake3
 
 from weightcast.config import MIB, ClusterConfig
 from weightcast.engines.interface import GenerationRequest
@@ -26,6 +27,7 @@ MAX_FRAME_BYTES = 96 * MIB  # Over the largest single message that the request l
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 _TARGET_FRAME_BYTES = MIB
 _NONCE_BYTES = 16
+_TAG_BYTES = 16
 
 WebSocket = web.WebSocketResponse | ClientWebSocketResponse
 MessageT = TypeVar("MessageT")
@@ -79,6 +81,7 @@ class Failed(_Message):
 
 class Load(_Message):
     active_count: int  # Of the whole worker, from every gateway.
+    received_frame_count: int  # Proves that the other direction works too.
 
 
 GatewayMessage = Start | Probe | Cancel
@@ -89,24 +92,50 @@ worker_frame_decoder = msgspec.msgpack.Decoder(list[WorkerMessage])
 _encode = msgspec.msgpack.Encoder().encode
 
 
-def encode_frames(messages: Sequence[_Message]) -> Iterator[bytes]:
-    frame = _encode(messages)
-    if len(frame) <= _TARGET_FRAME_BYTES or len(messages) == 1:
-        yield frame
+def _encode_bodies(messages: Sequence[_Message]) -> Iterator[bytes]:
+    body = _encode(messages)
+    if len(body) <= _TARGET_FRAME_BYTES or len(messages) == 1:
+        yield body
         return
-    del frame
+    del body
     middle_index = len(messages) // 2
-    yield from encode_frames(messages[:middle_index])
-    yield from encode_frames(messages[middle_index:])
+    yield from _encode_bodies(messages[:middle_index])
+    yield from _encode_bodies(messages[middle_index:])
 
 
-async def receive_frame(
-    socket: WebSocket, decoder: msgspec.msgpack.Decoder[list[MessageT]]
-) -> list[MessageT]:
-    try:
-        return decoder.decode(await _receive_bytes(socket))
-    except msgspec.DecodeError as error:
-        raise ProtocolError(f"malformed frame: {error}") from error
+def _compute_tag(key: bytes, frame_number: int, body: bytes) -> bytes:
+    return blake3(frame_number.to_bytes(8, "little"), key=key).update(body).digest(_TAG_BYTES)
+
+
+class LinkChannel:
+    """An authenticated link. One task sends and one receives."""
+
+    def __init__(self, socket: WebSocket, send_key: bytes, receive_key: bytes) -> None:
+        self.sent_frame_count = 0
+        self.received_frame_count = 0
+        self._socket = socket
+        self._send_key = send_key
+        self._receive_key = receive_key
+
+    async def send_messages(self, messages: Sequence[_Message]) -> None:
+        for body in _encode_bodies(messages):
+            self.sent_frame_count += 1
+            tag = _compute_tag(self._send_key, self.sent_frame_count, body)
+            await self._socket.send_bytes(tag + body)
+
+    async def receive_messages(
+        self, decoder: msgspec.msgpack.Decoder[list[MessageT]]
+    ) -> list[MessageT]:
+        frame = await _receive_bytes(self._socket)
+        tag, body = frame[:_TAG_BYTES], frame[_TAG_BYTES:]
+        self.received_frame_count += 1
+        expected_tag = _compute_tag(self._receive_key, self.received_frame_count, body)
+        if not hmac.compare_digest(tag, expected_tag):
+            raise ProtocolError(f"frame {self.received_frame_count} failed its integrity check")
+        try:
+            return decoder.decode(body)
+        except msgspec.DecodeError as error:
+            raise ProtocolError(f"malformed frame: {error}") from error
 
 
 async def close_socket(socket: WebSocket) -> None:
@@ -135,7 +164,7 @@ class LinkCredentials:
         # Replayable, so it grants nothing; it keeps strangers from filling a frame buffer.
         self.upgrade_authorization = "Link " + self._compute_proof(b"upgrade").hex()
 
-    async def authenticate(self, socket: WebSocket, *, is_worker: bool) -> None:
+    async def authenticate(self, socket: WebSocket, *, is_worker: bool) -> LinkChannel:
         own_role, peer_role = (b"worker", b"gateway") if is_worker else (b"gateway", b"worker")
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
             own_nonce = secrets.token_bytes(_NONCE_BYTES)
@@ -148,6 +177,11 @@ class LinkCredentials:
             raise AuthenticationError(
                 "the peer has another WEIGHTCAST_FLEET_TOKEN or WEIGHTCAST_API_KEY"
             )
+        return LinkChannel(
+            socket,
+            send_key=self._compute_proof(b"frames " + own_role + own_nonce + peer_nonce),
+            receive_key=self._compute_proof(b"frames " + peer_role + peer_nonce + own_nonce),
+        )
 
     def _compute_proof(self, transcript: bytes) -> bytes:
         return hmac.digest(self._key, transcript, "sha256")

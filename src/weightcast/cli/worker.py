@@ -31,15 +31,14 @@ def run_worker(
     origins: OriginsOption = None,  # Accepted like every server's; only the agent dials origins.
 ) -> None:
     """Serve HTTP inference on the versions that this host's agent holds."""
-    from weightcast.config import load_config, parse_address
+    from weightcast.config import load_config, select_advertised_address
     from weightcast.engines.registry import EngineOptions, create_engine
     from weightcast.runtime import run_service
     from weightcast.worker.executor import Executor
     from weightcast.worker.process import serve_worker
 
     config = load_config(origins)
-    address = advertise or listen
-    parse_address(address)
+    address = select_advertised_address(listen, advertise)
     options = EngineOptions(
         step_interval_seconds=step_interval_seconds, step_read_bytes=step_read_bytes
     )

@@ -145,37 +145,49 @@ class WorkerLink:
         socket = await self._pool.open_socket(self._worker.address)
         sender = None
         try:
-            await self._pool.credentials.authenticate(socket, is_worker=False)
+            channel = await self._pool.credentials.authenticate(socket, is_worker=False)
             self._is_connected = True
-            sender = asyncio.create_task(self._send_frames(socket))
-            while True:
-                self._silent_seconds, self._is_answer_due = 0.0, False
-                self._pool.table.set_reachable(self._worker, True)
-                for message in await link.receive_frame(socket, link.worker_frame_decoder):
-                    self._handle_message(message)
+            self._record_answer()
+            sender = asyncio.create_task(self._send_frames(channel))
+            await self._receive_frames(channel)
         finally:
             if sender is not None:
                 sender.cancel()
             await link.close_socket(socket)
 
-    async def _send_frames(self, socket: link.WebSocket) -> None:
+    def _record_answer(self) -> None:
+        self._silent_seconds, self._is_answer_due = 0.0, False
+        self._pool.table.set_reachable(self._worker, True)
+
+    async def _receive_frames(self, channel: link.LinkChannel) -> None:
+        acknowledged_count = 0
+        while True:
+            for message in await channel.receive_messages(link.worker_frame_decoder):
+                if not isinstance(message, link.Load):
+                    self._handle_message(message)
+                    continue
+                self._worker.set_active_count(message.active_count)
+                # A worker that sends tokens but no longer receives is silent too.
+                frame_count = message.received_frame_count
+                if frame_count > acknowledged_count or frame_count == channel.sent_frame_count:
+                    acknowledged_count = frame_count
+                    self._record_answer()
+
+    async def _send_frames(self, channel: link.LinkChannel) -> None:
         try:
             while True:
                 await self._send_event.wait()
                 self._send_event.clear()
                 self._unsent_seconds = 0.0
                 messages, self._outbox = self._outbox, []
-                for frame in link.encode_frames(messages):
-                    await socket.send_bytes(frame)
+                await channel.send_messages(messages)
         except _CONNECTION_ERRORS:
             return  # The receiver reports the closed connection.
 
-    def _handle_message(self, message: link.WorkerMessage) -> None:
-        if isinstance(message, link.Load):
-            self._worker.set_active_count(message.active_count)
-        elif (attempt := self._attempts.get(message.attempt_id)) is None:
+    def _handle_message(self, message: link.Admitted | link.Tokens | link.Failed) -> None:
+        if (attempt := self._attempts.get(message.attempt_id)) is None:
             return
-        elif isinstance(message, link.Tokens):
+        if isinstance(message, link.Tokens):
             self._handle_tokens(attempt, message)
         elif isinstance(message, link.Admitted):
             self._handle_admission(attempt, message)

@@ -110,9 +110,9 @@ class _TokenBatch:
 
 
 class _LinkSession:
-    def __init__(self, executor: Executor, socket: web.WebSocketResponse) -> None:
+    def __init__(self, executor: Executor, channel: link.LinkChannel) -> None:
         self._executor = executor
-        self._socket = socket
+        self._channel = channel
         self._attempts: dict[int, _Attempt] = {}
         self._outbox: list[link.WorkerMessage] = []
         self._send_event = asyncio.Event()
@@ -128,7 +128,7 @@ class _LinkSession:
         sender = asyncio.create_task(self._send_frames())
         try:
             while True:
-                messages = await link.receive_frame(self._socket, link.gateway_frame_decoder)
+                messages = await self._channel.receive_messages(link.gateway_frame_decoder)
                 if len(self._outbox) > MAX_OUTBOX_COUNT:
                     raise ConnectionFailedError(f"it left {len(self._outbox)} messages unread")
                 for message in messages:
@@ -189,11 +189,12 @@ class _LinkSession:
             messages, self._outbox = self._outbox, []
             messages += self.stream_batch.pop_messages()
             messages += self.checkpoint_batch.pop_messages()
-            messages.append(link.Load(self._executor.active_count))
+            messages.append(
+                link.Load(self._executor.active_count, self._channel.received_frame_count)
+            )
             self._is_sending = True
             try:
-                for frame in link.encode_frames(messages):
-                    await self._socket.send_bytes(frame)
+                await self._channel.send_messages(messages)
             except ConnectionError:
                 return  # The receiver reports the closed connection.
             finally:
@@ -204,7 +205,7 @@ class LinkServer:
     def __init__(self, config: ClusterConfig, executor: Executor) -> None:
         self._credentials = link.LinkCredentials(config)
         self._executor = executor
-        self._sessions: dict[_LinkSession, web.WebSocketResponse] = {}
+        self._sessions: dict[web.WebSocketResponse, _LinkSession] = {}
 
     async def handle_request(self, request: web.Request) -> web.StreamResponse:
         authorization = request.headers.get("Authorization", "").encode(errors="surrogateescape")
@@ -221,15 +222,14 @@ class LinkServer:
             compress=False,
         )
         await socket.prepare(request)
-        session = _LinkSession(self._executor, socket)
-        self._sessions[session] = socket
         try:
-            await self._credentials.authenticate(socket, is_worker=True)
+            channel = await self._credentials.authenticate(socket, is_worker=True)
+            session = self._sessions[socket] = _LinkSession(self._executor, channel)
             await session.run()
         except (ConnectionFailedError, OSError) as error:
             logger.info("link closed: gateway=%s cause=%r", request.remote, error)
         finally:
-            del self._sessions[session]
+            self._sessions.pop(socket, None)
             await link.close_socket(socket)
         return socket
 
@@ -237,6 +237,6 @@ class LinkServer:
         """Send the last tokens and hand-offs, then close every link."""
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
-                while not all(session.is_idle for session in self._sessions):
+                while not all(session.is_idle for session in self._sessions.values()):
                     await asyncio.sleep(0.005)
-        await asyncio.gather(*map(link.close_socket, self._sessions.values()))
+        await asyncio.gather(*map(link.close_socket, self._sessions))
