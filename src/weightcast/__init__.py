@@ -12,6 +12,7 @@ if TYPE_CHECKING:
     from weightcast.config import TlsConfig as TlsConfig
     from weightcast.gateway.client import Client as Client
     from weightcast.gateway.client import Completion as Completion
+    from weightcast.publisher.distributed import DistributedPublisher as DistributedPublisher
     from weightcast.publisher.publisher import Publisher as Publisher
     from weightcast.publisher.request import PublishedVersion as PublishedVersion
     from weightcast.publisher.tensors import RawTensor as RawTensor
@@ -28,6 +29,7 @@ _EXPORT_MODULES = {
     "VersionPin": "weightcast.versions.pin",
     "Client": "weightcast.gateway.client",
     "Completion": "weightcast.gateway.client",
+    "DistributedPublisher": "weightcast.publisher.distributed",
     "PublishedVersion": "weightcast.publisher.request",
     "Publisher": "weightcast.publisher.publisher",
     "RawTensor": "weightcast.publisher.tensors",
@@ -36,6 +38,7 @@ _EXPORT_MODULES = {
 
 __version__ = "0.1.0"
 __all__ = [*_EXPORT_MODULES, *(name for name in dir() if name.endswith("Error"))]
+__all__.remove("DistributedPublisher")  # It needs torch, which is optional.
 
 
 def __getattr__(name: str) -> Any:

@@ -105,3 +105,7 @@ class PinRevokedError(RequestAbortedError):
 
 class RequestConflictError(WeightcastError):
     """The request_id has already published other content."""
+
+
+class RankFailedError(WeightcastError):
+    """Another rank of a distributed publish exited or timed out, so nothing was published."""

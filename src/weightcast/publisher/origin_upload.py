@@ -36,7 +36,7 @@ class OriginUpload:
         self._node = node
         self._manifest = data.manifest
         self.chunks = node.start_upload(data)
-        self.failure: WeightcastError | None = None  # Set once a majority is impossible.
+        self._failure: WeightcastError | None = None  # Set once a majority is impossible.
         self._digest = ""
         self._has_digest = asyncio.Event()
         self._is_decided = asyncio.Event()
@@ -57,7 +57,7 @@ class OriginUpload:
         self._digest = digest
         self._has_digest.set()
 
-    def describe_origins(self) -> str:
+    def _describe_origins(self) -> str:
         """Return why each origin that has not stored the upload has not."""
         causes = {
             origin.address: (origin.connection is None and origin.last_error) or cause
@@ -66,11 +66,18 @@ class OriginUpload:
         }
         return "; ".join(f"origin {address}: {cause}" for address, cause in causes.items())
 
-    async def wait_until_durable(self, request: PublishRequest) -> None:
-        if not await wait_for_event(self._is_decided, request.remaining_seconds):
-            raise request.make_timeout_error(self.describe_origins())
-        if self.failure is not None:
-            raise self.failure
+    def raise_if_failed(self, request: PublishRequest) -> None:
+        """Callable from any thread."""
+        if self._failure is not None:
+            raise self._failure
+        if not request.remaining_seconds:
+            raise request.make_timeout_error(self._describe_origins())
+
+    async def wait_until_durable(self, request: PublishRequest, timeout_seconds: float) -> bool:
+        """Return whether a majority has stored the upload within `timeout_seconds`."""
+        await wait_for_event(self._is_decided, min(timeout_seconds, request.remaining_seconds))
+        self.raise_if_failed(request)
+        return self._is_decided.is_set()
 
     def abort(self) -> None:
         """Tell the origins that no entry will ever name this upload."""
@@ -115,9 +122,9 @@ class OriginUpload:
         if self._is_decided.is_set():
             return
         if isinstance(error, PublisherFencedError):
-            self.failure = error
+            self._failure = error
         elif len(self._origins) - self._refusal_count < self._origins.config.majority_count:
-            self.failure = type(error)(f"nothing was published: {self.describe_origins()}")
+            self._failure = type(error)(f"nothing was published: {self._describe_origins()}")
         else:
             return
         self._is_decided.set()

@@ -43,23 +43,23 @@ class UploadPipeline:
         self._upload = upload
         self._request = request
         self._link_meter = link_meter
+        self._indexes = snapshot.list_chunks()
         self._deferred_indexes: list[int] = []
         self._added_indexes: list[int] = []
         self._wait_lock = threading.Lock()
 
     def get_uploaded_fraction(self) -> float:
-        added_fraction = len(self._added_indexes) / max(1, len(self._snapshot.list_chunks()))
+        added_fraction = len(self._added_indexes) / max(1, len(self._indexes))
         return added_fraction * self._link_meter.get_sent_fraction()
 
     def load_chunks(self) -> None:
-        run_in_parallel(self._load_chunk, self._snapshot.list_chunks())
-        self._snapshot.detach_source()
+        run_in_parallel(self._load_chunk, self._indexes)
 
     def add_deferred_chunks(self) -> None:
         run_in_parallel(self._add_deferred_chunk, sorted(self._deferred_indexes))
 
     def _load_chunk(self, index: int) -> None:
-        self._raise_if_failed()
+        self._upload.raise_if_failed(self._request)
         self._snapshot.load_chunk(index)
         link = self._link_meter.read_state()
         is_short = self._is_backlog_short(link.backlog_size, link.rate)
@@ -79,7 +79,7 @@ class UploadPipeline:
     def _wait_for_link(self) -> bool:
         """Wait until another chunk is needed; return whether there is time to compress it."""
         while True:
-            self._raise_if_failed()
+            self._upload.raise_if_failed(self._request)
             link = self._link_meter.read_state()
             if self._is_backlog_short(link.backlog_size, link.rate):
                 return False
@@ -105,9 +105,3 @@ class UploadPipeline:
         self._link_meter.add_payload(len(chunk.payload))
         self._upload.chunks.add_chunk(index, chunk)
         self._added_indexes.append(index)
-
-    def _raise_if_failed(self) -> None:
-        if self._upload.failure is not None:
-            raise self._upload.failure
-        if not self._request.remaining_seconds:
-            raise self._request.make_timeout_error(self._upload.describe_origins())

@@ -1,7 +1,7 @@
 """Builds the manifest of an upload: its base, where each tensor is in that base, its chunk size."""
 
 import secrets
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -61,14 +61,18 @@ def plan_delta_upload(manifest: Manifest, headers: Mapping[str, Header], base: B
     )
 
 
-def choose_chunk_size(manifest: Manifest, read_range: RangeReader, base: Base) -> Manifest:
-    """Enlarge the chunks if samples of the new version show that few words changed."""
+def choose_chunk_size(
+    manifest: Manifest, chunk_indexes: Sequence[int], read_range: RangeReader, base: Base
+) -> Manifest:
+    """Enlarge the chunks if samples from `chunk_indexes` show that few words changed."""
     layout = ChunkLayout(manifest)
-    sample_count = min(_SAMPLE_COUNT, layout.chunk_count)
+    sample_count = min(_SAMPLE_COUNT, len(chunk_indexes))
     samples = numpy.zeros((2, sample_count, _SAMPLE_LENGTH), numpy.uint8)
     sampled_length = 0
     for sample_index in range(sample_count):
-        chunk_index = (2 * sample_index + 1) * layout.chunk_count // (2 * sample_count)
+        chunk_index = chunk_indexes[
+            (2 * sample_index + 1) * len(chunk_indexes) // (2 * sample_count)
+        ]
         file_index, offset, chunk_length = layout.locate_chunk(chunk_index)
         length = min(chunk_length, _SAMPLE_LENGTH)
         byte_range = ChunkRange(file_index, offset + (chunk_length - length) // 2, length)

@@ -12,9 +12,11 @@ from weightcast.errors import ConfigurationError, WeightcastError
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import Manifest
 from weightcast.publisher.input_files import InputFiles
+from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.publisher.session import PublishSession
 from weightcast.publisher.snapshot import Snapshot, open_source
+from weightcast.publisher.source import Source
 from weightcast.publisher.spool import Spool
 
 PathLike = str | os.PathLike[str]
@@ -32,6 +34,8 @@ class Publisher:
     The second is allocated during the first publish, unless `preallocate` is false.
     """
 
+    _group = RankGroup()
+
     def __init__(
         self,
         origins: str | Sequence[str] | None = None,
@@ -45,7 +49,7 @@ class Publisher:
         config = load_config(origins, publish_token=publish_token, fleet_token=fleet_token, tls=tls)
         if spool_directory is not None and not os.path.isdir(spool_directory):
             raise ConfigurationError(f"spool_directory={spool_directory} is not a directory")
-        self._session = PublishSession(config)
+        self._session = PublishSession(config, self._group)
         self._spool = Spool(None if spool_directory is None else os.fspath(spool_directory))
         self._memory_pool = FilePool()
         self._spool_pool = FilePool(create_file=self._spool.create_mapped_file)
@@ -149,27 +153,44 @@ class Publisher:
             raise ConfigurationError("a Publisher cannot be used after fork; create a new one")
         if not self._publish_lock.acquire(timeout=request.remaining_seconds):
             raise request.make_timeout_error("the previous publish has not finished")
-        with contextlib.ExitStack() as cleanup:
-            cleanup.callback(self._publish_lock.release)
+        try:
             if self._is_closed:
                 raise ConfigurationError("this Publisher is closed")
+            return self._create_snapshot(weights, extra_files, request, copies_now)
+        except BaseException:
+            self._publish_lock.release()
+            raise
+
+    def _create_snapshot(
+        self,
+        weights: Weights,
+        extra_files: PathLike | None,
+        request: PublishRequest,
+        copies_now: bool,
+    ) -> Snapshot:
+        with contextlib.ExitStack() as cleanup:
             input_files = cleanup.enter_context(contextlib.closing(InputFiles()))
             source = open_source(weights, extra_files, input_files, self._spool)
-            request.scale_default_timeout(source.total_size)
-            pool = self._spool_pool if source.is_spooled else self._memory_pool
-            self._wait_for_preallocation()
-            snapshot = Snapshot(source, input_files, pool)
+            snapshot = self._allocate_snapshot(source, input_files, request)
             cleanup.callback(snapshot.release)
             if copies_now:
                 snapshot.copy_all()
             cleanup.pop_all()
         return snapshot
 
+    def _allocate_snapshot(
+        self, source: Source, input_files: InputFiles, request: PublishRequest
+    ) -> Snapshot:
+        request.scale_default_timeout(source.total_size)
+        self._wait_for_preallocation()
+        pool = self._spool_pool if source.is_spooled else self._memory_pool
+        return Snapshot(source, input_files, pool)
+
     def _finish_publish(self, snapshot: Snapshot, request: PublishRequest) -> PublishedVersion:
         try:
             if self._should_preallocate and not snapshot.is_spooled:
                 self._should_preallocate = False
-                manifest = snapshot.data.manifest
+                manifest = snapshot.local_manifest
                 self._preallocation = threading.Thread(target=self._preallocate, args=(manifest,))
                 self._preallocation.start()
             return PublishedVersion.from_entry(self._session.publish(snapshot, request))

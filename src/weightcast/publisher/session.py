@@ -1,12 +1,14 @@
 """The steps of a publish, from a snapshot to a committed entry. One publish runs at a time."""
 
 import asyncio
+from collections.abc import Callable
 
 import msgspec
 
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
-from weightcast.format.parallel import run_in_parallel
+from weightcast.errors import PublishOutcomeUnknownError, RankFailedError
+from weightcast.format.manifest import Manifest
 from weightcast.log.entry import LogEntry
 from weightcast.publisher import pipeline as pipeline_module
 from weightcast.publisher.link_meter import LinkMeter
@@ -15,16 +17,20 @@ from weightcast.publisher.loop_thread import LoopThread
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.pipeline import UploadPipeline
 from weightcast.publisher.planning import choose_chunk_size, plan_delta_upload
+from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
+RANK_CHECK_SECONDS = 0.5  # How soon the ranks notice that one has died with chunks unsent.
+
 
 class PublishSession:
     """Owns the connections, the epoch, and the base: a snapshot that the log is known to name."""
 
-    def __init__(self, config: ClusterConfig) -> None:
+    def __init__(self, config: ClusterConfig, group: RankGroup) -> None:
+        self._group = group
         self._base: Snapshot | None = None
         self._upload: OriginUpload | None = None
         self._pipeline: UploadPipeline | None = None
@@ -47,12 +53,19 @@ class PublishSession:
         """Takes ownership of `snapshot`: it becomes the base, or its files are released."""
         try:
             with self._log.record_fencing():
-                state = self._loop.run(self._log.prepare(request, snapshot.schema))
+                state = self._group.run_on_leader(
+                    lambda: self._loop.run(self._log.prepare(request, snapshot.schema)),
+                    LogState,
+                    request,
+                )
                 if state.existing_entry is None:
-                    entry = self._upload_and_commit(snapshot, request, state)
+                    digest = self._upload_snapshot(snapshot, request, state)
+                    entry = self._commit_snapshot(snapshot, request, state, digest)
                 else:
                     entry = state.existing_entry
-                    self._check_retry(snapshot, entry)
+                    self._close_upload()
+                    digest = self._compute_digest(snapshot, snapshot.load_all_chunks, request)
+                    check_retry_digest(entry, digest)
         except BaseException:
             self._close_upload()
             snapshot.release()
@@ -76,36 +89,81 @@ class PublishSession:
         self._node.set_sinks(config.origins)
         self._node_task = asyncio.create_task(self._node.run())
 
-    def _upload_and_commit(
-        self, snapshot: Snapshot, request: PublishRequest, state: LogState
-    ) -> LogEntry:
-        base = self._plan_upload(snapshot, state.head)
+    def _upload_snapshot(self, snapshot: Snapshot, request: PublishRequest, state: LogState) -> str:
+        """Return the version digest once a majority of the origins has stored the bytes."""
+        manifest = self._group.run_on_leader(
+            lambda: self._plan_upload(snapshot, state.head), Manifest, request
+        )
+        snapshot.set_manifest(manifest)
         upload = self._loop.run(self._begin_upload(snapshot, request, state.epoch))
         try:
+            base = self._get_base(snapshot, manifest.base_update_id)
             link_meter = LinkMeter(lambda: self._node.uploaded_bytes)
-            self._pipeline = UploadPipeline(snapshot, base, upload, request, link_meter)
-            self._pipeline.load_chunks()
-            digest = snapshot.data.compute_digest()
+            pipeline = self._pipeline = UploadPipeline(snapshot, base, upload, request, link_meter)
+            digest = self._compute_digest(snapshot, pipeline.load_chunks, request)
             self._loop.call_soon(upload.set_digest, digest)
-            self._pipeline.add_deferred_chunks()
-            self._loop.run(upload.wait_until_durable(request))
-        except BaseException:
-            self._loop.call_soon(upload.abort)
-            raise
-        return self._loop.run(
-            self._log.commit(request, snapshot.schema, state.head, snapshot.data.update_id, digest)
-        )
+            self._group.run_on_all(pipeline.add_deferred_chunks, None, request)
 
-    def _plan_upload(self, snapshot: Snapshot, head: LogEntry | None) -> Snapshot | None:
-        """Set the snapshot's manifest. Returns the base if it is the head, which the fleet has."""
+            def wait_until_durable() -> bool:
+                return self._loop.run(upload.wait_until_durable(request, RANK_CHECK_SECONDS))
+
+            while not all(self._group.run_on_all(wait_until_durable, bool, request)):
+                pass
+        except BaseException:
+            if self._group.rank == 0:  # Only the leader knows that it will not commit.
+                self._loop.call_soon(upload.abort)
+            raise
+        return digest
+
+    def _commit_snapshot(
+        self, snapshot: Snapshot, request: PublishRequest, state: LogState, digest: str
+    ) -> LogEntry:
+        committed_entries: list[LogEntry] = []
+
+        def commit() -> LogEntry:
+            update_id = snapshot.data.update_id
+            operation = self._log.commit(request, snapshot.schema, state.head, update_id, digest)
+            committed_entries.append(self._loop.run(operation))
+            return committed_entries[0]
+
+        try:
+            return self._group.run_on_leader(commit, LogEntry, request)
+        except RankFailedError as error:
+            if committed_entries:
+                return committed_entries[0]
+            raise PublishOutcomeUnknownError(f"rank 0 may have committed: {error}") from error
+
+    def _compute_digest(
+        self, snapshot: Snapshot, load_chunks: Callable[[], None], request: PublishRequest
+    ) -> str:
+        def hash_own_chunks() -> list[tuple[int, bytes]]:
+            load_chunks()
+            snapshot.detach_source()
+            return snapshot.get_chunk_digests()
+
+        for parts in self._group.run_on_all(hash_own_chunks, list[tuple[int, bytes]], request):
+            for offset, digests in parts:
+                snapshot.data.chunk_digests[offset : offset + len(digests)] = digests
+        return snapshot.data.compute_digest()
+
+    def _get_base(self, snapshot: Snapshot, update_id: str | None) -> Snapshot | None:
         base = self._base
-        if base is None or head is None or base.data.update_id != head.update_id:
+        if base is None or base.data.update_id != update_id:
             return None
-        if not pipeline_module.IS_ENCODING_ENABLED:
-            return None
-        manifest = plan_delta_upload(snapshot.data.manifest, snapshot.headers, base.get_base())
-        snapshot.set_manifest(choose_chunk_size(manifest, snapshot.read_range, base.get_base()))
+        if self._group.size > 1 and not base.has_same_layout(snapshot):
+            return None  # A tensor may have been in another rank's file.
         return base
+
+    def _plan_upload(self, snapshot: Snapshot, head: LogEntry | None) -> Manifest:
+        """Use the base only if it is the head, because that is what origins and agents hold."""
+        manifest = snapshot.data.manifest
+        base = self._get_base(snapshot, head.update_id if head else None)
+        if base is None or not pipeline_module.IS_ENCODING_ENABLED:
+            return manifest
+        manifest = plan_delta_upload(manifest, snapshot.headers, base.get_base())
+        return choose_chunk_size(
+            manifest, snapshot.list_chunks(), snapshot.read_range, base.get_base()
+        )
 
     async def _begin_upload(
         self, snapshot: Snapshot, request: PublishRequest, epoch: int
@@ -120,16 +178,6 @@ class PublishSession:
         upload, self._upload = self._upload, None
         if upload is not None:
             self._loop.run(upload.close())
-
-    def _check_retry(self, snapshot: Snapshot, entry: LogEntry) -> None:
-        def load_chunk(index: int) -> None:
-            snapshot.load_chunk(index)
-            snapshot.unmap_range(snapshot.data.layout.locate_chunk(index))
-
-        self._close_upload()
-        run_in_parallel(load_chunk, snapshot.list_chunks())
-        snapshot.detach_source()
-        check_retry_digest(entry, snapshot.data.compute_digest())
 
     def _replace_base(self, snapshot: Snapshot, entry: LogEntry) -> None:
         """`snapshot` has the digest of `entry`, even if an earlier attempt uploaded that entry."""

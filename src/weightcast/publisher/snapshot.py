@@ -5,21 +5,21 @@ files, so nothing that the caller does later can make bytes and digest disagree.
 """
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from weightcast.errors import InvalidWeightsError
-from weightcast.format.digest import hash_chunk
+from weightcast.format.digest import DIGEST_SIZE, hash_chunk
 from weightcast.format.file_pool import FilePool
-from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
+from weightcast.format.manifest import ChunkLayout, ChunkRange, FileSpec, Manifest
 from weightcast.format.parallel import run_in_parallel
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.input_files import InputFiles
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, Base, plan_dense_upload
-from weightcast.publisher.source import Source, SourceFile
+from weightcast.publisher.source import Source
 from weightcast.publisher.spool import Spool, unmap_pages
 from weightcast.publisher.tensor_files import build_shard_files, collect_tensors, split_into_shards
 from weightcast.publisher.validation import check_model_layout
@@ -36,14 +36,8 @@ def open_source(weights: Any, extra_files: Any, input_files: InputFiles, spool: 
         spool.rewind()
         tensors, aliases = collect_tensors(weights, spool.store if is_spooled else None)
         files = build_shard_files(split_into_shards(tensors), aliases)
-    return build_source(files, extra_files, input_files, is_spooled=is_spooled)
-
-
-def build_source(
-    files: list[SourceFile], extra_files: Any, input_files: InputFiles, *, is_spooled: bool = False
-) -> Source:
     if extra_files is not None:
-        files = [*files, *input_files.open_path(Path(extra_files), skips_weights=True)]
+        files += input_files.open_path(Path(extra_files), skips_weights=True)
     source = Source(files, is_spooled=is_spooled)
     check_model_layout(source)
     return source
@@ -59,14 +53,29 @@ class Snapshot:
         self.pool = pool
         self._source: Source | None = source
         self._input_files = input_files
-        self.data = pool.acquire(plan_dense_upload(source.file_specs))
+        self.local_file_indexes = [
+            index for index, file in enumerate(source.files) if file.is_local
+        ]
+        manifest = plan_dense_upload(source.file_specs)
+        # The files that other ranks upload take no memory here.
+        local_specs = (FileSpec(file.name, file.length * file.is_local) for file in source.files)
+        self.local_manifest = msgspec.structs.replace(manifest, files=tuple(local_specs))
+        self.data = VersionData(manifest, pool.acquire(self.local_manifest).files)
 
     def set_manifest(self, manifest: Manifest) -> None:
         """Change the upload's ID, base or chunk size. It clears the chunk digests."""
         self.data = VersionData(manifest, self.data.files)
 
-    def list_chunks(self) -> Sequence[int]:
-        return range(self.data.layout.chunk_count)
+    def list_chunks(self) -> list[int]:
+        """Return the indexes of the chunks that this rank uploads."""
+        layout = self.data.layout
+        return [index for i in self.local_file_indexes for index in layout.get_file_chunks(i)]
+
+    def get_chunk_digests(self) -> list[tuple[int, bytes]]:
+        """Return this rank's parts of the chunk digest table, each with its offset."""
+        file_chunks = map(self.data.layout.get_file_chunks, self.local_file_indexes)
+        bounds = [(item.start * DIGEST_SIZE, item.stop * DIGEST_SIZE) for item in file_chunks]
+        return [(start, bytes(self.data.chunk_digests[start:end])) for start, end in bounds]
 
     def read_range(self, byte_range: ChunkRange, destination: memoryview) -> None:
         if self._source is None:
@@ -77,7 +86,7 @@ class Snapshot:
     def copy_all(self) -> None:
         """Copy everything now, after which the caller may change its tensors and files."""
         layout = ChunkLayout(
-            msgspec.structs.replace(self.data.manifest, chunk_size=SPARSE_CHUNK_SIZE)
+            msgspec.structs.replace(self.local_manifest, chunk_size=SPARSE_CHUNK_SIZE)
         )
 
         def copy_block(index: int) -> None:
@@ -92,6 +101,18 @@ class Snapshot:
         """Copy one chunk unless `copy_all` has, and hash it while it is in the cache."""
         self._copy_range(self.data.layout.locate_chunk(index))
         self.data.set_chunk_digest(index, hash_chunk(self.data.get_chunk(index)))
+
+    def load_all_chunks(self) -> None:
+        def load_and_unmap_chunk(index: int) -> None:
+            self.load_chunk(index)
+            self.unmap_range(self.data.layout.locate_chunk(index))
+
+        run_in_parallel(load_and_unmap_chunk, self.list_chunks())
+
+    def has_same_layout(self, other: "Snapshot") -> bool:
+        is_same_part = self.local_manifest.files == other.local_manifest.files
+        is_same_size = self.data.manifest.files == other.data.manifest.files
+        return is_same_part and is_same_size and self.headers == other.headers
 
     def detach_source(self) -> None:
         """Call it once every chunk is copied. Raises if a source file changed meanwhile."""

@@ -70,10 +70,16 @@ class SourceFile:
     """One file of the version: the concatenation of `segments`. It is a Segment itself."""
 
     def __init__(
-        self, name: str, segments: Sequence[Segment], header: Header | None = None
+        self,
+        name: str,
+        segments: Sequence[Segment],
+        header: Header | None = None,
+        *,
+        is_local: bool = True,
     ) -> None:
         self.name = name
         self.header = header  # Set for a safetensors file.
+        self.is_local = is_local  # False if another rank uploads it.
         self._segments = segments
         self._offsets = [0, *accumulate(segment.length for segment in segments)]
         self.length = self._offsets[-1]

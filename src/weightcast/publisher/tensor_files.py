@@ -34,7 +34,8 @@ class TiedTensorIndex:
 
     def find_stored_name(self, name: str, tensor: Any) -> str:
         """Return the name under which the tensor was first seen; `name` if it is new."""
-        if not is_torch_tensor(tensor) or tensor.numel() == 0:
+        # "format" has another meaning in a header's metadata.
+        if not is_torch_tensor(tensor) or tensor.numel() == 0 or name == "format":
             return name
         storage = tensor.untyped_storage()
         view = (tensor.storage_offset(), tensor.shape, tensor.stride(), tensor.dtype)
@@ -83,7 +84,7 @@ def collect_tensors(
     tied_tensors = TiedTensorIndex()
     for name, value in iterate_named_tensors(weights):
         tensor = flatten_tensor(name, value)
-        stored_name = name if name == "format" else tied_tensors.find_stored_name(name, value)
+        stored_name = tied_tensors.find_stored_name(name, value)
         # Writes through `.data` or numpy are not counted, so a copied tensor is compared too.
         if stored_name != name and (
             store is None or _are_equal(tensor.content, tensors[stored_name].content)

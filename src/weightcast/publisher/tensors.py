@@ -104,6 +104,12 @@ def _flatten_raw_tensor(name: str, tensor: RawTensor) -> FlatTensor:
     return FlatTensor(name, tensor.dtype, shape, MemorySegment(content))
 
 
+def view_as_bytes(tensor: Any) -> Any:
+    """Return a torch tensor's values as a flat uint8 tensor; a copy only if they are strided."""
+    dense = tensor.detach().resolve_conj().resolve_neg().contiguous()
+    return dense.as_strided((dense.numel(),), (1,)).view(sys.modules["torch"].uint8)
+
+
 def _flatten_torch_tensor(tensor: Any) -> Segment:
     torch = sys.modules["torch"]
     if hasattr(tensor, "device_mesh"):
@@ -112,8 +118,7 @@ def _flatten_torch_tensor(tensor: Any) -> Segment:
         raise ValueError(f"device={tensor.device} with layout={tensor.layout} has no dense values")
     if tensor.numel() == 0:
         return MemorySegment(b"")
-    dense = tensor.detach().resolve_conj().resolve_neg().contiguous()
-    content = dense.as_strided((dense.numel(),), (1,)).view(torch.uint8)
+    content = view_as_bytes(tensor)
     if content.is_cpu:
         # `Tensor.numpy()` would forbid resizing the storage for good, which breaks FSDP.
         return MemorySegment(numpy.from_dlpack(content).data)

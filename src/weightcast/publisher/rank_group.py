@@ -1,0 +1,33 @@
+"""The processes that publish a version together. An ordinary publisher is a group of one."""
+
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+from weightcast.publisher.request import PublishRequest
+
+ResultT = TypeVar("ResultT")
+
+
+class RankGroup:
+    """Every rank makes the same sequence of calls. Rank 0, the leader, writes the log."""
+
+    rank = 0
+    size = 1
+
+    def run_on_all(
+        self, function: Callable[[], ResultT], result_type: Any, request: PublishRequest
+    ) -> list[ResultT]:
+        """Call `function` on every rank and return the results by rank.
+
+        If it raises a WeightcastError on any rank, every rank raises it.
+        """
+        return [function()]
+
+    def run_on_leader(
+        self, function: Callable[[], ResultT], result_type: Any, request: PublishRequest
+    ) -> ResultT:
+        results: list[Any] = self.run_on_all(
+            lambda: function() if self.rank == 0 else None, result_type | None, request
+        )
+        leader_result: ResultT = results[0]
+        return leader_result
