@@ -22,13 +22,13 @@ from pathlib import Path
 
 import aiohttp
 import msgspec
-import numpy as np
 import uvloop
 
 import weightcast
 from weightcast.cluster.local import ClusterSpec, LocalCluster
-from weightcast.config import ClusterConfig
+from weightcast.config import MIB, ClusterConfig
 from weightcast.engines.standin import StandinEngine, StandinWeights, compute_tokens
+from weightcast.format.safetensors import encode_header
 from weightcast.runtime import raise_descriptor_limit
 from weightcast.worker.executor import Executor
 from weightcast.worker.process import serve_worker
@@ -181,13 +181,16 @@ def measure_capacity(arguments: argparse.Namespace) -> dict[str, float]:
         gateway_count=arguments.gateway_count,
     )
     with LocalCluster(spec) as cluster, ExitStack() as stack:
-        config = cluster.config
+        config, model_directory = cluster.config, cluster.disk_directory / "model"
+        model_directory.mkdir()
+        header = encode_header([("weight", "U8", (MIB,))])
+        (model_directory / "model.safetensors").write_bytes(
+            header + random.Random(0).randbytes(MIB)
+        )
         with weightcast.Publisher(config.origins, publish_token=config.publish_token) as publisher:
-            publisher.publish({"weight": np.random.default_rng(0).random(1 << 17)})
+            publisher.publish(model_directory)
         addresses = start_workers(cluster, arguments, stack)
         asyncio.run(wait_for_workers(cluster, arguments.worker_count))
-        model_directory = cluster.disk_directory / "model"
-        cluster.run_command("fetch", "1", model_directory).check_returncode()
         cases = create_cases(arguments, model_directory)
         if not arguments.direct:
             addresses = [gateway.address for gateway in cluster.gateways]
