@@ -1,6 +1,7 @@
 """The gateway process: the HTTP API over a `Dispatcher`."""
 
 import asyncio
+import gc
 import logging
 from collections.abc import Callable, Mapping
 
@@ -24,6 +25,10 @@ from weightcast.runtime import run_until_stopped
 
 logger = logging.getLogger(__name__)
 
+# Requests allocate many long-lived objects and few cycles, so the default of 700 mostly rescans
+# live ones. See journal/gateway.md.
+GC_THRESHOLDS = (50_000, 2, 2)
+
 
 async def serve_gateway(
     config: ClusterConfig,
@@ -32,6 +37,8 @@ async def serve_gateway(
     drain_timeout_seconds: float,
     stop: asyncio.Event,
 ) -> None:
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
     async with open_dispatcher(config, limits) as dispatcher:
         server = _GatewayRoutes(config, dispatcher).server
         drained = asyncio.Event()

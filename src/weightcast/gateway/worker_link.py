@@ -221,8 +221,8 @@ class WorkerLink:
         trajectory.add_tokens(message.token_ids, message.text, message.logprobs)
         self._pool.token_count += len(message.token_ids)
         if message.finish_reason is not None:
-            trajectory.finish(message.finish_reason, message.prompt_token_count)
             self._end_attempt(message.attempt_id, None)
+            trajectory.finish(message.finish_reason, message.prompt_token_count)
 
     def _end_attempt(self, attempt_id: int, error: GenerationError | None) -> bool:
         attempt = self._attempts.pop(attempt_id, None)
