@@ -14,7 +14,7 @@ from weightcast.log.messages import (
     Proposal,
     Vote,
 )
-from weightcast.log.reads import read_tails
+from weightcast.log.reads import read_highest_epoch
 from weightcast.log.rounds import (
     Backoff,
     Operation,
@@ -44,8 +44,7 @@ class PublisherEpoch:
 
 def acquire_epoch(quorum: Quorum) -> Operation[PublisherEpoch]:
     while True:
-        tails = yield from read_tails(quorum)
-        request = AcquireEpoch(quorum.cluster_id, max(tail.epoch for tail in tails.values()) + 1)
+        request = AcquireEpoch(quorum.cluster_id, (yield from read_highest_epoch(quorum)) + 1)
         votes = yield from quorum.request_votes(request)
         if (yield from quorum.confirm_votes(request, votes)):
             accepted_version = max(vote.accepted_version for vote in select_granted(votes).values())
@@ -74,10 +73,9 @@ class Proposer:
         PublisherFencedError and HeadChangedError mean that `entry` is never chosen.
         """
         # One round trip without a disk write, after which fencing is a certain failure.
-        tails = yield from read_tails(self._quorum)
-        self._highest_epoch = max(self._epoch, *(tail.epoch for tail in tails.values()))
+        self._highest_epoch = max(self._epoch, (yield from read_highest_epoch(self._quorum)))
         if may_skip_prepare and not self._is_fenced:
-            yield from self._propose(Proposal(Ballot(self._epoch), entry))
+            yield from self.propose_entry(Proposal(Ballot(self._epoch), entry))
         while self.chosen is None and not self._is_fenced:
             yield from self.run_ballot(entry)
             if self.chosen is None and not self._is_fenced:
@@ -100,23 +98,15 @@ class Proposer:
 
     def run_ballot(self, candidate: LogEntry | None) -> Operation[None]:
         """Try once to choose what a majority may have accepted, or else `candidate`."""
-        self._highest_round += 1
-        ballot = Ballot(self._epoch, self._highest_round, self._proposer_id)
-        request = Prepare(self._quorum.cluster_id, ballot, self._parent)
-        votes = yield from self._quorum.request_votes(request)
-        self._observe_votes(votes)
-        if self.chosen is None and (yield from self._quorum.confirm_votes(request, votes)):
-            proposals = [vote.accepted for vote in votes.values() if vote.accepted]
-            entry = max(proposals, key=lambda p: p.ballot).entry if proposals else candidate
-            if entry is not None:
-                yield from self._propose(Proposal(ballot, entry))
+        proposal = yield from self._prepare_proposal(candidate)
+        if proposal is not None:
+            yield from self.propose_entry(proposal)
 
-    @property
-    def _is_fenced(self) -> bool:
-        return self._highest_epoch > self._epoch
+    def propose_entry(self, proposal: Proposal) -> Operation[None]:
+        """Repeat the accept phase until an entry is chosen or the ballot is preempted.
 
-    def _propose(self, proposal: Proposal) -> Operation[None]:
-        """Repeat the accept phase until an entry is chosen or the ballot is preempted."""
+        The ballot must be prepared, by `run_ballot` or as the first round of an epoch.
+        """
         request = Accept(self._quorum.cluster_id, proposal, self._parent)
         self.has_proposed = True
         while True:
@@ -132,6 +122,22 @@ class Proposer:
             if any(vote.outcome is Outcome.PREEMPTED for vote in votes.values()):
                 return
             yield Backoff(describe_refusals(votes))
+
+    @property
+    def _is_fenced(self) -> bool:
+        return self._highest_epoch > self._epoch
+
+    def _prepare_proposal(self, candidate: LogEntry | None) -> Operation[Proposal | None]:
+        self._highest_round += 1
+        ballot = Ballot(self._epoch, self._highest_round, self._proposer_id)
+        request = Prepare(self._quorum.cluster_id, ballot, self._parent)
+        votes = yield from self._quorum.request_votes(request)
+        self._observe_votes(votes)
+        if self.chosen is not None or not (yield from self._quorum.confirm_votes(request, votes)):
+            return None
+        proposals = [vote.accepted for vote in votes.values() if vote.accepted]
+        entry = max(proposals, key=lambda p: p.ballot).entry if proposals else candidate
+        return Proposal(ballot, entry) if entry else None
 
     def _wait_for_decision(self, entry: LogEntry) -> Operation[None]:
         # Every replica refuses the lowest ballot, and reveals the chosen entry if it has one.

@@ -24,14 +24,11 @@ class Recovery:
         """Return when the replica may be stored and activated. No timeout overrides the rule."""
         replica = self._replica
         while True:
-            first_states = yield from self._read_states(self._peer_indexes)
-            if self._select_peers(first_states) is None:
-                replica.inactive_reason = self._describe_wait(first_states)
-                yield Backoff(replica.inactive_reason)
-                continue
-            states = yield from self._read_unchanged_states(first_states)
+            incarnations = yield from self._wait_for_peers()
+            states = yield from self._read_unchanged_states(incarnations)
             selection = self._select_peers(states)
             if selection is None:
+                yield Backoff("a peer restarted or stopped answering during recovery")
                 continue
             settings, peers = selection
             for peer in peers:
@@ -41,14 +38,19 @@ class Recovery:
                 replica.merge_states(settings, peers, self._has_active_quorum(peers))
                 return
 
-    def _read_unchanged_states(self, first_states: States) -> Operation[States]:
+    def _wait_for_peers(self) -> Operation[dict[int, str]]:
+        """Return the incarnations of enough peers to recover from."""
+        while True:
+            states = yield from self._read_states(self._peer_indexes)
+            if self._select_peers(states) is not None:
+                return {index: state.incarnation for index, state in states.items()}
+            self._replica.inactive_reason = self._describe_wait(states)
+            yield Backoff(self._replica.inactive_reason)
+
+    def _read_unchanged_states(self, incarnations: dict[int, str]) -> Operation[States]:
         """Read the same peers again. Those that did not restart were all up at one instant."""
-        states = yield from self._read_states(first_states, self._replica.head_version + 1)
-        return {
-            index: state
-            for index, state in states.items()
-            if state.incarnation == first_states[index].incarnation
-        }
+        states = yield from self._read_states(incarnations, self._replica.head_version + 1)
+        return {i: state for i, state in states.items() if state.incarnation == incarnations[i]}
 
     def _read_states(
         self, indexes: Iterable[int], first_version: int | None = None
