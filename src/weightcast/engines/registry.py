@@ -12,6 +12,7 @@ from weightcast.errors import ConfigurationError
 # Each module defines create_engine(options) and open_recomputer(parameters, directory).
 ENGINE_MODULES = {
     "standin": "weightcast.engines.standin",
+    "transformers": "weightcast.engines.transformers_engine",
 }
 
 

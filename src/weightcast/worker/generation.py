@@ -112,6 +112,8 @@ class Generation:
             sink.finish(finish_reason, prompt_token_count)
 
     def abort(self, code: str, message: str) -> None:
+        if code == "internal_error":
+            self._get_sink_if_pinned()  # An engine can fail because it read a reused slot.
         if sink := self._end():
             self._counters.abort_counts[code] += 1
             sink.abort(code, message)

@@ -1,0 +1,218 @@
+"""The transformers engine on a tiny random model, under a real executor and in a real cluster."""
+
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.support.host import (
+    RecordingSink,
+    install_version,
+    open_host,
+    run_executor,
+    wait_for_serving_version,
+    wait_until,
+)
+from tests.support.tiny_model import CONTEXT_LENGTH, read_files, write_tiny_model
+from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.registry import EngineOptions, create_engine, open_recomputer
+
+torch = pytest.importorskip("torch")
+transformers = pytest.importorskip("transformers")
+
+from weightcast.engines import transformers_decoder, transformers_engine  # noqa: E402
+
+SAMPLING = {"logprobs": 0, "ignore_eos": True}
+
+
+@pytest.fixture(scope="module")
+def model_directories(tmp_path_factory):
+    thread_count = torch.get_num_threads()
+    torch.set_num_threads(1)
+    yield {seed: write_tiny_model(tmp_path_factory.mktemp("model"), seed) for seed in (1, 2)}
+    torch.set_num_threads(thread_count)
+
+
+@pytest.fixture(scope="module")
+def recomputers(model_directories):
+    parameters = transformers_engine.get_engine_parameters()
+    return {seed: open_recomputer(parameters, path) for seed, path in model_directories.items()}
+
+
+@pytest.fixture(scope="module")
+def model(model_directories):
+    return transformers_engine.ModelLoader().load_model(model_directories[1])
+
+
+@pytest.fixture
+async def host(tmp_path, model_directories):
+    async with open_host(tmp_path) as host:
+        await install_version(host, 1, read_files(model_directories[1]))
+        yield host
+
+
+@pytest.fixture
+async def executor(tmp_path, host):
+    async with run_executor(tmp_path, create_engine("transformers", EngineOptions())) as executor:
+        await wait_for_serving_version(executor, 1)
+        yield executor
+
+
+def start_request(executor, request: GenerationRequest) -> RecordingSink:
+    executor.start(request, sink := RecordingSink())
+    return sink
+
+
+def test_greedy_output_equals_transformers_generate(model, recomputers):
+    request = GenerationRequest("hello", 20, parameters={"temperature": 0, "logprobs": True})
+    output = recomputers[1](request)
+    prompt_ids = model.tokenizer.encode("hello")
+    expected = model.network.generate(
+        torch.tensor([prompt_ids]),
+        max_new_tokens=20,
+        do_sample=False,
+        output_logits=True,
+        return_dict_in_generate=True,
+    )
+    assert output.token_ids == expected.sequences[0, len(prompt_ids) :].tolist()
+    logprobs = torch.cat(expected.logits).log_softmax(-1)[range(20), output.token_ids]
+    assert output.logprobs == pytest.approx(logprobs.tolist(), abs=0.05)
+    assert recomputers[1](GenerationRequest(prompt_ids, 20, 0, request.parameters)) == output
+
+
+def test_parameters_share_the_version_files_memory(model, model_directories):
+    mapped_ranges = [
+        range(*(int(bound, 16) for bound in line.split()[0].split("-")))
+        for line in Path("/proc/self/maps").read_text().splitlines()
+        if str(model_directories[1]) in line
+    ]
+    for name, parameter in model.network.named_parameters():
+        assert any(parameter.data_ptr() in mapped for mapped in mapped_ranges), name
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({}, [0.1, 0.5, 0.0, 0.4]),
+        ({"top_k": 2}, [0, 5 / 9, 0, 4 / 9]),
+        ({"top_p": 0.45}, [0, 1, 0, 0]),
+        ({"temperature": 0.5}, [1 / 42, 25 / 42, 0, 16 / 42]),
+    ],
+)
+def test_sampling_follows_the_distribution(fields, expected):
+    logits = torch.tensor([0.1, 0.5, 0.0, 0.4]).log()
+    options = transformers_decoder._parse_options(fields)
+    token_ids = [transformers_decoder._sample_token(logits, options, i / 500) for i in range(500)]
+    assert [token_ids.count(i) / 500 for i in range(4)] == pytest.approx(expected, abs=0.005)
+
+
+@pytest.mark.parametrize(
+    ("stop", "expected_text", "expected_reason"),
+    [
+        ([], "añb€ STO STOP!", "length"),
+        ("STOP", "añb€ STO ", "stop"),
+        (["!?", "x"], "añb€ STO STOP!", "length"),
+    ],
+)
+def test_text_holds_back_partial_characters_and_stop_strings(
+    model, stop, expected_text, expected_reason
+):
+    token_ids = tuple(model.tokenizer.encode("añb€ STO STOP!"))
+    request = GenerationRequest([5], len(token_ids), parameters={"stop": stop}, token_ids=token_ids)
+    steps = list(transformers_decoder.generate_steps(model, request, [5]))
+    assert "".join(step.text for step in steps) == expected_text
+    assert steps[-1].finish_reason == expected_reason
+
+
+def test_end_of_sequence_token_stops_the_output(model):
+    request = GenerationRequest([5], 10, token_ids=(7, 0))
+    steps = list(transformers_decoder.generate_steps(model, request, [5]))
+    assert [(step.token_id, step.finish_reason) for step in steps] == [(7, None), (0, "stop")]
+
+
+def test_chat_requests_use_the_versions_template(model):
+    request = GenerationRequest("", 5, parameters={"messages": [{"role": "u", "content": "hi"}]})
+    prompt_ids = transformers_decoder.encode_prompt(model, request)
+    assert model.tokenizer.decode(prompt_ids) == "<u>hi<eos><assistant>"
+
+
+async def test_b1_versions_run_side_by_side_and_share_no_state(
+    host, executor, model_directories, recomputers
+):
+    request = GenerationRequest("a shared prefix " * 20, 30, 3, SAMPLING)
+    long_request = GenerationRequest(request.prompt, 3000, 3, SAMPLING)
+    long_sink = start_request(executor, long_request)
+    await wait_until(lambda: long_sink.token_ids)
+    await install_version(host, 2, read_files(model_directories[2]))
+    await wait_for_serving_version(executor, 2)
+    sink = start_request(executor, request)
+    assert await sink.wait_for_outcome() == "length"
+    assert (sink.token_ids, sink.text, sink.logprobs, "length") == recomputers[2](request)
+    assert sink.token_ids != recomputers[1](request).token_ids
+    token_count = len(long_sink.token_ids)
+    expected = recomputers[1](GenerationRequest(request.prompt, token_count, 3, SAMPLING))
+    assert (long_sink.token_ids, long_sink.logprobs) == (expected.token_ids, expected.logprobs)
+
+
+@pytest.mark.parametrize("prefix_length", [1, 17, 30])
+async def test_resumption_is_bit_identical(executor, model, recomputers, prefix_length):
+    whole_request = GenerationRequest("hello", 30, 3, SAMPLING)
+    expected = recomputers[1](whole_request)
+    prefix = tuple(expected.token_ids[:prefix_length])
+    sink = start_request(executor, GenerationRequest("hello", 30, 3, SAMPLING, 1, None, prefix))
+    assert await sink.wait_for_outcome() == "length"
+    assert sink.token_ids == expected.token_ids[prefix_length:]
+    assert sink.logprobs == expected.logprobs[prefix_length:]
+    prompt_ids = model.tokenizer.encode("hello")
+    steps = list(transformers_decoder.generate_steps(model, whole_request, prompt_ids))
+    assert "".join(step.text for step in steps[:prefix_length]) + sink.text == expected.text
+
+
+async def test_invalid_requests_are_rejected(executor):
+    requests = [
+        GenerationRequest("", 5),
+        GenerationRequest([999], 5),
+        GenerationRequest("a", CONTEXT_LENGTH),
+        GenerationRequest("a", 5, parameters={"temperature": "hot"}),
+        GenerationRequest("a", 5, parameters={"frequency_penalty": 1}),
+        GenerationRequest("a", 5, parameters={"messages": 3}),
+    ]
+    for request in requests:
+        assert await start_request(executor, request).wait_for_outcome() == "invalid_request"
+
+
+async def test_b4_version_with_a_missing_tensor_is_never_served(host, executor, model_directories):
+    files = read_files(model_directories[2])
+    config = json.loads(files["config.json"]) | {"num_hidden_layers": 3}
+    await install_version(host, 2, files | {"config.json": json.dumps(config).encode()})
+    await wait_until(lambda: 2 in executor._failures)
+    assert "lacks 9 tensors" in executor._failures[2].message
+    assert executor.get_state().serving_version == 1
+
+
+def test_example_trajectories_pass_the_audit(start_cluster, model_directories, tmp_path):
+    cluster = start_cluster(
+        origin_count=1,
+        agent_count=2,
+        gateway_count=0,
+        worker_arguments=["--engine", "transformers"],
+        environment={"OMP_NUM_THREADS": "1"},
+    )
+    output = tmp_path / "trajectories.jsonl"
+    command = [sys.executable, Path(__file__).parents[2] / "examples/async_rl.py"]
+    command += ["--model", model_directories[1], "--output", output, "--learning-rate", "0.01"]
+    result = subprocess.run(command, env=cluster.environment, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    assert len(set(re.findall(r"sampled_version=(\d+)", result.stdout))) > 1
+    audit = cluster.run_command("audit", output)
+    assert audit.returncode == 0, audit.stdout + audit.stderr
+
+    records = [json.loads(line) for line in output.read_text().splitlines()]
+    first, last = records[0]["response"], records[-1]["response"]
+    assert first["weight_version"] != last["weight_version"]
+    first |= {name: last[name] for name in ("weight_version", "weight_digest")}
+    output.write_text(json.dumps(records[0]))
+    assert cluster.run_command("audit", output).returncode == 1
