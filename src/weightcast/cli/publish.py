@@ -2,15 +2,17 @@
 
 import contextlib
 import json
+import os
+import signal
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from weightcast.cli.options import JsonOption, OriginsOption
-from weightcast.errors import InvalidMetadataError
+from weightcast.errors import ConfigurationError, InvalidMetadataError
 
 
 def parse_metadata(items: list[str]) -> dict[str, str]:
@@ -62,23 +64,48 @@ def run_publish(
     timeout_seconds: Annotated[
         float | None, typer.Option(help="Default: 300 plus 100 per GB.")
     ] = None,
+    watch: Annotated[
+        bool,
+        typer.Option(
+            "--watch", help="Keep publishing each subdirectory of PATH in which the marker appears."
+        ),
+    ] = False,
+    marker: Annotated[
+        str, typer.Option(metavar="NAME", help="The file that marks a checkpoint as complete.")
+    ] = "STABLE",
     json_output: JsonOption = False,
     origins: OriginsOption = None,
 ) -> None:
     """Publish a file or directory as the next version, taking over from any older publisher."""
     from weightcast.publisher.publisher import Publisher
+    from weightcast.publisher.request import PublishedVersion
+    from weightcast.publisher.watch import Checkpoint, CheckpointQueue, watch_checkpoints
 
-    parsed_metadata = parse_metadata(metadata or [])
-    with Publisher(origins, preallocate=False) as publisher:
+    given_metadata = parse_metadata(metadata or [])
+    if watch and request_id is not None:
+        raise ConfigurationError("--watch derives each request ID itself; omit --request-id")
+
+    def publish_path(path: Path, request_id: str | None, **metadata: str) -> PublishedVersion:
         with show_progress(publisher.get_uploaded_fraction):
-            published = publisher.publish(
+            return publisher.publish(
                 path,
-                metadata=parsed_metadata,
+                metadata=metadata | given_metadata,
                 allow_schema_change=allow_schema_change,
                 timeout_seconds=timeout_seconds,
                 request_id=request_id,
             )
-        if json_output:
-            print(json.dumps(vars(published)), flush=True)
+
+    def publish_checkpoint(checkpoint: Checkpoint) -> PublishedVersion:
+        name = os.fsencode(checkpoint.directory.name).decode(errors="replace")
+        return publish_path(checkpoint.directory, checkpoint.request_id, checkpoint=name)
+
+    with Publisher(origins, preallocate=watch) as publisher:
+        results: Iterable[PublishedVersion]
+        if watch:
+            signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+            results = watch_checkpoints(CheckpointQueue(path, marker), publish_checkpoint)
         else:
-            print(f"published version {published.version}, digest {published.digest}", flush=True)
+            results = [publish_path(path, request_id)]
+        for published in results:
+            summary = f"published version {published.version}, digest {published.digest}"
+            print(json.dumps(vars(published)) if json_output else summary, flush=True)

@@ -1,0 +1,20 @@
+import pytest
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Three origins and no fleet."""
+    return start_cluster(agent_count=0, gateway_count=0, init_arguments=["--lease-seconds", "2"])
+
+
+@pytest.fixture
+def fetch_version(cluster, tmp_path):
+    """Return the directory of a verified copy of a version, rebuilt from the origins' archives."""
+
+    def fetch(version):
+        output_directory = tmp_path / f"fetched-{version}"
+        result = cluster.run_command("fetch", str(version), output_directory)
+        assert result.returncode == 0, result.stderr
+        return output_directory
+
+    return fetch

@@ -1,0 +1,63 @@
+"""DistributedPublisher on real Gloo ranks that train an FSDP2 model."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import safetensors.torch
+import torch
+
+RANK_COUNT = 3
+
+
+def run_ranks(scenario, work_directory):
+    """Return the results of each rank that reports any."""
+    program = Path(__file__).with_name("rank_program.py")
+    processes = [
+        subprocess.Popen(
+            [sys.executable, program, scenario, str(rank), str(RANK_COUNT), work_directory],
+            stdout=subprocess.PIPE,
+            env=os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"},
+        )
+        for rank in range(RANK_COUNT)
+    ]
+    try:
+        outputs = [process.communicate(timeout=200)[0] for process in processes]
+    finally:
+        for process in processes:
+            process.kill()
+    return [json.loads(output.splitlines()[-1]) for output in outputs if b"outcome" in output]
+
+
+def test_ranks_upload_their_parts_and_agree_on_every_outcome(fetch_version, tmp_path):
+    results = run_ranks("success", tmp_path)
+    assert len(results) == RANK_COUNT
+    directory = fetch_version(2)
+    total_size = sum(path.stat().st_size for path in directory.iterdir())
+    for first, unequal, malformed, renamed, second, retry in results:
+        assert (first["outcome"], second["outcome"], retry["outcome"]) == (1, 2, 2)
+        assert "'replica' has different values on ranks 0 and 1" in unequal["outcome"]
+        assert "'bad' has type list" in malformed["outcome"]
+        assert renamed["outcome"].startswith("SchemaChangeError")
+        assert 0.2 * total_size < first["uploaded_bytes"] < 0.8 * total_size
+
+    expected, actual = {}, {}
+    for path in tmp_path.glob("expected*"):
+        expected |= safetensors.torch.load_file(path)
+    for path in directory.glob("*.safetensors"):
+        actual |= safetensors.torch.load_file(path)
+    assert expected.keys() - actual.keys() == {"11.weight"}  # Tied to 0.weight.
+    assert all(torch.equal(tensor, expected[name]) for name, tensor in actual.items())
+
+
+@pytest.mark.parametrize("scenario", ["death_before_snapshot", "death_with_chunks_unsent"])
+def test_nothing_is_published_if_a_rank_dies(cluster, tmp_path, scenario):
+    results = run_ranks(scenario, tmp_path)
+    assert len(results) == RANK_COUNT - 1
+    for first, second in results:
+        assert first["outcome"] == 1
+        assert second["outcome"].startswith("RankFailedError")
+    assert len(json.loads(cluster.run_command("versions", "--json").stdout)) == 1

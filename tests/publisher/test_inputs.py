@@ -1,0 +1,250 @@
+"""What each kind of input becomes, and how bad input is refused. No cluster is involved."""
+
+import contextlib
+import json
+import os
+
+import numpy
+import pytest
+import safetensors.numpy
+import safetensors.torch
+import torch
+
+from weightcast import InvalidWeightsError, RawTensor, SchemaChangeError, WeightcastError
+from weightcast.format.file_pool import FilePool
+from weightcast.format.safetensors import read_schema
+from weightcast.publisher.input_files import InputFiles
+from weightcast.publisher.snapshot import Snapshot, open_source
+from weightcast.publisher.source import Source
+from weightcast.publisher.spool import Spool
+from weightcast.publisher.tensor_files import build_shard_files, collect_tensors, split_into_shards
+from weightcast.publisher.validation import check_model_layout, check_schema
+
+ONES = numpy.ones(4, numpy.float32)
+
+
+def take_snapshot(weights, extra_files=None, after_opening=lambda: None):
+    """Return the content of each file of the version."""
+    with contextlib.closing(InputFiles()) as input_files, contextlib.closing(Spool(None)) as spool:
+        source = open_source(weights, extra_files, input_files, spool)
+        after_opening()
+        snapshot = Snapshot(source, input_files, FilePool(max_free_versions=0))
+        snapshot.copy_all()
+    assert read_schema(snapshot.data) == snapshot.schema
+    specs, files = snapshot.data.manifest.files, snapshot.data.files
+    contents = {spec.name: bytes(file.view) for spec, file in zip(specs, files, strict=True)}
+    snapshot.release()
+    return contents
+
+
+def load_torch_tensors(weights):
+    """Return the stored tensors and the header's metadata."""
+    content = take_snapshot(weights)["model.safetensors"]
+    header = json.loads(content[8 : 8 + int.from_bytes(content[:8], "little")])
+    return safetensors.torch.load(content), header["__metadata__"]
+
+
+def get_bits(tensor):
+    flat = tensor.detach().clone(memory_format=torch.contiguous_format).reshape(-1)
+    content = bytes(flat.untyped_storage())
+    return tensor.dtype, tensor.shape, content
+
+
+@pytest.fixture
+def model_directory(tmp_path):
+    weight_map = {name: f"model-0000{n}-of-00002.safetensors" for n, name in enumerate("ab", 1)}
+    for name, file_name in weight_map.items():
+        safetensors.numpy.save_file({name: ONES}, tmp_path / file_name)
+    (tmp_path / "model.safetensors.index.json").write_text(json.dumps({"weight_map": weight_map}))
+    (tmp_path / "config.json").write_text('{"limit": Infinity}')
+    return tmp_path
+
+
+def test_numpy_layouts_keep_their_values():
+    matrix = numpy.arange(12, dtype=numpy.float32).reshape(3, 4)
+    arrays = {
+        "transposed": matrix.T,
+        "strided": numpy.arange(10, dtype=numpy.int16)[::2],
+        "reversed": numpy.arange(3, dtype=numpy.uint8)[::-1],
+        "broadcast": numpy.broadcast_to(numpy.float16(2), (2, 3)),
+        "big_endian": matrix.astype(">f8"),
+        "scalar": numpy.int64(383),
+        "empty": numpy.zeros((0, 3), numpy.float32),
+        "flags": matrix > 5,
+        "same_object": matrix,
+        "same_object_again": matrix,
+    }
+    loaded = safetensors.numpy.load(take_snapshot(arrays)["model.safetensors"])
+    assert {name: (a.dtype.name, a.shape, a.tolist()) for name, a in loaded.items()} == {
+        name: (a.dtype.name, a.shape, a.tolist()) for name, a in arrays.items()
+    }
+
+
+def test_torch_layouts_and_dtypes_are_bit_identical():
+    """Scenarios B10 and B11."""
+    tensors = {
+        "transposed": torch.arange(12.0).reshape(3, 4).T,
+        "step_2": torch.arange(10.0)[::2],
+        "one_strided": torch.arange(10.0)[3::9],
+        "zero_dimensional": torch.tensor(1.5),
+        "empty": torch.zeros(0, 4),
+        "routing": torch.tensor([383]),
+        "fp8": torch.tensor([0.5, -3.0, 448.0]).to(torch.float8_e4m3fn),
+        "weight_scale_inv": torch.tensor([1e-30, -0.0]),
+        "nan_payload": torch.tensor([0x7FC1, -1], dtype=torch.int16).view(torch.bfloat16),
+        "parameter": torch.nn.Parameter(torch.ones(2, 2)),
+        "mask": torch.tensor([True, False]),
+    }
+    for weights in (tensors, iter(tensors.items())):
+        loaded, _ = load_torch_tensors(weights)
+        assert {n: get_bits(t) for n, t in loaded.items()} == {
+            n: get_bits(t) for n, t in tensors.items()
+        }
+    assert tensors["parameter"].untyped_storage().resizable()
+
+
+@pytest.mark.parametrize("make_weights", [dict, lambda pairs: iter(pairs.items())])
+def test_tied_weights_are_stored_once_and_slices_separately(make_weights):
+    """Scenario B9."""
+    embedding, fused = torch.randn(8, 4), torch.randn(8)
+    tensors = {"embed": embedding, "a_head": embedding.detach(), "q": fused[:4], "k": fused[4:]}
+    loaded, metadata = load_torch_tensors(make_weights(tensors))
+    assert loaded.keys() == {"embed", "q", "k"}
+    assert all(torch.equal(loaded[metadata.get(n, n)], tensor) for n, tensor in tensors.items())
+
+
+@pytest.mark.parametrize("bypasses_write_count", [False, True])
+def test_generator_that_refills_or_frees_its_buffer_has_no_aliases(bypasses_write_count):
+    def generate_tensors():
+        buffer = torch.empty(1000)
+        for index in range(5):
+            (buffer.data if bypasses_write_count else buffer).fill_(index)
+            yield f"refilled{index}", buffer
+            yield f"freed{index}", torch.ones(1000)
+
+    loaded, _ = load_torch_tensors(generate_tensors())
+    assert len(loaded) == 10
+    assert [float(loaded[f"refilled{index}"].mean()) for index in range(5)] == [0, 1, 2, 3, 4]
+
+
+def test_files_do_not_depend_on_order_framework_or_container():
+    arrays = {"b": numpy.arange(3, dtype=numpy.uint8), "a": ONES, "c": numpy.arange(5)}
+    expected = take_snapshot(arrays)
+    assert take_snapshot(reversed(list(arrays.items()))) == expected
+    assert take_snapshot([(n, torch.from_numpy(a)) for n, a in arrays.items()]) == expected
+    assert take_snapshot({**arrays, "a": RawTensor("F32", (4,), ONES.tobytes())}) == expected
+
+
+def test_large_model_becomes_shards_with_an_index():
+    tensors, aliases = collect_tensors({f"layer{index}": ONES for index in range(5)})
+    source = Source(build_shard_files(split_into_shards(tensors, max_shard_size=32), aliases))
+    check_model_layout(source)
+    assert [file.name for file in source.files] == [
+        *(f"model-0000{number}-of-00003.safetensors" for number in (1, 2, 3)),
+        "model.safetensors.index.json",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("weights", "expected_message"),
+    [
+        (None, "has type NoneType"),
+        (ONES, "has type ndarray"),
+        ("", "empty"),
+        ({}, "no tensor"),
+        ([ONES], "not a .str, tensor. pair"),
+        ({1: ONES}, "not a .str, tensor. pair"),
+        ([("a", ONES), ("a", ONES)], "occurs twice"),
+        ({"__metadata__": ONES}, "__metadata__"),
+        ({"\ud800": ONES}, "printable"),
+        ({"a": [1.0]}, "'a' has type list"),
+        ({"a": numpy.array(["text"])}, "'a'.*no dtype"),
+        ({"a": numpy.array([object()])}, "'a'.*no dtype"),
+        ({"a": RawTensor("BF16", (3,), bytes(4))}, "has 4 bytes"),
+        ({"a": RawTensor("BF16", (-1, -2), bytes(4))}, "shape"),
+        ({"a": RawTensor("bf16", (2,), bytes(4))}, "not one of"),
+        ({"a": torch.empty(2, device="meta")}, "device=meta"),
+        ({"a": torch.eye(2).to_sparse()}, "layout=torch.sparse"),
+    ],
+)
+def test_bad_tensors_are_refused(weights, expected_message):
+    with pytest.raises(InvalidWeightsError, match=expected_message):
+        take_snapshot(weights)
+
+
+def test_tensor_whose_storage_was_freed_is_refused():
+    tensor = torch.ones(1000)
+    tensor.untyped_storage().resize_(0)
+    with pytest.raises(InvalidWeightsError, match="'freed'"):
+        take_snapshot({"freed": tensor})
+
+
+def test_directory_follows_symbolic_links(tmp_path):
+    (tmp_path / "blobs").mkdir()
+    (tmp_path / "blobs/hash").write_bytes(b"weights")
+    (tmp_path / "model").mkdir()
+    (tmp_path / "model/model.gguf").symlink_to("../blobs/hash")
+    (tmp_path / "model/linked").symlink_to("../blobs")
+    (tmp_path / "model/empty").touch()
+    expected = {"empty": b"", "linked/hash": b"weights", "model.gguf": b"weights"}
+    assert take_snapshot(tmp_path / "model") == expected
+    assert take_snapshot(str(tmp_path / "model/model.gguf")) == {"model.gguf": b"weights"}
+
+
+def test_extra_files_add_everything_but_weights(model_directory):
+    assert take_snapshot({"a": ONES}, model_directory).keys() == {
+        "config.json",
+        "model.safetensors",
+    }
+
+
+SHARD = "model-00002-of-00002.safetensors"
+
+
+@pytest.mark.parametrize(
+    ("damage", "expected_message"),
+    [
+        (lambda path: (path / SHARD).unlink(), f"{SHARD}.*is missing"),
+        (lambda path: os.truncate(path / SHARD, 70), f"{SHARD}.*not a valid safetensors"),
+        (lambda path: safetensors.numpy.save_file({"c": ONES}, path / SHARD), "lacks tensors.*: b"),
+        (lambda path: (path / "model.safetensors.index.json").write_text("[]"), "shard index"),
+        (
+            lambda path: [(path / n).unlink() for n in (SHARD, "model.safetensors.index.json")],
+            f"shard {SHARD} is missing",
+        ),
+        (lambda path: (path / "config.json").write_text("{"), "config.json is not valid JSON"),
+        (lambda path: (path / "link").symlink_to("absent"), "link target absent does not exist"),
+        (lambda path: (path / "cycle").symlink_to("."), "directory that contains it"),
+        (lambda path: (path / "self").symlink_to("self"), "symbolic links"),
+        (lambda path: os.mkfifo(path / "pipe"), "pipe is neither a regular file"),
+        (lambda path: (path / "two\nlines").touch(), "not a printable"),
+        (lambda path: [file.unlink() for file in path.iterdir()], "contains no file"),
+    ],
+)
+def test_damaged_directory_is_refused(model_directory, damage, expected_message):
+    assert len(take_snapshot(model_directory)) == 4
+    damage(model_directory)
+    with pytest.raises(WeightcastError, match=expected_message):
+        take_snapshot(model_directory)
+
+
+def test_file_written_during_the_copy_is_refused_but_deleting_it_is_harmless(tmp_path):
+    path = tmp_path / "weights.bin"
+    for change, expected_message in [(b"after!", "modified"), (b"cut", "truncated")]:
+        path.write_bytes(b"before")
+        os.utime(path, (0, 0))
+        with pytest.raises(InvalidWeightsError, match=expected_message):
+            take_snapshot(path, after_opening=lambda change=change: path.write_bytes(change))
+    assert take_snapshot(path, after_opening=path.unlink) == {"weights.bin": b"cut"}
+
+
+def test_schema_error_names_the_tensors_and_stays_short():
+    head_schema = {f"layer{index:03}": ("BF16", (2, 2)) for index in range(100)}
+    schema = {"layer000": ("F32", (2, 3)), "base_layer": ("BF16", ())}
+    with pytest.raises(SchemaChangeError) as error:
+        check_schema(schema, head_schema, 7)
+    assert (
+        "version 7 (missing: layer001, layer002, layer003, layer004, layer005, layer006, layer007, "
+        "layer008 and 91 more; unexpected: base_layer; "
+        "changed: layer000 from BF16[2, 2] to F32[2, 3])"
+    ) in str(error.value)

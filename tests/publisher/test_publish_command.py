@@ -1,0 +1,101 @@
+import json
+import os
+import subprocess
+
+import numpy
+import pytest
+import safetensors.numpy
+
+from weightcast.cluster.local import WEIGHTCAST_COMMAND
+from weightcast.publisher.watch import CheckpointQueue
+
+
+def write_checkpoint(directory, value, name="weight", marker_seconds=None):
+    directory.mkdir(parents=True)
+    safetensors.numpy.save_file({name: numpy.full(1000, value)}, directory / "model.safetensors")
+    (directory / "STABLE").touch()
+    if marker_seconds is not None:
+        os.utime(directory / "STABLE", (marker_seconds, marker_seconds))
+    return directory
+
+
+def test_publish_prints_json_and_reports_errors_without_a_traceback(cluster, tmp_path):
+    first = write_checkpoint(tmp_path / "first", 1)
+    result = cluster.run_command("publish", first, "--metadata", "run=a=[b]", "--json")
+    published = json.loads(result.stdout)
+    assert (published["version"], published["metadata"]) == (1, {"run": "a=[b]"})
+
+    renamed = write_checkpoint(tmp_path / "renamed", 1, name="other")
+    (tmp_path / "bad.safetensors").write_bytes(b"\xff" * 100)
+    for arguments, expected_message in [
+        ([renamed], "--allow-schema-change"),
+        ([tmp_path / "absent"], "absent: No such file"),
+        ([tmp_path / "bad.safetensors"], "not a valid safetensors file"),
+        ([first, "--metadata", "step"], "KEY=VALUE"),
+    ]:
+        result = cluster.run_command("publish", *arguments)
+        assert result.returncode == 1
+        assert expected_message in result.stderr
+        assert "Traceback" not in result.stderr
+    assert "version 2" in cluster.run_command("publish", renamed, "--allow-schema-change").stdout
+
+
+def test_queue_starts_at_the_newest_and_follows_marker_time(tmp_path):
+    def take_names():
+        names = []
+        while checkpoint := queue.find_next():
+            queue.mark_handled(checkpoint)
+            names.append(checkpoint.directory.name)
+        return names
+
+    for step in (9, 10):
+        write_checkpoint(tmp_path / f"step_{step}", step, marker_seconds=100)
+    (tmp_path / "latest").symlink_to("step_10")
+    queue = CheckpointQueue(tmp_path, "STABLE")
+    assert take_names() == ["step_10"]
+
+    write_checkpoint(tmp_path / "step_11", 11, marker_seconds=101)
+    write_checkpoint(tmp_path / "step_3", 3, marker_seconds=102)
+    (write_checkpoint(tmp_path / "step_4", 4) / "STABLE").unlink()
+    assert take_names() == ["step_11", "step_3"]
+
+    for step in range(20, 30):
+        write_checkpoint(tmp_path / f"step_{step}", step, marker_seconds=100 + step)
+    assert take_names() == ["step_29"]
+
+
+@pytest.fixture
+def start_watcher(cluster, tmp_path):
+    processes = []
+
+    def start():
+        command = [*WEIGHTCAST_COMMAND, "publish", "--watch", tmp_path, "--json"]
+        pipe = subprocess.PIPE
+        processes.append(subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True))
+        return processes[-1]
+
+    yield start
+    for process in processes:
+        process.kill()
+        process.communicate()
+
+
+def test_watch_skips_a_bad_checkpoint_and_survives_a_restart(start_watcher, tmp_path):
+    def read_published(watcher):
+        published = json.loads(watcher.stdout.readline())
+        return published["version"], published["metadata"]["checkpoint"]
+
+    write_checkpoint(tmp_path / "step_1", 1)
+    watcher = start_watcher()
+    assert read_published(watcher) == (1, "step_1")
+    write_checkpoint(tmp_path / "step_2", 2, name="renamed")
+    assert "unexpected: renamed" in watcher.stderr.readline()
+    write_checkpoint(tmp_path / "step_3", 3)
+    assert read_published(watcher) == (2, "step_3")
+    watcher.terminate()
+    assert watcher.wait(30) == 0
+
+    watcher = start_watcher()
+    assert read_published(watcher) == (2, "step_3")
+    write_checkpoint(tmp_path / "step_4", 4)
+    assert read_published(watcher) == (3, "step_4")
