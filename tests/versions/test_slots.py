@@ -1,6 +1,7 @@
 """The agent's side: the bound on slots, recovery after a restart, and a full file system."""
 
 import asyncio
+import shutil
 import subprocess
 import sys
 import textwrap
@@ -160,6 +161,13 @@ async def test_second_agent_is_refused(tmp_path):
                 pass
         with LocalVersions(tmp_path) as versions:
             assert await asyncio.to_thread(versions.wait_for_version) == 1
+
+
+async def test_agent_stops_when_its_directory_is_deleted(tmp_path):
+    async with open_host(tmp_path / "agent") as host:
+        shutil.rmtree(tmp_path / "agent")
+        with pytest.raises(ConfigurationError, match="was deleted"):
+            await host.run()
 
 
 async def test_foreign_files_are_never_deleted(tmp_path):

@@ -116,9 +116,13 @@ class Host:
         return [(entry, data) for _, entry, data in reversed(versions)]
 
     async def run(self) -> None:
-        """Announce the expiry of the admission deadline, until cancelled."""
+        """Announce the expiry of the admission deadline, until cancelled or the data is deleted."""
         while True:
             await asyncio.sleep(_EXPIRY_POLL_SECONDS)
+            if not os.fstat(self._admission_descriptor).st_nlink:
+                raise ConfigurationError(
+                    f"data directory {self._directory} was deleted; restart the agent to refill it"
+                )
             self._update_record()
 
     async def close(self) -> None:

@@ -1,6 +1,7 @@
 """The stand-in engine: each token is a hash of the context and of a window of the weights."""
 
 import asyncio
+import functools
 import struct
 import time
 from bisect import bisect_right
@@ -22,8 +23,9 @@ from weightcast.engines.interface import (
 )
 from weightcast.engines.registry import EngineOptions
 from weightcast.errors import ConfigurationError, InvalidWeightsError
+from weightcast.format.safetensors import SAFETENSORS_SUFFIX, decode_header, parse_data_offset
 from weightcast.versions.pin import VersionPin
-from weightcast.versions.tensors import iterate_stored_tensors, map_safetensors_files
+from weightcast.versions.tensors import map_safetensors_files
 
 DEFAULT_STEP_READ_BYTES = 64 * KIB
 MAX_STEP_READ_BYTES = GIB
@@ -33,19 +35,33 @@ _MAX_BATCH_STEP_COUNT = 64
 _TIMER_RESOLUTION_SECONDS = 0.001
 
 
+@functools.lru_cache(maxsize=1)  # Successive versions have equal headers, and parsing blocks.
+def _find_tensor_ranges(headers: tuple[tuple[str, int, bytes], ...]) -> list[tuple[str, int, int]]:
+    """Map (file name, file size, header) to (file name, start, end), in order of tensor name."""
+    tensors = sorted(
+        (tensor.name, file_name, tensor.offset, tensor.offset + tensor.length)
+        for file_name, file_size, header in headers
+        for tensor in decode_header(header, file_size, file_name).tensors
+        if tensor.length
+    )
+    ranges: list[tuple[str, int, int]] = []
+    for _, file_name, start, end in tensors:
+        if ranges and (ranges[-1][0], ranges[-1][2]) == (file_name, start):
+            start = ranges.pop()[1]
+        ranges.append((file_name, start, end))
+    return ranges
+
+
 class StandinWeights:
     """The bytes of every stored tensor, in ascending order of name, without a copy."""
 
     def __init__(self, files: Mapping[str, memoryview]) -> None:
-        tensors = sorted(iterate_stored_tensors(files), key=lambda item: (item[1].name, item[0]))
-        ranges: list[tuple[str, int, int]] = []
-        for file_name, tensor in tensors:
-            start, end = tensor.offset, tensor.offset + tensor.length
-            if ranges and (ranges[-1][0], ranges[-1][2]) == (file_name, start):
-                start = ranges.pop()[1]
-            if start < end:
-                ranges.append((file_name, start, end))
-        if not ranges:
+        headers = tuple(
+            (name, len(view), bytes(view[: parse_data_offset(view, len(view), name)]))
+            for name, view in files.items()
+            if name.endswith(SAFETENSORS_SUFFIX)
+        )
+        if not (ranges := _find_tensor_ranges(headers)):
             raise InvalidWeightsError("the version has no tensor bytes in a safetensors file")
         self._segments = [files[file_name][start:end] for file_name, start, end in ranges]
         self._offsets = [0, *accumulate(map(len, self._segments))]

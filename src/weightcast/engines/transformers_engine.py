@@ -26,7 +26,7 @@ from weightcast.engines.transformers_decoder import LoadedModel, encode_prompt, 
 from weightcast.errors import GenerationError, InvalidWeightsError
 from weightcast.format.safetensors import SAFETENSORS_SUFFIX
 from weightcast.versions.pin import VersionPin
-from weightcast.versions.tensors import iterate_stored_tensors, map_safetensors_files
+from weightcast.versions.tensors import map_tensors
 
 logger = logging.getLogger(__name__)
 
@@ -49,9 +49,9 @@ def get_engine_parameters() -> dict[str, Any]:
 def _select_dtype(directory: Path) -> torch.dtype:
     """Return the stored dtype. Any other, such as the one in config.json, makes a private copy."""
     byte_counts: Counter[str] = Counter()
-    for _, tensor in iterate_stored_tensors(map_safetensors_files(directory, is_writable=False)):
+    for tensor in map_tensors(directory).values():
         if tensor.dtype in _COMPUTE_DTYPES:
-            byte_counts[tensor.dtype] += tensor.length
+            byte_counts[tensor.dtype] += len(tensor.data)
     if not byte_counts:
         raise InvalidWeightsError(f"the version has no tensor of {', '.join(_COMPUTE_DTYPES)}")
     return _COMPUTE_DTYPES[byte_counts.most_common(1)[0][0]]

@@ -70,7 +70,7 @@ class VersionPin:
         self.metadata: dict[str, Any] = entry.metadata
 
     def is_valid(self) -> bool:
-        """Return whether everything read from this version so far was intact. About 0.5 µs."""
+        """Return whether everything read from this version so far was intact. One syscall."""
         with self._lock:
             return self._descriptor >= 0 and layout.is_content_intact(self._descriptor)
 

@@ -2,14 +2,12 @@
 
 import contextlib
 import mmap
-from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.safetensors import (
     SAFETENSORS_SUFFIX,
-    TensorSpec,
     decode_header,
     get_name_prefix,
 )
@@ -76,14 +74,6 @@ def map_safetensors_files(directory: Path, *, is_writable: bool) -> dict[str, me
             content = mmap.mmap(file.fileno(), 0, access=access) if path.stat().st_size else b""
             files[str(path.relative_to(directory))] = memoryview(content)
     return files
-
-
-def iterate_stored_tensors(files: Mapping[str, memoryview]) -> Iterator[tuple[str, TensorSpec]]:
-    """Yield each stored tensor with its file's name. Other names of tied tensors are omitted."""
-    for file_name, view in files.items():
-        if file_name.endswith(SAFETENSORS_SUFFIX):
-            for tensor in decode_header(view, len(view), file_name).tensors:
-                yield file_name, tensor
 
 
 def map_tensors(directory: Path) -> dict[str, TensorView]:

@@ -103,6 +103,8 @@ class ServedVersion:
             self._abort_generations("worker_lost", self.failure or "the worker is stopping")
             try:
                 await self._model.close()
+            except Exception:
+                logger.exception("the engine failed to close version=%d", self.version)
             finally:
                 self.pin.release()
 
