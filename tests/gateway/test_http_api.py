@@ -12,6 +12,7 @@ from tests.support.http_api import compute_tokens, get_token_ids, open_http_api,
 from weightcast.api.requests import MAX_BODY_BYTES
 from weightcast.api.responses import assemble_stream
 from weightcast.cluster.local import ClusterSpec, LocalCluster
+from weightcast.config import parse_address
 
 # The `openai` client marks its completions method as deprecated.
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
@@ -96,6 +97,25 @@ async def test_errors_have_a_status_and_a_code(api, server):
     assert await get_error("POST", path, data=oversized_body) == (413, "request_too_large")
     body = {"prompt": "a", "resume": {"resume_token": "x", "token_ids": [1]}}
     assert await get_error("POST", path, json=body) == (400, "invalid_resume_token")
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        b"Content-Length: x",
+        b"Transfer-Encoding: chunked",
+        b"Content-Encoding: gzip\r\nContent-Length: 4",
+    ],
+)
+async def test_malformed_http_is_rejected_without_a_traceback(cluster, server, headers):
+    reader, writer = await asyncio.open_connection(*parse_address(server.address))
+    writer.write(
+        b"POST /v1/completions HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %b\r\n%b\r\n\r\nzz\r\n"
+        % (cluster.config.api_key.encode(), headers)
+    )
+    assert b" 400 " in await reader.readline()
+    writer.close()
+    assert "Traceback" not in server.read_log()
 
 
 async def test_large_prompt_is_served(api):

@@ -184,6 +184,13 @@ async def test_pins_and_sessions_expire(start_api):
     stream = await api.open_stream(prompt="a", max_tokens=ENDLESS_TOKEN_COUNT)
     assert (await stream.read())[-1]["error"]["code"] == "pin_timeout"
     assert not stream.has_done_marker
+    first_event = stream.events[0]
+    resume = {
+        "resume_token": first_event["resume_token"],
+        "token_ids": get_token_ids([first_event]),
+    }
+    status, response = await api.complete(prompt="a", resume=resume)
+    assert (status, response["error"]["code"]) == (410, "pin_timeout")
     status, response = await api.complete(session_id=session["session_id"], prompt="a")
     assert (status, response["error"]["code"]) == (410, "session_expired")
 

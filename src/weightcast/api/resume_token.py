@@ -7,8 +7,11 @@ every token ID, and is extended as the output grows, so signing costs the same a
 import base64
 import hashlib
 import hmac
+import secrets
 import struct
 from collections.abc import Sequence
+from functools import cache
+from pathlib import Path
 
 from weightcast.api.requests import CompletionRequest
 from weightcast.api.trajectory import (
@@ -22,15 +25,25 @@ from weightcast.errors import InvalidRequestError
 from weightcast.runtime import get_boot_seconds
 
 FORMAT_VERSION = 1
-# Format version, is_stopped, version, token count, pin age in seconds, engine fingerprint.
-_HEADER = struct.Struct(f"<B?QIf{ENGINE_FINGERPRINT_BYTES}s")
+# Format version, is_stopped, version, token count, engine fingerprint, pin age in seconds, and the
+# signer's boot ID and boot clock.
+_HEADER = struct.Struct(f"<B?QI{ENGINE_FINGERPRINT_BYTES}sf8sd")
 _DIGEST_BYTES = 32
 _SIGNATURE_BYTES = 16
 
 
 def derive_signing_key(config: ClusterConfig) -> bytes:
     """HTTP clients lack the fleet token, so they cannot forge a pin."""
-    return hmac.digest(config.require_secret("fleet_token").encode(), b"resume token", "sha256")
+    fleet_token = config.require_secret("fleet_token").encode(errors="surrogateescape")
+    return hmac.digest(fleet_token, b"resume token", "sha256")
+
+
+@cache
+def _read_boot_id() -> bytes:
+    try:
+        return hashlib.sha256(Path("/proc/sys/kernel/random/boot_id").read_bytes()).digest()[:8]
+    except OSError:
+        return secrets.token_bytes(8)
 
 
 class _OutputHash:
@@ -63,8 +76,10 @@ class ResumeTokenSigner:
             batch.finish_reason not in (None, "length"),
             pin.version,
             batch.first_token_index + len(batch.token_ids),
-            pin.age_seconds,
             pin.engine_fingerprint,
+            pin.age_seconds,
+            _read_boot_id(),
+            get_boot_seconds(),
         ) + bytes.fromhex(pin.digest)
         signature = self._output_hash.compute_signature(payload)
         return base64.urlsafe_b64encode(payload + signature).decode()
@@ -81,7 +96,9 @@ def verify_resume_token(key: bytes, request: CompletionRequest) -> TrajectoryPin
     if len(data) != _HEADER.size + _DIGEST_BYTES + _SIGNATURE_BYTES or data[0] != FORMAT_VERSION:
         raise _create_error("is malformed; copy it unchanged from the last streamed event")
     payload, signature = data[:-_SIGNATURE_BYTES], data[-_SIGNATURE_BYTES:]
-    _, is_stopped, version, token_count, age_seconds, fingerprint = _HEADER.unpack_from(payload)
+    _, is_stopped, version, token_count, fingerprint, age_seconds, boot_id, signed_seconds = (
+        _HEADER.unpack_from(payload)
+    )
     if token_count != len(request.resume.token_ids):
         raise _create_error(
             f"follows {token_count} tokens, "
@@ -94,7 +111,10 @@ def verify_resume_token(key: bytes, request: CompletionRequest) -> TrajectoryPin
     if is_stopped:
         raise _create_error("belongs to an output that has already stopped")
     digest = payload[_HEADER.size :].hex()
-    return TrajectoryPin(version, digest, get_boot_seconds() - age_seconds, fingerprint)
+    # Machines share no trusted clock, so the time since signing counts only on the same machine.
+    now = get_boot_seconds()
+    signed_seconds = min(signed_seconds, now) if boot_id == _read_boot_id() else now
+    return TrajectoryPin(version, digest, signed_seconds - age_seconds, fingerprint)
 
 
 def _create_error(reason: str) -> InvalidRequestError:

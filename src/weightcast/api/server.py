@@ -2,6 +2,7 @@
 
 import asyncio
 import hmac
+import logging
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
@@ -41,6 +42,18 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 StartGeneration = Callable[[Trajectory, Mapping[str, str]], Awaitable[Callable[[], object]]]
 
 _encode_json = msgspec.json.Encoder().encode
+
+
+def _shorten_client_error(record: logging.LogRecord) -> bool:
+    """Log malformed HTTP as one line: the traceback is not this process's fault."""
+    error = record.exc_info[1] if record.exc_info else None
+    if isinstance(error, HttpProcessingError | web.RequestPayloadError | ConnectionError):
+        record.msg, record.args, record.exc_info = "bad request: cause=%.200r", (str(error),), None
+    return True
+
+
+logger = logging.getLogger(__name__)
+logger.addFilter(_shorten_client_error)
 
 
 def create_json_response(body: object, status: int = 200) -> web.Response:
@@ -95,6 +108,7 @@ class ApiServer:
         runner = web.AppRunner(
             self._application,
             access_log=None,
+            logger=logger,
             handler_cancellation=True,  # A disconnect cancels the generation.
             shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
         )

@@ -1,0 +1,191 @@
+"""A real dispatcher and worker in one process, with a scripted engine and a faulty network."""
+
+import asyncio
+from contextlib import AsyncExitStack, suppress
+
+import pytest
+from openai.types import Completion
+from openai.types.chat import ChatCompletion
+
+from tests.support.host import install_version, open_host, wait_for_serving_version, wait_until
+from weightcast.api.requests import parse_completion_request
+from weightcast.api.responses import ResponseFormatter
+from weightcast.api.trajectory import Trajectory
+from weightcast.cluster.network import LoopbackNetwork
+from weightcast.config import ClusterConfig, parse_address
+from weightcast.engines.interface import Engine, Model
+from weightcast.errors import InvalidRequestError, RequestAbortedError, RequestRefusedError
+from weightcast.fleet.messages import HostReport
+from weightcast.gateway.dispatcher import MAX_FAILURES_WITHOUT_PROGRESS, Dispatcher
+from weightcast.gateway.limits import RoutingLimits
+from weightcast.versions.state import HostState, ResidentVersion, WorkerState
+from weightcast.worker.executor import Executor
+from weightcast.worker.process import serve_worker
+
+CONFIG = ClusterConfig((), fleet_token="f" * 16, api_key="a" * 16)
+
+
+class CountingEngine(Engine, Model):
+    """Token i has ID i and logprob -i. The request's `abort_code` and `stop_index` end it early."""
+
+    def __init__(self):
+        self.parameters = {"engine": "counting"}
+        self.requests = []
+
+    def open_model(self, pin):
+        return self
+
+    def start(self, request, sink):
+        async def generate():
+            if "abort_code" in request.parameters:
+                return sink.abort(request.parameters["abort_code"], "scripted")
+            for index in range(len(request.token_ids), request.max_tokens):
+                await asyncio.sleep(0.002)
+                sink.add_tokens([index], f"{index},", [-float(index)])
+                if index == request.parameters.get("stop_index"):
+                    return sink.finish("stop", 3)
+            return sink.finish("length", 3)
+
+        self.requests.append(request)
+        return asyncio.create_task(generate()).cancel
+
+
+class FaultyProxy:
+    """Each fault applies to the next data in its direction, on that connection only."""
+
+    def __init__(self, worker_address):
+        self.worker_address = worker_address
+        self.faults = {}
+
+    async def handle_connection(self, gateway_reader, gateway_writer):
+        reader, writer = await asyncio.open_connection(*parse_address(self.worker_address))
+        await asyncio.gather(
+            self._copy("to_worker", gateway_reader, writer),
+            self._copy("to_gateway", reader, gateway_writer),
+        )
+
+    async def _copy(self, direction, reader, writer):
+        fault = None
+        with suppress(ConnectionError):
+            while data := await reader.read(1 << 16):
+                fault = self.faults.pop(direction, fault)
+                if fault == "corrupt":
+                    data, fault = data[:-1] + bytes([data[-1] ^ 1]), None
+                if fault != "drop":
+                    writer.write(data)
+        writer.close()
+
+
+class Fleet:
+    def __init__(self, worker_address):
+        self.engine = CountingEngine()
+        self.proxy = FaultyProxy(worker_address)
+        limits = RoutingLimits(2, worker_timeout_seconds=2, admission_timeout_seconds=30)
+        self.dispatcher = Dispatcher(CONFIG, [], limits)
+
+    async def start_request(self, **body):
+        trajectory = Trajectory(parse_completion_request(body))
+        await self.dispatcher.start(trajectory, None)
+        return trajectory
+
+
+@pytest.fixture
+async def fleet(tmp_path):
+    network = LoopbackNetwork()
+    address, proxy_address = (network.allocate_address(network.local_host) for _ in range(2))
+    fleet, stop = Fleet(address), asyncio.Event()
+    async with AsyncExitStack() as stack:
+        await install_version(await stack.enter_async_context(open_host(tmp_path)), 1)
+        executor = Executor(tmp_path, fleet.engine, address)
+        worker_task = asyncio.create_task(serve_worker(CONFIG, address, executor, 0, stop))
+        await wait_for_serving_version(executor, 1)
+        proxy_server = await asyncio.start_server(
+            fleet.proxy.handle_connection, *parse_address(proxy_address)
+        )
+        stack.callback(proxy_server.close)
+        worker = WorkerState(proxy_address, capacity=10, serving_version=1)
+        state = HostState(1, True, "", versions=(ResidentVersion(1),), workers=(worker,))
+        fleet.dispatcher.table.update_host("host", HostReport("host", "", state))
+        stack.callback(asyncio.create_task(fleet.dispatcher.run()).cancel)
+        yield fleet
+        await fleet.dispatcher.close()
+        stop.set()
+        await worker_task
+
+
+@pytest.mark.parametrize("fault", ["corrupt", "drop"])
+@pytest.mark.parametrize("direction", ["to_worker", "to_gateway"])
+async def test_link_fault_repeats_and_loses_nothing(fleet, direction, fault):
+    first = await fleet.start_request(prompt="a", max_tokens=1_000_000, stream=True)
+    await first.read_batch(1)
+    fleet.proxy.faults[direction] = fault
+    second = await fleet.start_request(prompt="b", max_tokens=300)
+    batch = await second.read_all()
+    assert (batch.token_ids, batch.logprobs) == (list(range(300)), [-i for i in range(300)])
+    await wait_until(lambda: any(r.prompt == "a" and r.token_ids for r in fleet.engine.requests))
+    token_count = len(first.token_ids)
+    await wait_until(lambda: len(first.token_ids) > token_count)
+    assert list(first.token_ids) == list(range(len(first.token_ids)))
+    resumed = [request for request in fleet.engine.requests if request.prompt == "a"][-1]
+    assert (resumed.version, resumed.pin_age_seconds > 0) == (1, True)
+
+
+async def test_logprobs_stop_reason_and_extension_fields_pass_through(fleet):
+    """Scenario B26."""
+    fields = {"stop_index": 2, "vendor": {"a": [1.5, None]}}
+    trajectory = await fleet.start_request(prompt=[9, 0, 9], **fields)
+    response = ResponseFormatter(trajectory, b"k").format_response(await trajectory.read_all())
+    completion = Completion.model_validate(response)
+    (choice,) = completion.choices
+    assert (choice.token_ids, choice.logprobs.token_logprobs) == ([0, 1, 2], [0, -1, -2])
+    assert (choice.finish_reason, completion.usage.total_tokens) == ("stop", 6)
+    assert (fleet.engine.requests[0].prompt, fleet.engine.requests[0].parameters) == (
+        [9, 0, 9],
+        fields,
+    )
+
+    trajectory = await fleet.start_request(messages=[{"role": "user", "content": "a"}], **fields)
+    response = ResponseFormatter(trajectory, b"k").format_response(await trajectory.read_all())
+    (choice,) = ChatCompletion.model_validate(response).choices
+    assert [item.logprob for item in choice.logprobs.content] == [0, -1, -2]
+
+
+@pytest.mark.parametrize(
+    ("code", "error_type", "attempt_count"),
+    [
+        ("invalid_request", InvalidRequestError, 1),
+        ("pin_timeout", RequestAbortedError, 1),
+        ("worker_lost", RequestAbortedError, MAX_FAILURES_WITHOUT_PROGRESS),
+    ],
+)
+async def test_request_that_always_fails_has_bounded_attempts(
+    fleet, code, error_type, attempt_count
+):
+    trajectory = await fleet.start_request(prompt="a", abort_code=code)
+    with pytest.raises(error_type) as raised:
+        await trajectory.read_all()
+    assert (raised.value.code, len(fleet.engine.requests)) == (code, attempt_count)
+
+
+async def test_request_does_not_continue_on_other_engine_parameters(fleet):
+    trajectory = await fleet.start_request(prompt="a", max_tokens=1_000_000, stream=True)
+    await trajectory.read_batch(1)
+    fleet.engine.parameters = {"engine": "other"}
+    fleet.proxy.faults["to_gateway"] = "corrupt"
+    await wait_until(lambda: len(fleet.engine.requests) >= 2)
+    token_count = len(trajectory.token_ids)
+    await wait_until(lambda: len(fleet.engine.requests) >= 6)
+    assert len(trajectory.token_ids) == token_count
+    assert trajectory.engine_parameters == {"engine": "counting"}
+
+
+async def test_gateway_bounds_its_requests_and_aborts_them_when_it_closes(fleet):
+    trajectories = [await fleet.start_request(prompt="a", max_tokens=1_000_000) for _ in range(2)]
+    with pytest.raises(RequestRefusedError) as refusal:
+        await fleet.start_request(prompt="a")
+    assert refusal.value.code == "overloaded"
+    await fleet.dispatcher.close()
+    for trajectory in trajectories:
+        with pytest.raises(RequestAbortedError) as abort:
+            await trajectory.read_all()
+        assert abort.value.code == "gateway_lost"
