@@ -76,8 +76,8 @@ DEFECTS = {
     ),
     "accepted_entry_is_served": Defect(
         Replica._handle_cluster_request,
-        "self.acceptor.epoch, self.head,",
-        "self.acceptor.epoch, self.acceptor.accepted.entry if self.acceptor.accepted else self.head,",
+        " self.head,",
+        " self.acceptor.accepted.entry if self.acceptor.accepted else self.head,",
     ),
     "unknown_outcome_is_a_failure": Defect(
         Proposer.propose_entry, "self.has_proposed = True", "self.has_proposed = False"

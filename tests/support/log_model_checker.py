@@ -208,7 +208,7 @@ class ModelChecker:
             program = Program(lambda _: Recovery(replica, source[0]).recover_state())
         operation = program.run(context)
         action, backoff_count, sent_request_ids, has_returned = None, 0, set(), False
-        for self.now_seconds, replayed_ids in history:  # noqa: B020
+        for self.now_seconds, replayed_ids in history:
             try:
                 action = operation.send(self._get_messages(replayed_ids) if action else None)
                 while isinstance(action, Backoff):

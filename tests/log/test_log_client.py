@@ -1,0 +1,175 @@
+"""LogClient against LogService, over real sockets and SQLite files."""
+
+import asyncio
+import dataclasses
+import sqlite3
+
+import pytest
+
+from tests.support.cluster import wait_until_async
+from tests.support.log_origins import Appender, run_log_origins
+from weightcast.errors import (
+    AuthenticationError,
+    ConfigurationError,
+    ConnectionFailedError,
+    HeadChangedError,
+    InsufficientSpaceError,
+    NotReadyError,
+    PublisherFencedError,
+    PublishOutcomeUnknownError,
+    VersionUnavailableError,
+)
+from weightcast.log import messages
+from weightcast.log.client import LogClient
+from weightcast.log.entry import MAX_METADATA_BYTES
+from weightcast.transport.connection import Empty
+from weightcast.transport.router import Role
+
+
+@pytest.fixture
+async def origins(tmp_path):
+    async with run_log_origins(tmp_path) as running:
+        yield running
+
+
+@pytest.mark.parametrize("origin_count", [1, 2, 3, 5])
+async def test_appended_entries_are_read_with_the_fleet_token(tmp_path, origin_count):
+    async with run_log_origins(tmp_path, origin_count) as origins:
+        reader = LogClient(origins.connect(Role.FLEET))
+        assert await reader.read_head() is None
+        appender = await Appender(origins).take_over()
+        entries = [await appender.append(f"r{step}", {"step": step}) for step in range(6)]
+        assert [entry.version for entry in entries] == [1, 2, 3, 4, 5, 6]
+        assert await reader.read_entries() == entries
+        assert await reader.read_entries(5) == entries[4:]
+        assert await reader.read_entry(2) == await reader.find_request("r1") == entries[1]
+        assert await reader.find_request("absent") is None
+        for version in (0, 7):
+            with pytest.raises(VersionUnavailableError, match="the latest is 6"):
+                await reader.read_entry(version)
+
+
+async def test_retry_by_any_publisher_returns_the_original_entry(origins):
+    first = await Appender(origins).take_over()
+    original = await first.append("a")
+    await first.append("b")
+    assert await first.append("a") == original
+    second = await Appender(origins).take_over()
+    assert await second.append("a") == original
+    assert (await second.append("c")).version == 3
+
+
+async def test_old_publisher_is_fenced_while_an_origin_is_down(origins):
+    old = await Appender(origins).take_over()
+    await old.append("a")
+    await origins.stop_origin(0)
+    new = await Appender(origins).take_over()
+    with pytest.raises(PublisherFencedError, match="epoch=2"):
+        await old.append("b")
+    assert (await new.append("c")).version == 2
+
+
+async def test_append_after_an_outdated_head_is_a_certain_failure(origins):
+    appender = await Appender(origins).take_over()
+    first = await appender.append("a")
+    appender.head = None
+    with pytest.raises(HeadChangedError):
+        await appender.append("b")
+    assert await appender.client.read_entries() == [first]
+
+
+async def test_concurrent_publishers_get_distinct_epochs(origins):
+    appenders = await asyncio.gather(*(Appender(origins).take_over() for _ in range(6)))
+    assert len({appender.epoch for appender in appenders}) == 6
+
+
+async def test_origins_complete_an_entry_whose_outcome_was_unknown(origins):
+    appender = await Appender(origins).take_over()
+    origins.indexes_without_content = {1, 2}
+    with pytest.raises(PublishOutcomeUnknownError, match=r"not stored the weights.*request_id=a"):
+        await appender.append("a", timeout_seconds=2)
+    assert [entry.request_id for entry in origins.services[0].get_undecided_entries()] == ["a"]
+    assert await appender.client.read_head() is None
+    await origins.stop_origin(2)  # Every remaining majority includes the accepted entry.
+    origins.indexes_without_content = set()
+    assert (await appender.client.read_head()).request_id == "a"
+    assert (await appender.append("a")).version == 1
+
+
+async def test_append_without_a_majority_names_the_unreachable_origins(origins):
+    appender = await Appender(origins).take_over()
+    await origins.stop_origin(1)
+    await origins.stop_origin(2)
+    with pytest.raises(ConnectionFailedError) as failure:
+        await appender.append("a", timeout_seconds=2)
+    assert all(address in str(failure.value) for address in origins.config.origins[1:])
+
+
+async def test_long_log_with_the_largest_metadata_is_recovered_and_read_in_pages(origins):
+    appender = await Appender(origins).take_over()
+    metadata = {"text": "x" * (MAX_METADATA_BYTES - 20)}
+    entry_count = messages.MAX_PAGE_ENTRY_COUNT + 3
+    entries = [await appender.append(f"r{index}", metadata) for index in range(entry_count)]
+    await origins.stop_origin(0, erase_data=True)
+    service = await origins.start_origin(0)
+    await asyncio.wait_for(service.wait_until_active(), 60)
+    assert service.head == entries[-1]
+    assert await appender.client.read_entries() == entries
+
+
+async def test_restarted_origin_does_not_answer_until_it_has_recovered(origins):
+    appender = await Appender(origins).take_over()
+    entry = await appender.append("a")
+    await origins.stop_origin(0)
+    await origins.stop_origin(1)
+    await origins.start_origin(1)
+    with pytest.raises(NotReadyError, match="recovering"):
+        await appender.client.read_head(timeout_seconds=3)
+    await origins.start_origin(0)
+    assert await appender.client.read_head() == entry
+
+
+async def test_full_disks_fail_the_append_and_the_log_resumes_afterward(origins):
+    appender = await Appender(origins).take_over()
+    await appender.append("a")
+    databases: list[sqlite3.Connection] = [s._storage._database for s in origins.services.values()]
+    for database in databases:
+        database.execute("PRAGMA max_page_count = 1")  # It stays at the present size.
+    metadata = {"text": "x" * 30_000}
+    with pytest.raises((PublishOutcomeUnknownError, InsufficientSpaceError), match="no space"):
+        await appender.append("b", metadata)
+    for database in databases:
+        database.execute("PRAGMA max_page_count = 100000")
+    assert (await appender.append("b", metadata)).version == 2
+
+
+async def test_fleet_token_cannot_vote_or_read_replica_state(origins):
+    origin = origins.connect(Role.FLEET)[0]
+    settings = origins.services[0].settings
+    for request in (
+        messages.AcquireEpoch("cluster", 9),
+        messages.Prepare("cluster", messages.Ballot(9), None),
+        messages.InitializeReplica(settings),
+        messages.ReadReplicaState(None),
+    ):
+        with pytest.raises(AuthenticationError, match="publish token"):
+            await origin.call(request, Empty, timeout_seconds=30)
+    assert origins.services[0].highest_epoch == 0
+
+
+async def test_partial_origin_list_is_refused(origins):
+    config = dataclasses.replace(origins.config, origins=origins.config.origins[:1])
+    with pytest.raises(ConfigurationError, match="1 addresses but the cluster has 3"):
+        await LogClient(origins.connect(config=config)).acquire_epoch()
+
+
+async def test_chosen_callbacks_receive_every_entry_in_order_after_a_restart(origins):
+    appender = await Appender(origins).take_over()
+    await origins.stop_origin(2)
+    await appender.append_until(3)
+    versions = []
+    service = await origins.start_origin(2)
+    service.add_chosen_callback(lambda entry: versions.append(entry.version))
+    await appender.append_until(5)
+    await wait_until_async(lambda: len(versions) >= 5)
+    assert versions == [1, 2, 3, 4, 5]

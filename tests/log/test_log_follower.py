@@ -1,0 +1,135 @@
+"""The agent's LogFollower and the lag lease, over real sockets."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from tests.support.cluster import wait_until_async
+from tests.support.log_origins import Appender, LogOrigins, run_log_origins
+from weightcast.agent.log_follower import LogFollower
+from weightcast.errors import AuthenticationError, PublishOutcomeUnknownError
+from weightcast.log.messages import LogNotice
+from weightcast.runtime import get_boot_seconds
+from weightcast.transport.router import Role
+
+
+class RecordingHost:
+    def __init__(self, origins: LogOrigins) -> None:
+        self.connections = origins.connect(Role.FLEET)
+        self.head_versions: list[int] = []
+        self.admissions: list[tuple[float, str]] = [(0.0, "not_ready")]
+        self.follower = LogFollower(
+            self.connections,
+            lambda entry: self.head_versions.append(entry.version),
+            lambda *admission: self.admissions.append(admission),
+        )
+
+    def get_refusal_code(self) -> str | None:
+        deadline_seconds, code = self.admissions[-1]
+        return None if get_boot_seconds() < deadline_seconds else code
+
+    async def serve_version(self, version: int) -> None:
+        """Activate `version`, and wait for a lease that is granted afterward."""
+        admission_count = len(self.admissions)
+        self.follower.set_serving_version(version)
+        await wait_until_async(
+            lambda: len(self.admissions) > admission_count and self.get_refusal_code() is None
+        )
+
+
+@contextlib.asynccontextmanager
+async def run_host(origins: LogOrigins):
+    host = RecordingHost(origins)
+    task = asyncio.create_task(host.follower.run())
+    try:
+        await asyncio.wait_for(host.follower.wait_until_started(), 60)
+        yield host
+    finally:
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+
+async def test_host_admits_nothing_below_the_head_that_it_read_at_start(tmp_path):
+    async with run_log_origins(tmp_path) as origins:
+        appender = await Appender(origins).take_over()
+        await appender.append_until(2)
+        async with run_host(origins) as host:
+            host.follower.set_serving_version(1)
+            await appender.append_until(3)
+            await wait_until_async(lambda: host.head_versions == [2, 3])
+            assert host.admissions == [(0.0, "not_ready")]
+            await host.serve_version(2)
+
+
+async def test_connected_laggard_stops_admitting_and_does_not_delay_the_publish(tmp_path):
+    async with run_log_origins(tmp_path) as origins, run_host(origins) as host:
+        appender = await Appender(origins).take_over()
+        await appender.append_until(1)
+        await host.serve_version(1)
+        await appender.append_until(4)
+        assert host.get_refusal_code() is None
+        await appender.append_until(5)
+        assert host.get_refusal_code() == "version_lag_exceeded"
+        await host.serve_version(5)
+
+
+async def test_silent_host_delays_the_fourth_publish_until_it_has_stopped_admitting(tmp_path):
+    async with run_log_origins(tmp_path, lease_seconds=2) as origins, run_host(origins) as host:
+        appender = await Appender(origins).take_over()
+        await appender.append_until(1)
+        await host.serve_version(1)
+        host.connections.close()
+        await appender.append_until(5)
+        assert host.get_refusal_code() == "lease_expired"
+
+
+async def test_stopped_host_gives_its_lease_up(tmp_path):
+    async with run_log_origins(tmp_path) as origins:
+        appender = await Appender(origins).take_over()
+        await appender.append_until(1)
+        async with run_host(origins) as host:
+            await host.serve_version(1)
+        host.connections.close()
+        assert host.get_refusal_code() == "not_ready"
+        await appender.append_until(5)
+
+
+async def test_rolling_restart_keeps_leases_and_does_not_delay_other_publishes(tmp_path):
+    async with run_log_origins(tmp_path) as origins:
+        appender = await Appender(origins).take_over()
+        await appender.append_until(5)
+        async with run_host(origins) as host:
+            await host.serve_version(5)
+            host.connections.close()
+            for index in range(3):
+                await origins.stop_origin(index, erase_data=True)
+                service = await origins.start_origin(index)
+                await asyncio.wait_for(service.wait_until_active(), 60)
+            await appender.append_until(8)
+            with pytest.raises(PublishOutcomeUnknownError, match="leases of silent hosts"):
+                await appender.append("blocked", timeout_seconds=3)
+
+
+async def test_cluster_restart_defers_publishes_but_not_reads_or_leases(tmp_path):
+    async with run_log_origins(tmp_path) as origins:
+        appender = await Appender(origins).take_over()
+        await appender.append_until(5)
+        for index in range(3):
+            await origins.stop_origin(index)
+        for index in range(3):
+            await origins.start_origin(index)
+        async with run_host(origins) as host:
+            assert host.head_versions == [5]
+            await host.serve_version(5)
+            with pytest.raises(PublishOutcomeUnknownError, match="before the origins restarted"):
+                await appender.append("blocked", timeout_seconds=3)
+
+
+async def test_notice_from_a_connection_that_the_agent_did_not_open_is_refused(tmp_path):
+    async with run_log_origins(tmp_path) as origins, run_host(origins) as host:
+        other_connection = await origins.connect(Role.FLEET)[0].wait_connected(30)
+        handler = host.connections.router.routes["LogNotice"].handler
+        with pytest.raises(AuthenticationError):
+            handler(other_connection, LogNotice("cluster", None, 0))

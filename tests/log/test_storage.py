@@ -1,0 +1,109 @@
+"""The stored format of the log, and the values that an entry may hold."""
+
+import random
+import shutil
+import sqlite3
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from weightcast.errors import ConfigurationError, InvalidMetadataError, LimitExceededError
+from weightcast.log.entry import (
+    MAX_METADATA_BYTES,
+    ClusterSettings,
+    LogEntry,
+    compute_entry_digest,
+    normalize_metadata,
+    validate_request_id,
+)
+from weightcast.log.messages import AcceptorState, Ballot, Proposal
+from weightcast.log.storage import LOG_FILE_NAME, LogStorage
+
+# Written by release 0.1.0. Never regenerate it: later releases must open it.
+FIXTURE_PATH = Path(__file__).parent / "fixtures" / "log-format-1.sqlite3"
+FIRST = LogEntry(1, "d1" * 32, "a1" * 16, "", 1, "first", {"step": 10, "note": "é", "loss": 0.5})
+SECOND = LogEntry(2, "d2" * 32, "a2" * 16, compute_entry_digest(FIRST), 2, "second", {})
+THIRD = LogEntry(3, "d3" * 32, "a3" * 16, compute_entry_digest(SECOND), 2, "third", {"a": [None]})
+ACCEPTOR = AcceptorState(
+    ClusterSettings("c0" * 16, 60.0, 900.0, 3), 3, Ballot(3, 1, "id"), Proposal(Ballot(2), THIRD)
+)
+
+
+def load_state(directory: Path) -> tuple[AcceptorState, list[LogEntry]]:
+    storage = LogStorage(directory)
+    storage.close()
+    return storage.acceptor, storage.entries
+
+
+def test_log_of_format_1_opens_with_the_same_entry_digests(tmp_path):
+    shutil.copy(FIXTURE_PATH, tmp_path / LOG_FILE_NAME)
+    assert load_state(tmp_path) == (ACCEPTOR, [FIRST, SECOND])
+
+
+def test_saved_state_is_loaded(tmp_path):
+    storage = LogStorage(tmp_path)
+    storage.save_state(AcceptorState(), [FIRST])
+    storage.save_state(ACCEPTOR, [SECOND])
+    storage.close()
+    assert load_state(tmp_path) == (ACCEPTOR, [FIRST, SECOND])
+
+
+def test_newer_format_is_refused_and_left_in_place(tmp_path):
+    shutil.copy(FIXTURE_PATH, tmp_path / LOG_FILE_NAME)
+    database = sqlite3.connect(tmp_path / LOG_FILE_NAME)
+    database.execute("PRAGMA user_version = 2")
+    database.close()
+    with pytest.raises(ConfigurationError, match="format_version=2"):
+        LogStorage(tmp_path)
+    assert [path.name for path in tmp_path.iterdir()] == [LOG_FILE_NAME]
+
+
+def test_corrupt_file_loads_as_an_older_state_and_never_as_a_different_one(tmp_path):
+    original = FIXTURE_PATH.read_bytes()
+    offsets = [offset for offset, value in enumerate(original) if value]
+    generator = random.Random(1)
+    empty_count = 0
+    for offset in generator.sample(offsets, 150):
+        corrupt = bytearray(original)
+        corrupt[offset] ^= 1 << generator.randrange(8)
+        (tmp_path / LOG_FILE_NAME).write_bytes(corrupt)
+        try:
+            acceptor, entries = load_state(tmp_path)
+        except ConfigurationError:  # For example, the format version changed.
+            continue
+        assert acceptor in (ACCEPTOR, AcceptorState())
+        assert entries == [FIRST, SECOND][: len(entries)]
+        empty_count += not entries
+    assert empty_count > 75
+
+
+def test_metadata_is_converted_to_json_values():
+    metadata = {"step": np.int64(3), "loss": float("nan"), "shape": (1, 2), 7: np.ones(2)}
+    expected = {"step": 3, "loss": None, "shape": [1, 2], "7": [1.0, 1.0]}
+    assert normalize_metadata(metadata) == expected
+
+
+@pytest.mark.parametrize("metadata", [["a"], {"a": object()}, {"a": 1 << 70}, {"a": "\ud800"}])
+def test_metadata_that_is_not_json_is_refused(metadata):
+    with pytest.raises(InvalidMetadataError):
+        normalize_metadata(metadata)
+
+
+def test_metadata_size_and_depth_are_limited():
+    with pytest.raises(LimitExceededError, match=str(MAX_METADATA_BYTES)):
+        normalize_metadata({"text": "x" * MAX_METADATA_BYTES})
+    nested: dict = {}
+    for _ in range(40):
+        nested = {"child": nested}
+    with pytest.raises(LimitExceededError, match="nested"):
+        normalize_metadata(nested)
+    nested["cycle"] = nested
+    with pytest.raises(InvalidMetadataError):
+        normalize_metadata(nested)
+
+
+@pytest.mark.parametrize("request_id", ["", "x" * 257, "line\nbreak", 7])
+def test_invalid_request_id_is_refused(request_id):
+    with pytest.raises(InvalidMetadataError, match="request_id"):
+        validate_request_id(request_id)
