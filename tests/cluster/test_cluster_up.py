@@ -1,0 +1,71 @@
+import json
+import os
+import re
+import signal
+import subprocess
+import urllib.request
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import weightcast
+from tests.support.cluster import find_marked_processes, list_cluster_directories, wait_until
+from weightcast.cluster.local import WEIGHTCAST_COMMAND
+from weightcast.cluster.network import LoopbackNetwork
+from weightcast.config import KIB, MIB
+from weightcast.errors import ConfigurationError
+
+
+def test_printed_settings_publish_and_generate_until_sigterm(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    ip_address = LoopbackNetwork().local_host.ip_address
+    command = [*WEIGHTCAST_COMMAND, "cluster", "up", "--agent-count=1", "--workers-per-agent=2"]
+    command += ["--json", f"--ip-address={ip_address}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as launcher:
+        try:
+            description = json.loads(launcher.stdout.readline())
+            variables = description["environment"]
+            for name, value in variables.items():
+                monkeypatch.setenv(name, value)
+            with weightcast.Publisher() as publisher:
+                published = publisher.publish({"weight": np.arange(1000)})
+            request = urllib.request.Request(
+                variables["WEIGHTCAST_GATEWAY_URL"] + "/v1/completions",
+                data=json.dumps({"prompt": "hello", "max_tokens": 4}).encode(),
+                headers={"Authorization": f"Bearer {variables['WEIGHTCAST_API_KEY']}"},
+            )
+            opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            # No wait: a request that follows the first publish at once must succeed.
+            assert json.load(opener.open(request))["weight_digest"] == published.digest
+            directories = list_cluster_directories(f"TMPDIR={tmp_path}")
+            os.kill(description["processes"][-1]["pid"], signal.SIGSTOP)
+        finally:
+            launcher.terminate()
+    assert len(description["processes"]) == 3 + 1 + 2 + 1
+    assert launcher.returncode == 0
+    wait_until(lambda: not find_marked_processes(f"TMPDIR={tmp_path}"))
+    assert directories and not any(directory.exists() for directory in directories)
+
+
+def test_start_failure_shows_the_process_and_its_message(start_cluster):
+    with pytest.raises(ConfigurationError, match=r"(?s)agent0-worker0 exited.*no-such-engine"):
+        start_cluster(origin_count=1, agent_count=1, worker_arguments=["--engine=no-such-engine"])
+
+
+def measure_pss_bytes(pids: list[int]) -> int:
+    """Return the processes' proportional set size without shared memory, which holds weights."""
+    text = "".join(Path(f"/proc/{pid}/smaps_rollup").read_text() for pid in pids)
+    return sum(int(size) for size in re.findall(r"Pss_(?:Anon|File): +(\d+) kB", text)) * KIB
+
+
+def test_idle_agent_and_worker_take_under_100_mib_besides_weights(start_cluster):
+    cluster = start_cluster(origin_count=1, agent_count=1)
+    weights = np.zeros(MIB, np.uint16)
+    with weightcast.Publisher() as publisher:
+        for index in range(3):  # The deltas make the agent load the codec.
+            weights[index::100] += 1
+            publisher.publish({"weight": weights})
+    wait_until(lambda: "activated version=3" in cluster.agents[0].read_log())
+    cluster.wait_until_serving()
+    assert 0 < measure_pss_bytes([cluster.agents[0].pid, cluster.workers[0].pid]) < 100 * MIB
