@@ -7,6 +7,7 @@ from pathlib import Path
 from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.host import Host
 from weightcast.agent.log_follower import LogFollower
+from weightcast.agent.metrics import report_metrics
 from weightcast.agent.updater import Updater
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
@@ -55,6 +56,9 @@ async def serve_agent(
                     updater.set_sources,
                     updater.retention.set_plan,
                     updater.retention.get_failed_reload_versions,
+                )
+                server.http_routes["/metrics"] = lambda: report_metrics(
+                    origins, node, host, follower, updater.retention
                 )
                 logger.info("agent started: address=%s zone=%r", advertised_address, zone)
                 await run_until_stopped(

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
@@ -40,6 +41,8 @@ class RetentionController:
     def __init__(
         self, host: EvictingHost, reload_version: Callable[[int], Awaitable[None]]
     ) -> None:
+        self.urgent_eviction_counts: Counter[str] = Counter()  # By EvictionCost.
+        self.reload_counts: Counter[str] = Counter()  # By outcome.
         self._host = host
         self._reload_version = reload_version
         self._plan = RetentionPlan()
@@ -87,6 +90,7 @@ class RetentionController:
                 await asyncio.wait(finishing)  # The version is gone and its slot is about to be.
             elif candidates := rank_eviction_candidates(state, self._plan):
                 cost, resident = candidates[0]
+                self.urgent_eviction_counts[cost.name.lower()] += 1
                 logger.log(
                     logging.WARNING if cost >= EvictionCost.ABORT else logging.DEBUG,
                     "evicting at once: version=%d pin_count=%d cost=%s",
@@ -139,6 +143,8 @@ class RetentionController:
         logger.info("reloading from the archive: version=%d", version)
         try:
             await self._reload_version(version)
+            self.reload_counts["succeeded"] += 1
         except (WeightcastError, OSError) as error:
+            self.reload_counts["failed"] += 1
             logger.warning("reload failed: version=%d error=%r", version, str(error))
             self._reload_retry_times[version] = time.monotonic() + RELOAD_RETRY_SECONDS

@@ -7,12 +7,13 @@ that selected it (its followers).
 import asyncio
 import logging
 import time
-from collections import Counter, deque
+from collections import Counter, OrderedDict
+from collections.abc import Iterable
 from typing import NamedTuple, Protocol
 
 from weightcast.broadcast.topology import Topology
 from weightcast.config import ClusterConfig, parse_address
-from weightcast.errors import LimitExceededError
+from weightcast.errors import LimitExceededError, WeightcastError
 from weightcast.fleet.messages import (
     Heartbeat,
     HostAssignment,
@@ -30,17 +31,24 @@ from weightcast.log.entry import ClusterSettings, LogEntry
 from weightcast.origin.session_service import SessionService
 from weightcast.runtime import wait_for_event
 from weightcast.transport.connection import Connection
-from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.persistent import (
+    MAX_REDIAL_DELAY_SECONDS,
+    OriginConnections,
+    PersistentConnection,
+)
 from weightcast.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
 SWEEP_INTERVAL_SECONDS = 0.25
-SETTLE_SWEEP_COUNT = 8  # Longer than the longest redial delay.
-MAX_SETTLED_GROWTH = 1.1
+SETTLE_INTERVAL_SECONDS = MAX_REDIAL_DELAY_SECONDS
+MIN_SETTLED_SHARE = 0.98
+MAX_SETTLE_SECONDS = 30.0
 MIN_PLANNING_GAP_SECONDS = 0.01
 MAX_PLANNING_CPU_SHARE = 0.1
-PUSH_GAP_SECONDS = 0.005
+MIN_PUSH_GAP_SECONDS = 0.005
+MAX_PUSH_CPU_SHARE = 0.25  # While many hosts join, one push then covers several changes.
+PUSH_BATCH_COUNT = 256
 VERSION_REQUEST_LIFETIME_SECONDS = 3.0
 MAX_REQUESTED_VERSION_COUNT = 1024
 MAX_WAIT_SECONDS = 1.0
@@ -70,12 +78,14 @@ class FleetService:
         log_service: LogState,
     ) -> None:
         self.roster = Roster()
+        self.departure_counts: Counter[str] = Counter()  # By reason.
         self._log = log_service
+        self._other_origins = [peer for peer in peers if peer.address != address]
         self._topology = Topology(config.origins)
         self._planner = RetentionPlanner()
         self._links: dict[str, _HostLink] = {}
         self._addresses: dict[Connection, str] = {}
-        self._push_addresses: set[str] = set()
+        self._push_addresses: OrderedDict[str, None] = OrderedDict()  # A queue without repeats.
         self._request_deadlines: dict[int, float] = {}
         self._unplaceable_versions: frozenset[int] = frozenset()
         # Counts sweeps, so that hosts do not appear silent after this process was paused.
@@ -87,7 +97,7 @@ class FleetService:
         self._roster_changed = asyncio.Event()
         self.sessions = SessionService(
             router,
-            [peer for peer in peers if peer.address != address],
+            self._other_origins,
             lambda: log_service.settings,
             self._is_planning_due.set,
         )
@@ -99,6 +109,7 @@ class FleetService:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.sessions.run())
+            tasks.create_task(self._settle_roster())
             tasks.create_task(self._sweep_forever())
             tasks.create_task(self._plan_forever())
             tasks.create_task(self._push_forever())
@@ -148,6 +159,7 @@ class FleetService:
 
     def _remove_host(self, address: str, reason: str) -> None:
         logger.info("host left: address=%s reason=%s", address, reason)
+        self.departure_counts[reason] += 1
         del self._links[address]
         self.roster.remove_host(address)
         self._planner.remove_host(address)
@@ -155,9 +167,11 @@ class FleetService:
         self._is_planning_due.set()
         self._roster_changed.set()
 
-    def _schedule_pushes(self, addresses: set[str] | list[str]) -> None:
-        self._push_addresses.update(addresses)
-        self._is_push_due.set()
+    def _schedule_pushes(self, addresses: Iterable[str]) -> None:
+        for address in addresses:
+            if (link := self._links.get(address)) is not None and link.selection_id:
+                self._push_addresses[address] = None
+                self._is_push_due.set()
 
     async def _read_roster(self, _: Connection, message: ReadRoster) -> RosterUpdate:
         if message.cursor == self.roster.cursor:
@@ -186,7 +200,6 @@ class FleetService:
         return VersionPlacement(version not in self._unplaceable_versions)
 
     async def _sweep_forever(self) -> None:
-        host_counts: deque[int] = deque(maxlen=SETTLE_SWEEP_COUNT)
         while True:
             await asyncio.sleep(SWEEP_INTERVAL_SECONDS)
             self._clock_seconds += SWEEP_INTERVAL_SECONDS
@@ -197,11 +210,19 @@ class FleetService:
                     del self._request_deadlines[version]
                     self._is_planning_due.set()
             self.sessions.expire_sessions()
-            host_counts.append(len(self._links))
-            if not self._has_roster_settled and len(host_counts) == SETTLE_SWEEP_COUNT:
-                earlier_count = host_counts[SETTLE_SWEEP_COUNT // 2]
-                self._has_roster_settled = host_counts[-1] <= MAX_SETTLED_GROWTH * earlier_count
-                self._is_planning_due.set()
+
+    async def _settle_roster(self) -> None:
+        """Wait until hosts stop arriving, and this roster is as large as the other origins'."""
+        await asyncio.sleep(SETTLE_INTERVAL_SECONDS)
+        while self._clock_seconds < MAX_SETTLE_SECONDS:
+            host_counts = [len(self._links)]
+            await asyncio.sleep(SETTLE_INTERVAL_SECONDS)
+            is_growing = MIN_SETTLED_SHARE * len(self._links) > host_counts[0]
+            host_counts += await asyncio.gather(*map(_read_host_count, self._other_origins))
+            if not is_growing and len(self._links) >= MIN_SETTLED_SHARE * max(host_counts):
+                break
+        self._has_roster_settled = True
+        self._is_planning_due.set()
 
     async def _plan_forever(self) -> None:
         while await self._is_planning_due.wait():
@@ -224,11 +245,24 @@ class FleetService:
 
     async def _push_forever(self) -> None:
         while await self._is_push_due.wait():
-            self._is_push_due.clear()
-            addresses, self._push_addresses = self._push_addresses, set()
-            for address in addresses:
+            start_seconds = time.thread_time()
+            for _ in range(min(PUSH_BATCH_COUNT, len(self._push_addresses))):
+                address = self._push_addresses.popitem(last=False)[0]
                 link = self._links.get(address)
                 if link is not None and link.selection_id:
                     sources = self._topology.get_sources(address)
                     link.connection.send(HostAssignment(sources, self._planner.get_plan(address)))
-            await asyncio.sleep(PUSH_GAP_SECONDS)
+            if not self._push_addresses:
+                self._is_push_due.clear()
+            cpu_seconds = time.thread_time() - start_seconds
+            await asyncio.sleep(max(MIN_PUSH_GAP_SECONDS, cpu_seconds / MAX_PUSH_CPU_SHARE))
+
+
+async def _read_host_count(origin: PersistentConnection) -> int:
+    try:
+        summary = await origin.call(
+            ReadRosterSummary(), RosterSummary, timeout_seconds=MAX_WAIT_SECONDS
+        )
+    except WeightcastError:
+        return 0
+    return summary.host_count

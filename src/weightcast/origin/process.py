@@ -12,6 +12,7 @@ from weightcast.log.entry import get_version
 from weightcast.origin.content_service import ContentService
 from weightcast.origin.fleet_service import FleetService
 from weightcast.origin.log_service import LogService
+from weightcast.origin.metrics import report_metrics
 from weightcast.runtime import lock_directory, run_until_stopped
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
@@ -64,6 +65,9 @@ async def serve_origin(
         )
         fleet_service = FleetService(config, address, router, peers, log_service)
         server.http_routes["/health"] = lambda: report_health(log_service, content_service)
+        server.http_routes["/metrics"] = lambda: report_metrics(
+            log_service, content_service, fleet_service
+        )
         await stack.enter_async_context(server)
         logger.info("origin started: address=%s data_directory=%s", address, data_directory)
         await run_until_stopped(stop, log_service.run(), content_service.run(), fleet_service.run())

@@ -1,0 +1,33 @@
+"""An origin's `/metrics`. Every origin reports the whole fleet, so aggregate those with `max`."""
+
+from weightcast.fleet.status import summarize_totals
+from weightcast.log.entry import get_version
+from weightcast.origin.content_service import ContentService
+from weightcast.origin.fleet_service import FleetService
+from weightcast.origin.log_service import LogService
+from weightcast.transport.metrics import METRICS_CONTENT_TYPE, Metric, format_metrics
+from weightcast.transport.server import HttpResponse
+
+
+def report_metrics(log: LogService, content: ContentService, fleet: FleetService) -> HttpResponse:
+    head_version, archive = get_version(log.head), content.get_state()
+    totals = summarize_totals(list(fleet.roster.reports.values()), head_version)
+    metrics = [
+        Metric("active", "1 once the log replica has recovered.", int(log.is_active)),
+        Metric("head_version", "Newest committed version.", head_version),
+        Metric("publisher_epoch", "Epoch of the newest publisher.", log.highest_epoch),
+        Metric("leases", "Lag leases granted to hosts.", log.lease_count),
+        Metric("archive_bytes", "Size of the archive.", archive.used_bytes),
+        Metric("archive_limit_bytes", "Limit on the archive.", archive.limit_bytes),
+        Metric("archive_first_version", "Oldest archived version.", archive.first_kept_version),
+        Metric("archive_missing_versions", "Versions to refill.", archive.missing_version_count),
+        Metric("sessions", "Open sessions.", sum(fleet.sessions.get_open_counts().values())),
+        Metric("departures_total", "Hosts that left the roster.", fleet.departure_counts, "reason"),
+        Metric("fleet_hosts", "Hosts in the roster.", totals.host_count),
+        Metric("fleet_refusing_hosts", "Hosts that refuse.", totals.refusing_host_counts, "code"),
+        Metric("fleet_workers", "Workers on those hosts.", totals.worker_count),
+        Metric("fleet_max_lag_versions", "Lag of the slowest host.", totals.max_lag),
+        Metric("fleet_active_requests", "Generations in flight.", totals.active_count),
+        Metric("fleet_resident_bytes", "Size of all hosts' slots.", totals.resident_bytes),
+    ]
+    return HttpResponse(200, METRICS_CONTENT_TYPE, format_metrics("weightcast_origin", metrics))
