@@ -179,6 +179,7 @@ def measure_capacity(arguments: argparse.Namespace) -> dict[str, float]:
         agent_count=min(arguments.host_count, arguments.worker_count),
         workers_per_agent=0,
         gateway_count=arguments.gateway_count,
+        log_directory=arguments.log_directory,
     )
     with LocalCluster(spec) as cluster, ExitStack() as stack:
         config, model_directory = cluster.config, cluster.disk_directory / "model"
@@ -239,6 +240,7 @@ def main() -> int:
     parser.add_argument("--direct", action="store_true", help="bypass the gateways")
     parser.add_argument("--warmup-seconds", type=float, default=4.0)
     parser.add_argument("--duration-seconds", type=float, default=8.0)
+    parser.add_argument("--log-directory", type=Path, help="keeps the servers' logs")
     figures = measure_capacity(parser.parse_args())
     print(json.dumps({name: round(value, 2) for name, value in figures.items()}))
     return 1 if figures["error_count"] else 0
