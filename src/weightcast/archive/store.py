@@ -115,7 +115,7 @@ class ArchiveStore:
         return writer
 
     async def remove_packs(self, update_ids: Iterable[str]) -> None:
-        """The packs leave the catalog before the first suspension, so no entry can then name one."""
+        """The packs leave the catalog before the first suspension, so no accept relies on one."""
         removed = {update_id: self.packs.pop(update_id) for update_id in update_ids}
         self._release_space(sum(pack.size for pack in removed.values()))
         # Renamed at once, so that a new writer of the same upload cannot lose its file below.

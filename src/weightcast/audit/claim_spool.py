@@ -1,0 +1,90 @@
+"""Groups an audit file's claims by version on disk, so that memory stays at 16 bytes per record."""
+
+import gzip
+import io
+import json
+import os
+import sys
+import tempfile
+import zlib
+from array import array
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import BinaryIO, cast
+
+import msgspec
+
+from weightcast.audit.records import (
+    Claim,
+    InconsistentRecordError,
+    InvalidRecordError,
+    parse_record,
+)
+from weightcast.audit.report import AuditReport, Finding, Outcome
+from weightcast.config import MIB
+
+MAX_LINE_LENGTH = 256 * MIB
+MAX_BATCH_CLAIM_COUNT = 256
+
+
+def read_lines(path: Path) -> Iterator[str]:
+    """Yield the lines of `path`, which may be `-` for standard input or end in `.gz`."""
+    with ExitStack() as stack:
+        file = sys.stdin.buffer if str(path) == "-" else stack.enter_context(path.open("rb"))
+        if path.suffix == ".gz":
+            file = cast(BinaryIO, stack.enter_context(gzip.GzipFile(fileobj=file)))
+        try:
+            encoding = json.detect_encoding(cast(io.BufferedReader, file).peek(4)[:4])
+            # An undecodable byte becomes a surrogate, which invalidates its own line only.
+            text = io.TextIOWrapper(file, encoding, errors="surrogateescape")
+            while line := text.readline(MAX_LINE_LENGTH):
+                yield line
+        except (UnicodeError, EOFError, gzip.BadGzipFile, zlib.error) as error:
+            raise InvalidRecordError(f"cannot read {path}: {error}") from error
+
+
+class ClaimSpool:
+    def __init__(self, directory: Path | None) -> None:
+        self.token_counts: Counter[int] = Counter()  # To recompute, by version.
+        self.engine_names: set[str] = set()
+        self._file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115  Closed by `close`.
+        self._ranges: dict[int, array[int]] = defaultdict(lambda: array("Q"))  # Offset, size, ...
+        self._size = 0
+
+    def close(self) -> None:
+        self._file.close()
+
+    def add_line(self, line: str, line_number: int, report: AuditReport) -> None:
+        """Store the line's claim, or add to `report` why it has none."""
+        if not (line := line.strip().removeprefix("\ufeff")):  # Concatenated files repeat the BOM.
+            return
+        try:
+            claim = parse_record(line, line_number)
+        except InconsistentRecordError as error:
+            return report.add_finding(Finding(line_number, None, Outcome.MISMATCHED, str(error)))
+        except InvalidRecordError as error:
+            return report.add_finding(Finding(line_number, None, Outcome.INVALID, str(error)))
+        if claim is None:
+            return report.add_finding(Finding(line_number, None, Outcome.SKIPPED))
+        size = self._file.write(msgspec.json.encode(claim))
+        self._ranges[claim.version].extend((self._size, size))
+        self._size += size
+        self.token_counts[claim.version] += claim.request.max_tokens
+        self.engine_names.add(str(claim.engine_parameters.get("engine"))[:64])
+
+    def read_batches(self, version: int, batch_token_count: int) -> Iterator[list[Claim]]:
+        self._file.flush()
+        decoder = msgspec.json.Decoder(Claim)
+        ranges = iter(self._ranges[version])
+        batch: list[Claim] = []
+        token_count = 0
+        for offset, size in zip(ranges, ranges, strict=True):
+            batch.append(decoder.decode(os.pread(self._file.fileno(), size, offset)))
+            token_count += batch[-1].request.max_tokens
+            if token_count >= batch_token_count or len(batch) >= MAX_BATCH_CLAIM_COUNT:
+                yield batch
+                batch, token_count = [], 0
+        if batch:
+            yield batch

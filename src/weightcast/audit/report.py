@@ -1,0 +1,66 @@
+"""The result of an audit."""
+
+from enum import StrEnum
+
+import msgspec
+
+MAX_REPORTED_FINDING_COUNT = 20  # Of each outcome; the counts cover all.
+
+MISMATCH_EXIT_STATUS = 1
+INVALID_EXIT_STATUS = 2
+UNAVAILABLE_EXIT_STATUS = 3
+
+
+class Outcome(StrEnum):
+    VERIFIED = "verified"
+    MISMATCHED = "mismatched"  # It differs from the version that it claims.
+    UNAVAILABLE = "unavailable"  # The weights of its version are no longer archived.
+    INVALID = "invalid"  # The line is not a record, or its engine cannot run here.
+    SKIPPED = "skipped"  # A refusal or an abort: there is no output.
+
+
+class Finding(msgspec.Struct, frozen=True):
+    line_number: int
+    version: int | None
+    outcome: Outcome
+    message: str = ""
+
+
+class AuditReport(msgspec.Struct):
+    verified_count: int = 0
+    mismatched_count: int = 0
+    unavailable_count: int = 0
+    invalid_count: int = 0
+    skipped_count: int = 0
+    verified_token_count: int = 0
+    version_count: int = 0
+    unavailable_versions: list[int] = []
+    findings: list[Finding] = []
+
+    @property
+    def exit_status(self) -> int:
+        if self.mismatched_count:
+            return MISMATCH_EXIT_STATUS
+        if self.invalid_count:
+            return INVALID_EXIT_STATUS
+        return UNAVAILABLE_EXIT_STATUS if self.unavailable_count else 0
+
+    def add_finding(self, finding: Finding) -> None:
+        count = getattr(self, f"{finding.outcome}_count") + 1
+        setattr(self, f"{finding.outcome}_count", count)
+        is_problem = finding.outcome in (Outcome.MISMATCHED, Outcome.INVALID)
+        if is_problem and count <= MAX_REPORTED_FINDING_COUNT:
+            self.findings.append(finding)
+
+    def format_summary(self) -> str:
+        summary = (
+            f"{self.verified_count:,} verified ({self.verified_token_count:,} tokens, "
+            f"{self.version_count:,} versions), {self.mismatched_count:,} mismatched"
+        )
+        for count, description in (
+            (self.unavailable_count, "no longer archived"),
+            (self.invalid_count, "invalid"),
+            (self.skipped_count, "skipped (refused or aborted)"),
+        ):
+            summary += f", {count:,} {description}" if count else ""
+        return summary

@@ -1,0 +1,71 @@
+"""`weightcast audit`"""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from weightcast.cli.options import JsonOption, OriginsOption
+from weightcast.cli.progress import run_with_progress
+from weightcast.errors import WeightcastError
+
+
+def run_audit(
+    file: Annotated[
+        Path,
+        typer.Argument(help='JSON Lines of {"request": ..., "response": ...}; .gz or - for stdin.'),
+    ],
+    process_count: Annotated[
+        int | None, typer.Option(min=1, max=1024, help="Default: up to one per core.")
+    ] = None,
+    logprob_tolerance: Annotated[
+        float, typer.Option(min=0, max=1e6, help="The largest accepted difference in a logprob.")
+    ] = 1e-4,
+    scratch_directory: Annotated[
+        Path | None,
+        typer.Option(
+            exists=True,
+            file_okay=False,
+            help="Holds one version at a time. Default: /dev/shm if it has space, else $TMPDIR.",
+        ),
+    ] = None,
+    json_output: JsonOption = False,
+    origins: OriginsOption = None,
+) -> None:
+    """Recompute recorded outputs from the archived weights of the versions that they claim.
+
+    Exit status: 1 if an output differs, else 2 if a record or the cluster cannot be read, else 3
+    if some version's weights are no longer archived.
+    """
+    import msgspec
+
+    from weightcast.audit.auditor import audit_file
+    from weightcast.audit.report import INVALID_EXIT_STATUS
+    from weightcast.cli.main import describe_error
+    from weightcast.config import load_config
+
+    try:
+        report = run_with_progress(
+            "Auditing",
+            lambda on_progress: audit_file(
+                file,
+                load_config(origins),
+                process_count=process_count,
+                logprob_tolerance=logprob_tolerance,
+                scratch_directory=scratch_directory,
+                on_progress=on_progress,
+            ),
+        )
+    except (WeightcastError, OSError) as error:  # Status 1 would report a wrong output.
+        print(f"weightcast audit: error: {describe_error(error)}", file=sys.stderr)
+        raise typer.Exit(INVALID_EXIT_STATUS) from error
+    for finding in report.findings:
+        version = "" if finding.version is None else f" (version {finding.version})"
+        location = f"{file}:{finding.line_number}"
+        print(f"{location}: {finding.outcome}{version}: {finding.message}", file=sys.stderr)
+    if report.unavailable_versions:
+        versions = ", ".join(map(str, report.unavailable_versions))
+        print(f"the weights of these versions are no longer archived: {versions}", file=sys.stderr)
+    print(msgspec.json.encode(report).decode() if json_output else report.format_summary())
+    raise typer.Exit(report.exit_status)

@@ -1,0 +1,50 @@
+"""`weightcast fetch`"""
+
+import json
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from weightcast.cli.options import JsonOption, OriginsOption
+from weightcast.cli.progress import run_with_progress
+from weightcast.errors import ConfigurationError
+
+
+def parse_version(text: str) -> int | None:
+    if text == "latest":
+        return None
+    if not (text.isdecimal() and len(text) < 19):
+        raise ConfigurationError(f"VERSION={text!r} is neither a version number nor 'latest'")
+    return int(text)
+
+
+def run_fetch(
+    version: Annotated[str, typer.Argument(help="A version number, or 'latest'.")],
+    output_directory: Annotated[Path, typer.Argument(help="Created if missing; must be empty.")],
+    overwrite: Annotated[
+        bool,
+        typer.Option("--overwrite", help="Accept a non-empty directory; replace same-named files."),
+    ] = False,
+    json_output: JsonOption = False,
+    origins: OriginsOption = None,
+) -> None:
+    """Write a verified copy of a version's files."""
+    from weightcast.archive.fetch import fetch_version
+    from weightcast.config import load_config
+
+    config, number = load_config(origins), parse_version(version)
+    entry, manifest = run_with_progress(
+        "Fetching",
+        lambda on_progress: fetch_version(
+            config, number, output_directory, overwrite=overwrite, on_progress=on_progress
+        ),
+    )
+    if json_output:
+        files = [file.name for file in manifest.files]
+        print(json.dumps({"version": entry.version, "digest": entry.digest, "files": files}))
+    else:
+        print(
+            f"fetched version {entry.version} ({manifest.total_size:,} bytes), "
+            f"digest {entry.digest}"
+        )
