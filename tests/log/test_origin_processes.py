@@ -167,3 +167,13 @@ def test_configuration_errors_name_their_cause(start_origins, tmp_path):
         assert_fails(cluster, arguments, message)
     origin.kill()
     assert_fails(cluster, ["versions", "--timeout-seconds", "1"], "Connection refused")
+
+
+def test_terminated_agent_releases_its_lease(start_cluster):
+    cluster = start_cluster(
+        agent_count=1, gateway_count=0, init_arguments=["--lease-seconds", "3600"]
+    )
+    publish_step(1)
+    cluster.wait_until_serving()
+    assert cluster.agents[0].terminate() == 0
+    assert [publish_step(step)["version"] for step in range(2, 6)] == [2, 3, 4, 5]

@@ -5,11 +5,8 @@ one-way partitions), disk (late fsync, rollback, erasure) and clocks (offset and
 stop after FAULT_SECONDS, and the cluster must then publish and admit again.
 """
 
-import heapq
-import itertools
-import random
 from collections import Counter, deque
-from collections.abc import Callable, Generator
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -17,6 +14,7 @@ from msgspec.structs import replace
 
 from tests.support.log_model_checker import InvariantViolationError
 from tests.support.log_scenarios import create_entry
+from tests.support.log_scheduler import Actor, Scheduler, Script
 from weightcast.config import MAX_VERSION_LAG
 from weightcast.errors import (
     HeadChangedError,
@@ -32,25 +30,15 @@ from weightcast.log.lease_holder import LeaseHolder
 from weightcast.log.messages import AcceptorState
 from weightcast.log.recovery import Recovery, catch_up, resolve_next_version
 from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
-from weightcast.log.rounds import Backoff, Quorum, Round
+from weightcast.log.rounds import Quorum
 
 LEASE_SECONDS = 2.0
 FAULT_SECONDS = 20.0
 MAX_HEALING_SECONDS = 30.0
-ROUND_TIMEOUT_SECONDS = 0.15
 HOST_COUNT = 3
 
-# It yields a Round, a Backoff, or a number of seconds to sleep.
-Script = Generator[Round | Backoff | float, Any, Any]
 Disk = tuple[AcceptorState, tuple[LogEntry, ...]]
 EMPTY_DISK: Disk = (AcceptorState(), ())
-
-
-@dataclass
-class Actor:
-    name: str
-    script: Script
-    is_stopped: bool = False
 
 
 @dataclass
@@ -73,13 +61,12 @@ class Host:
     is_stuck: bool = False  # It stays connected but never activates another version.
 
 
-class Simulation:
+class Simulation(Scheduler):
     def __init__(self, seed: int, origin_count: int, has_stuck_host: bool = False) -> None:
+        super().__init__(seed)
         self.seed = seed
-        self.random = random.Random(seed)
         self.settings = ClusterSettings("cluster", LEASE_SECONDS, 900.0, origin_count)
         self.quorum = Quorum(self.settings)
-        self.now_seconds = 0.0
         self.counts: Counter[str] = Counter()
         self.origins = [Origin() for _ in range(origin_count)]
         self.hosts = [Host(self._create_clock()) for _ in range(HOST_COUNT)]
@@ -89,10 +76,7 @@ class Simulation:
         self._epochs: set[int] = set()
         self._request_ids: list[str] = []
         self._publishers: list[Actor] = []
-        self._cut_links: set[tuple[str, str]] = set()
         self._loss_probability = self.random.choice([0.0, 0.02, 0.1])
-        self._events: list[tuple[float, int, Callable[[], None]]] = []
-        self._identifiers = itertools.count()
         self._history: deque[str] = deque(maxlen=60)
 
     def run(self) -> Counter[str]:
@@ -101,9 +85,8 @@ class Simulation:
             self._start_origin(index)
         self._spawn("operator", self._run_operator())
         while not self.counts["finished"]:
-            self.now_seconds, _, callback = heapq.heappop(self._events)
             try:
-                callback()
+                self._run_next_event()
             except ProtocolError as error:
                 self._require(False, str(error))
             self._require(
@@ -202,6 +185,31 @@ class Simulation:
                 resolution = resolve_next_version(replica, self.quorum, proposer_id)
                 yield from self._limit_time(resolution, 2.0)
             self._observe_chosen(replica.head)
+
+    def _send_request(self, sender: str, index: int, request: Any, on_reply: Callable) -> None:
+        origin, receiver = self.origins[index], f"origin{index}"
+
+        def handle_request() -> None:
+            replica = origin.replica
+            if replica is None:
+                return
+            try:
+                reply = replica.handle_request(request)
+            except NotReadyError:
+                return
+
+            def reply_after_fsync() -> None:
+                if origin.replica is replica:
+                    self._save_replica(origin)
+                    self._transmit(receiver, sender, lambda: on_reply(reply))
+
+            if isinstance(request, DURABLE_REQUEST_TYPES):
+                self._observe_chosen(replica.head)
+                self._schedule(self._draw_delay(), reply_after_fsync)
+            else:
+                self._transmit(receiver, sender, lambda: on_reply(reply))
+
+        self._transmit(sender, receiver, handle_request)
 
     def _save_replica(self, origin: Origin) -> None:
         disk = (origin.replica.acceptor, tuple(origin.replica.entries))
@@ -361,96 +369,3 @@ class Simulation:
 
     def _record(self, event: str) -> None:
         self._history.append(f"{self.now_seconds:8.4f} {event}")
-
-    # The scheduler, the network and the clocks.
-
-    def _spawn(self, name: str, script: Script) -> Actor:
-        actor = Actor(name, script)
-        self._schedule(0.0, lambda: self._resume(actor, None))
-        return actor
-
-    def _resume(self, actor: Actor, value: Any) -> None:
-        if actor.is_stopped:
-            return
-        try:
-            action = actor.script.send(value)
-        except StopIteration:
-            return
-        if isinstance(action, Round):
-            self._start_round(actor, action)
-        else:
-            seconds = self.random.uniform(0, 0.1) if isinstance(action, Backoff) else action
-            self._schedule(seconds, lambda: self._resume(actor, None))
-
-    def _start_round(self, actor: Actor, action: Round) -> None:
-        replies: dict[int, Any] = {}
-        is_open = True
-
-        def end_round() -> None:
-            nonlocal is_open
-            if is_open:
-                is_open = False
-                self._resume(actor, dict(replies))
-
-        def receive_reply(index: int, reply: Any) -> None:
-            replies.setdefault(index, reply)
-            if is_open and (len(replies) == len(action.targets) or action.is_complete(replies)):
-                self._schedule(self.random.choice([0.0, 0.0, 0.002]), end_round)
-
-        for index in action.targets:
-            self._send_request(
-                actor.name, index, action.request, lambda r, i=index: receive_reply(i, r)
-            )
-        self._schedule(ROUND_TIMEOUT_SECONDS if action.targets else 0.0, end_round)
-
-    def _send_request(self, sender: str, index: int, request: Any, on_reply: Callable) -> None:
-        origin, receiver = self.origins[index], f"origin{index}"
-
-        def handle_request() -> None:
-            replica = origin.replica
-            if replica is None:
-                return
-            try:
-                reply = replica.handle_request(request)
-            except NotReadyError:
-                return
-
-            def reply_after_fsync() -> None:
-                if origin.replica is replica:
-                    self._save_replica(origin)
-                    self._transmit(receiver, sender, lambda: on_reply(reply))
-
-            if isinstance(request, DURABLE_REQUEST_TYPES):
-                self._observe_chosen(replica.head)
-                self._schedule(self._draw_delay(), reply_after_fsync)
-            else:
-                self._transmit(receiver, sender, lambda: on_reply(reply))
-
-        self._transmit(sender, receiver, handle_request)
-
-    def _transmit(self, sender: str, receiver: str, deliver: Callable[[], None]) -> None:
-        draw = self.random.random()
-        if (sender, receiver) not in self._cut_links and draw >= self._loss_probability:
-            for _ in range(2 if draw > 0.98 else 1):
-                self._schedule(self._draw_delay(), deliver)
-
-    def _limit_time(self, script: Script, timeout_seconds: float) -> Script:
-        """Abandon `script` after `timeout_seconds`, as the driver does, and return None."""
-        deadline_seconds, value = self.now_seconds + timeout_seconds, None
-        try:
-            while self.now_seconds < deadline_seconds:
-                value = yield script.send(value)
-        except StopIteration as stop:
-            return stop.value
-        return None
-
-    def _draw_delay(self) -> float:
-        return min(0.001 * self.random.paretovariate(1.0), 2.0)
-
-    def _create_clock(self) -> Callable[[], float]:
-        offset_seconds, rate = self.random.uniform(1, 1000), self.random.uniform(0.995, 1.005)
-        return lambda: offset_seconds + rate * self.now_seconds
-
-    def _schedule(self, delay_seconds: float, callback: Callable[[], None]) -> None:
-        event = (self.now_seconds + delay_seconds, next(self._identifiers), callback)
-        heapq.heappush(self._events, event)
