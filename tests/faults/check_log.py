@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from tests.faults.history import (
     LEARNER_DIED,
+    LEARNER_HUNG,
     Completion,
     Entry,
     History,
@@ -20,7 +21,7 @@ from tests.faults.history import (
 from tests.faults.reference import Content
 
 # Any other error of `publish` promises that the attempt published nothing.
-UNKNOWN_OUTCOME_ERRORS = ("PublishOutcomeUnknownError", LEARNER_DIED)
+UNKNOWN_OUTCOME_ERRORS = ("PublishOutcomeUnknownError", LEARNER_DIED, LEARNER_HUNG)
 
 
 class Violation(NamedTuple):
@@ -89,6 +90,9 @@ def check_log(log: ObservedLog) -> Iterator[Violation]:
     yield from _check_real_time_order(log)
     yield from _check_entries(log)
     yield from _check_fencing(log)
+    for publish in log.publishes:
+        if publish.error == LEARNER_HUNG:
+            yield Violation("P2", "publish reported no outcome within its timeout", (publish,))
 
 
 def _check_agreement(log: ObservedLog) -> Iterator[Violation]:

@@ -15,6 +15,7 @@ ACTIVATION_LIMIT_SECONDS = 30.0
 MIN_THROUGHPUT_RATIO = 0.85
 THROUGHPUT_WINDOW_SECONDS = 1.0
 MIN_STEADY_WINDOW_COUNT = 10
+PLANNING_DELAY_SECONDS = 1.0  # The fleet learns of a released pin by heartbeat, not at once.
 
 
 def check_activation(
@@ -92,33 +93,52 @@ def check_throughput(throughput_ratio: float | None) -> Iterator[Violation]:
 def check_completion(history: History, timeline: FaultTimeline) -> Iterator[Violation]:
     """P8: a gateway aborts only past max_pin_seconds, or when the fleet may have had no slot."""
     setup = history.setup
-    completions = [c for c in history.get_records(Completion) if c.address in setup.gateways]
-    sessions = {session.session_id: session for session in history.get_records(Session)}
-    deletions = history.get_records(SessionDeletion)
-    deletion_starts = {deletion.session_id: deletion.start for deletion in reversed(deletions)}
-    deletion_ends = {d.session_id: d.end for d in deletions if d.is_acknowledged}
-    pins = [(c.version, c.start, c.end) for c in completions if c.labels]
-    pins += [
-        (s.version, s.start, deletion_ends.get(s.session_id, s.end + setup.max_pin_seconds))
-        for s in sessions.values()
-    ]
-    for completion in completions:
-        if completion.error_code not in ABORT_CODES or completion.is_resume_altered:
+    session_ids = {session.session_id for session in history.get_records(Session)}
+    deletions = reversed(history.get_records(SessionDeletion))
+    deletion_starts = {deletion.session_id: deletion.start for deletion in deletions}
+    pins = _list_pins(history)
+    for completion in history.get_records(Completion):
+        start, end, session_id = completion.start, completion.end, completion.session_id
+        if completion.address not in setup.gateways or completion.error_code not in ABORT_CODES:
             continue
-        if completion.session_id is not None and (
-            completion.session_id not in sessions
-            or deletion_starts.get(completion.session_id, math.inf) < completion.end
+        if session_id and (
+            session_id not in session_ids or deletion_starts.get(session_id, math.inf) < end
         ):
             continue
-        start, end = completion.start, completion.end
-        pin_seconds = end - (completion.pin_start or start)
+        if end - (completion.pin_start or start) > setup.max_pin_seconds - EXPIRY_MARGIN_SECONDS:
+            continue
         impairments = timeline.quorum_outages + timeline.get_process_faults(completion.address)
-        if pin_seconds > setup.max_pin_seconds - EXPIRY_MARGIN_SECONDS or overlaps(
-            impairments, start, end
-        ):
+        if overlaps(impairments, start, end):
             continue
-        version_count = len({version for version, first, last in pins if first <= end <= last})
+        version_count = _count_peak_versions(pins, end - PLANNING_DELAY_SECONDS, end)
         slot_count = timeline.count_healthy_hosts(start, end) * (setup.max_resident_versions - 2)
         if max(version_count, 1) <= slot_count:
             message = f"aborted although {version_count} pinned versions fit {slot_count} slots"
             yield Violation("P8", message, (completion,))
+
+
+def _list_pins(history: History) -> list[tuple[int, float, float]]:
+    """Return (version, start, end). A request that may have pinned an unknown one has its own."""
+    deletions = history.get_records(SessionDeletion)
+    deletion_ends = {d.session_id: d.end for d in deletions if d.is_acknowledged}
+    lifetime_seconds = history.setup.max_pin_seconds
+    pins = [
+        (s.version, s.start, deletion_ends.get(s.session_id, s.end + lifetime_seconds))
+        for s in history.get_records(Session)
+    ]
+    for index, completion in enumerate(history.get_records(Completion)):
+        if version := completion.version or completion.resumed_version:
+            pins.append((version, completion.start, completion.end))
+        elif completion.is_new_work and completion.error_code in ABORT_CODES:
+            pins.append((-index - 1, completion.start, completion.end))
+    return pins
+
+
+def _count_peak_versions(pins: list[tuple[int, float, float]], start: float, end: float) -> int:
+    """Return the most distinct versions that were pinned at one moment of [start, end]."""
+    pins = [pin for pin in pins if pin[1] <= end and start <= pin[2]]
+    moments = {max(start, first) for _, first, _ in pins}
+    return max(
+        (len({v for v, first, last in pins if first <= moment <= last}) for moment in moments),
+        default=0,
+    )

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from tests.faults.checker import Report, check_history
 from tests.faults.cluster import FaultCluster
-from tests.faults.history import Completion, Session, Setup, get_time
+from tests.faults.history import Completion, Fetch, LogRead, Session, Setup, get_time
 from tests.faults.injector import Injector, list_files
 from tests.faults.recorder import Recorder, wait_until
 from tests.faults.workload import LoadProfile
@@ -147,6 +147,8 @@ class Harness:
             log = log_path.read_text(errors="replace")
             if match := re.search(r"(.*\n)?Traceback .*\n( .*\n)*.*", log):
                 defects.append(f"{log_path.name} has a traceback:\n{match[0][-2500:]}")
+        commands = [*self.history.get_records(LogRead), *self.history.get_records(Fetch)]
+        defects += [command.detail for command in commands if "Traceback" in command.detail][:1]
         setup = self.history.setup
         limit_bytes = setup.max_resident_versions * (setup.model_bytes + HEADER_ALLOWANCE_BYTES)
         if self.peak_resident_bytes > limit_bytes:

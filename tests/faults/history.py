@@ -99,11 +99,14 @@ class Publish(msgspec.Struct, tag=True, kw_only=True):
     end: float = math.inf
     version: int | None = None
     digest: str | None = None
-    error: str | None = None  # The exception's class name, or LEARNER_DIED.
+    error: str | None = None  # The exception's class name, LEARNER_DIED or LEARNER_HUNG.
     detail: str = ""
 
 
 LEARNER_DIED = "LearnerDied"
+LEARNER_HUNG = (
+    "LearnerHung"  # `publish` outlasted its timeout, and the recorder killed the process.
+)
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):

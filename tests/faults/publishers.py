@@ -10,12 +10,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from tests.faults.history import LEARNER_DIED, History, Publish, get_time
+from tests.faults.history import LEARNER_DIED, LEARNER_HUNG, History, Publish, get_time
 from tests.faults.reference import Content
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 PUBLISH_TIMEOUT_SECONDS = 60.0
-LEARNER_HUNG = "LearnerHung"
 HANG_MARGIN_SECONDS = 60.0
 
 

@@ -145,7 +145,7 @@ class Recorder:
             )
         except subprocess.TimeoutExpired as error:
             return None, str(error)
-        return (None, result.stderr[-2000:]) if result.returncode else (result.stdout, "")
+        return (None, result.stderr[:4000]) if result.returncode else (result.stdout, "")
 
     def read_log(self) -> LogRead:
         start = get_time()

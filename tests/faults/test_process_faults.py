@@ -9,7 +9,7 @@ from tests.faults.workload import LoadProfile
 PUBLISH_INTERVAL_SECONDS = 0.7
 
 
-def test_updates_without_faults_abort_no_gateway_request(start_scenario: StartScenario):
+def test_updates_without_faults(start_scenario: StartScenario):
     harness = start_scenario(agent_count=3, workers_per_agent=2)
     for is_dense in (True, False, False, True, False):
         harness.recorder.wait_until_served(harness.recorder.publish_versions(1, is_dense))

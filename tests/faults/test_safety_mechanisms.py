@@ -24,14 +24,15 @@ def test_slot_is_needed_while_a_request_runs(
     start_scenario: StartScenario, defect: str | None, violated_promise: str | None
 ):
     harness = start_scenario(seed=41, agent_count=2, defect=defect)
-    completion, future = harness.start_request(harness.cluster.workers[0], 100_000)
-    for _ in range(5):
+    streams = []
+    for _ in range(5):  # Five pinned versions cannot fit in three slots.
+        streams.append(harness.start_request(harness.cluster.workers[0], 100_000))
         harness.recorder.wait_until_served(harness.recorder.publish_versions(1, is_dense=True))
-    token_count = len(completion.token_ids)
-    wait_until(lambda: future.done() or len(completion.token_ids) > token_count + 5, "more steps")
-    future.cancel()
+    harness.run_request(harness.cluster.workers[0], 10)  # The others step meanwhile.
+    for _, future in streams:
+        future.cancel()
     if defect is None:
-        assert completion.error_code == "version_evicted", completion
+        assert "version_evicted" in {completion.error_code for completion, _ in streams}
     assert_result(harness, violated_promise)
 
 
