@@ -56,7 +56,9 @@ async def run_operation(
                     replies = await execution.run_round(action)
                 else:
                     replies = None
-                    execution.backoff_reason = action.reason
+                    # A deferred entry attracts competing repairs; the deferral is the cause.
+                    if not (action.is_contended and execution.backoff_reason):
+                        execution.backoff_reason = action.reason
                     if on_backoff is not None:
                         on_backoff(execution.describe_causes())
                     await asyncio.sleep(execution.compute_backoff_seconds(action))
