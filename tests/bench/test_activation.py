@@ -57,7 +57,7 @@ async def test_only_a_verified_reply_counts_as_activation(status, token_id, expe
         config = ClusterConfig(origins=(), api_key="k" * 16)
         workers = [f"{server.host}:{server.port}"]
         target = Target(config=config, environment={}, gateways=[], workers=workers)
-        timer = ActivationTimer(target, WORKLOAD, learner)
+        timer = ActivationTimer(target, WORKLOAD, learner, session=None)
         result = await timer.measure_version(UpdateKind.DENSE)
     if expected_failure is None:
         assert 0 < result.activation_seconds < math.inf

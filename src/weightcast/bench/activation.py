@@ -5,6 +5,8 @@ import math
 import time
 from collections.abc import Mapping, Sequence
 
+import aiohttp
+
 from weightcast.bench.child_process import ChildProcess
 from weightcast.bench.faults import RelayFaults
 from weightcast.bench.learner import (
@@ -25,21 +27,29 @@ MAX_LISTED_FAILURE_COUNT = 5
 
 
 class ActivationTimer:
-    def __init__(self, target: Target, workload: Workload, learner: ChildProcess) -> None:
+    def __init__(
+        self,
+        target: Target,
+        workload: Workload,
+        learner: ChildProcess,
+        session: aiohttp.ClientSession,
+    ) -> None:
         self.origin_seconds = time.monotonic()  # The zero of every `start_seconds`.
         self.failures: list[str] = []
         self.probe_count = 0
         self._target = target
         self._workload = workload
         self._learner = learner
+        self._session = session
+        self._references: dict[UpdateKind, VersionResult] = {}  # The latest without faults.
         self._head_version = target.head_version
         self._uploaded_bytes = 0
 
     async def measure_version(
-        self, kind: UpdateKind, faults: RelayFaults | None = None, fault_delay_seconds: float = 0.0
+        self, kind: UpdateKind, faults: RelayFaults | None = None
     ) -> VersionResult:
-        """Publish the learner's prepared update. `faults` strike `fault_delay_seconds` later."""
-        victims = faults.select_victims() if faults else []
+        """Publish the learner's prepared update. `faults` are injected halfway."""
+        victims = await faults.select_victims(self._session) if faults else []
         workers = [worker for worker in self._target.healthy_workers if worker not in victims]
         timeout_seconds = self._workload.activation_timeout_seconds
         message = PublishUpdate(self._workload.is_publish_blocking, timeout_seconds)
@@ -48,7 +58,7 @@ class ActivationTimer:
             await asyncio.sleep(PROBE_SETTLE_SECONDS)
             timing, injected_faults = await asyncio.gather(
                 self._learner.call(message, PublishTiming, LEARNER_TIMEOUT_SECONDS),
-                faults.inject_faults(fault_delay_seconds) if faults else asyncio.sleep(0, []),
+                self._inject_faults(kind, faults),
             )
             replies = await probes.collect_results(timeout_seconds - timing.commit_seconds)
         if timing.version != self._head_version + 1:
@@ -79,7 +89,17 @@ class ActivationTimer:
             ) / size_bytes
         if faults:
             result.recovery_seconds = await self._measure_recovery(faults, victims, timing)
+        else:
+            self._references[kind] = result
         return result
+
+    async def _inject_faults(self, kind: UpdateKind, faults: RelayFaults | None) -> list[str]:
+        if faults is None:
+            return []
+        reference = self._references[kind]
+        expected_bytes = reference.upload_copies * self._workload.model.size_bytes
+        timeout_seconds = 1 + 3 * reference.commit_seconds
+        return await faults.inject_faults(self._session, expected_bytes, timeout_seconds)
 
     async def _measure_recovery(
         self, faults: RelayFaults, victims: Sequence[str], timing: PublishTiming

@@ -71,7 +71,9 @@ class BenchDriver:
             )
             self._counters = FleetCounters(self._target.config, self._session, self._target.workers)
             self._learner = self._start_child("learner", self._target.learner_host)
-            self._timer = ActivationTimer(self._target, self._workload, self._learner)
+            self._timer = ActivationTimer(
+                self._target, self._workload, self._learner, self._session
+            )
             return await self._run_phases()
 
     async def _run_phases(self) -> BenchResult:
@@ -179,12 +181,8 @@ class BenchDriver:
     ) -> None:
         suffix = " while relays fail" if update.has_fault else ""
         self._report_progress(f"Publishing an update ({update.kind}){suffix}")
-        if update.has_fault:
-            reference = [v for v in self._versions if v.kind is update.kind and not v.faults][-1]
-            delay_seconds = reference.distribution.median / 2
-            result = await self._timer.measure_version(update.kind, self._faults, delay_seconds)
-        else:
-            result = await self._timer.measure_version(update.kind)
+        faults = self._faults if update.has_fault else None
+        result = await self._timer.measure_version(update.kind, faults)
         self._versions.append(result)
         self._report_progress(result)
         activated_seconds = time.monotonic()

@@ -5,13 +5,20 @@ import itertools
 import math
 import random
 import signal
+import time
 
+import aiohttp
+from prometheus_client.parser import text_string_to_metric_families
+
+from weightcast.bench.http_client import format_url
 from weightcast.cluster.local import LocalCluster
 from weightcast.cluster.network import NamespaceNetwork
 from weightcast.cluster.process import ServerProcess
-from weightcast.errors import ConfigurationError
+from weightcast.errors import ConfigurationError, ConnectionFailedError
 
 SLOW_UPLOAD_FACTOR = 0.25
+DOWNLOAD_METRIC_NAME = "weightcast_agent_downloaded_bytes"
+POLL_INTERVAL_SECONDS = 0.005  # Only victims are polled.
 
 
 def select_agents(
@@ -42,24 +49,48 @@ class RelayFaults:
         self._share = share
         self._random = random.Random(f"failed relays {seed}")
         self._actions = itertools.cycle(["killed", "paused"])
-        self.victims: dict[ServerProcess, str] = {}
+        self._victims: dict[ServerProcess, str] = {}
+        self._initial_bytes: dict[ServerProcess, float] = {}
 
-    def select_victims(self) -> list[str]:
+    async def select_victims(self, session: aiohttp.ClientSession) -> list[str]:
         """Draw the next victims and return their workers' addresses."""
         agents = select_agents(self._cluster, self._share, self._random)
-        self.victims = dict(zip(agents, self._actions, strict=False))
+        self._victims = dict(zip(agents, self._actions, strict=False))
+        self._initial_bytes = {a: await self._read_downloaded_bytes(session, a) for a in agents}
         return [w.address for agent in agents for w in self._cluster.get_agent_workers(agent)]
 
-    async def inject_faults(self, delay_seconds: float) -> list[str]:
-        await asyncio.sleep(delay_seconds)
-        for agent, action in self.victims.items():
+    async def inject_faults(
+        self, session: aiohttp.ClientSession, expected_bytes: float, timeout_seconds: float
+    ) -> list[str]:
+        """Signal each victim once it has half of `expected_bytes`, or else at the timeout."""
+        deadline = time.monotonic() + timeout_seconds
+
+        async def inject_fault(agent: ServerProcess, action: str) -> str:
+            share = 0.0
+            while share < 0.5 and time.monotonic() < deadline:
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+                downloaded_bytes = await self._read_downloaded_bytes(session, agent)
+                share = (downloaded_bytes - self._initial_bytes[agent]) / expected_bytes
             agent.send_signal(signal.SIGKILL if action == "killed" else signal.SIGSTOP)
-        return [f"{agent.name} {action}" for agent, action in self.victims.items()]
+            return f"{agent.name} {action} at {share:.0%} of the transfer"
+
+        return await asyncio.gather(*itertools.starmap(inject_fault, self._victims.items()))
 
     def restore_victims(self) -> None:
-        for agent, action in self.victims.items():
+        for agent, action in self._victims.items():
             if action == "killed":
                 agent.restart()
             else:
                 agent.resume()
-        self.victims = {}
+        self._victims = {}
+
+    async def _read_downloaded_bytes(
+        self, session: aiohttp.ClientSession, agent: ServerProcess
+    ) -> float:
+        url = format_url(self._cluster.config, agent.address, "/metrics")
+        try:
+            async with session.get(url, raise_for_status=True) as response:
+                families = text_string_to_metric_families(await response.text())
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise ConnectionFailedError(f"cannot read {url} of {agent.name}: {error!r}") from error
+        return next(f.samples[0].value for f in families if f.name == DOWNLOAD_METRIC_NAME)

@@ -145,7 +145,7 @@ def run_bench(
             path.touch()  # Fails now rather than after the run.
     updates = []
     for kind in update or (UpdateKind.DENSE, UpdateKind.SPARSE):
-        # An update without faults comes first, and shows when halfway is.
+        # An update without faults comes first, and shows how many bytes half of one is.
         updates += [PlannedUpdate(kind)] if failed_relay_share else []
         updates += [PlannedUpdate(kind, has_fault=failed_relay_share > 0)] * version_count
     progress_console = create_console(stderr=True)
