@@ -266,7 +266,7 @@ class BenchDriver:
                 with part_path.open("rb") as part_file:
                     shutil.copyfileobj(part_file, records_file)
         process = subprocess.Popen(
-            [*WEIGHTCAST_COMMAND, "audit", path],
+            [*WEIGHTCAST_COMMAND, "audit", path, "--scratch-directory", self._directory],
             env=self._target.environment,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,

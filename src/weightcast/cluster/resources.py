@@ -36,7 +36,8 @@ def find_resource_shortage(
     process_count = spec.origin_count + spec.agent_count * (1 + spec.workers_per_agent) + 4
     copy_count = spec.origin_count * ORIGIN_COPY_COUNT + LEARNER_COPY_COUNT
     memory_bytes = slot_bytes + copy_count * model_bytes + process_count * PROCESS_BYTES
-    archive_bytes = spec.origin_count * archived_copy_count * model_bytes + 64 * MIB
+    # An origin may use half of the free disk. The audit needs one more copy.
+    archive_bytes = ((spec.origin_count + 1) * archived_copy_count + 1) * model_bytes + 64 * MIB
     memory_parent = get_memory_parent(spec)
     disk_parent = spec.disk_directory or tempfile.gettempdir()
     for name, required_bytes, available_bytes in (
