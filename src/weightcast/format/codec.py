@@ -21,13 +21,13 @@ MAX_CHAIN_LENGTH = 1024
 # A smaller saving does not repay the time that every host spends on decoding.
 _MAX_USEFUL_RATIO = 0.9
 _MIN_COMPRESSED_LENGTH = 4 * KIB
-_MIN_LENGTH_TO_RELEASE_GIL = 64 * KIB
+MIN_LENGTH_TO_RELEASE_GIL = 64 * KIB
 _VALUE_TYPES = {2: numpy.uint16, 4: numpy.uint32}
 
 
 def copy_bytes(destination: memoryview, source: memoryview) -> None:
     """Copy between buffers of equal length, without holding the GIL if they are large."""
-    if len(source) < _MIN_LENGTH_TO_RELEASE_GIL:
+    if len(source) < MIN_LENGTH_TO_RELEASE_GIL:
         destination[:] = source
     else:
         numpy.frombuffer(destination, numpy.uint8)[:] = numpy.frombuffer(source, numpy.uint8)

@@ -4,7 +4,7 @@ An optimizer step moves a few bf16 weights to a neighboring value, so the differ
 patterns is almost always +1 or -1. Other dtypes need no special case: a wider element is several
 words, and a word is two narrower elements. See journal/delta-codec.md.
 
-A delta is a header, the planes of its kind, and then the bytes after the last 4-byte boundary.
+A delta is a header, the planes of its kind, and then the bytes after the last 8-byte boundary.
 """
 
 import struct
@@ -36,7 +36,7 @@ class _Kind(IntEnum):
 
 
 def _split_words(content: memoryview) -> tuple[Words, memoryview]:
-    length = len(content) & ~3
+    length = len(content) & ~7
     return numpy.frombuffer(content, numpy.uint16, length // 2), content[length:]
 
 
@@ -64,17 +64,27 @@ def estimate_dense_ratio(content: memoryview, base_content: memoryview) -> float
     return estimate_plane_ratio(_subtract_words(pairs, base_pairs).view(numpy.uint32))
 
 
+def _find_changes(words: Words, base_words: Words) -> tuple[NDArray[numpy.intp], Words]:
+    """Return the indexes and the biased differences of the words that differ."""
+    # Comparing four words at a time makes the only full-length mask four times smaller.
+    groups, base_groups = words.view(numpy.uint64), base_words.view(numpy.uint64)
+    group_indexes = (groups != base_groups).nonzero()[0]
+    differences = groups.take(group_indexes).view(numpy.uint16)
+    differences -= base_groups.take(group_indexes).view(numpy.uint16)
+    positions = (differences != 0).nonzero()[0]
+    indexes = group_indexes.take(positions >> 2) << 2 | positions & 3
+    return indexes, differences.take(positions) + _BIAS
+
+
 def encode_sparse_delta(content: memoryview, base_content: memoryview) -> bytes:
     words, tail = _split_words(content)
-    base_words = _split_words(base_content)[0]
-    indexes = (words != base_words).nonzero()[0]
+    indexes, differences = _find_changes(words, _split_words(base_content)[0])
     if not len(indexes):
         return _HEADER.pack(_Kind.SPARSE, 0, 0) + tail
     gaps = numpy.empty(len(indexes), numpy.uint32)
     gaps[0] = indexes[0]
     numpy.subtract(indexes[1:], indexes[:-1], out=gaps[1:], casting="unsafe")
     gap_plane_count = max(1, (int(gaps.max()).bit_length() + 7) // 8)
-    differences = _subtract_words(words.take(indexes), base_words.take(indexes))
     header = _HEADER.pack(_Kind.SPARSE, gap_plane_count, len(indexes))
     return b"".join(
         [header, *encode_planes(gaps, gap_plane_count), *encode_planes(differences, 2), tail]

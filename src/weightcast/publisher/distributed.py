@@ -23,12 +23,12 @@ from weightcast.publisher.shard_plan import Piece, TensorPlan, plan_ownership
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.source import Segment, Source, SourceFile
 from weightcast.publisher.tensor_files import (
-    TiedTensorIndex,
     build_shard_files,
     iterate_named_tensors,
     split_into_shards,
 )
-from weightcast.publisher.tensors import FlatTensor, flatten_tensor, view_as_bytes
+from weightcast.publisher.tensors import FlatTensor, flatten_tensor
+from weightcast.publisher.torch_tensors import TiedTensorIndex, view_as_bytes
 
 _FINGERPRINT_SAMPLE_LENGTH = 1 * KIB
 _TRANSFER_BATCH_SIZE = 1 * GIB  # Of whole tensors; bounds the host copies of accelerator shards.
@@ -110,17 +110,18 @@ class _LocalTensors:
             )
         # Redistribution is collective, so it precedes any check that may fail on one rank alone.
         shards = {name: _get_row_shard(value) for name, value in weights.items()}
-        tied_tensors = TiedTensorIndex()
+        tied_tensors = TiedTensorIndex(may_keep_tensors=True)
         pieces = []
         for name, value in iterate_named_tensors(weights) if weights else ():
             local_value, piece_index, piece_count = shards[name]
-            _, dtype, shape, content = flatten_tensor(name, local_value)
+            tensor = flatten_tensor(name, local_value)
+            content = tensor.content
             self.values[name], self.segments[name] = local_value, content
             pieces.append(
                 Piece(
                     name,
-                    dtype,
-                    tuple(value.shape) if isinstance(value, DTensor) else shape,
+                    tensor.dtype,
+                    tuple(value.shape) if isinstance(value, DTensor) else tensor.shape,
                     piece_index,
                     piece_count,
                     content.length,

@@ -80,7 +80,7 @@ class InputFiles:
         header = decode_header(prefix, size, str(path))
         # The header is not read again, so the published one is the validated one.
         tensors = FileSegment(str(path), descriptor, data_offset, size - data_offset)
-        return SourceFile(name, [MemorySegment(prefix), tensors], header)
+        return SourceFile(name, [MemorySegment.from_buffer(prefix), tensors], header)
 
 
 def _walk_directory(

@@ -26,6 +26,7 @@ from weightcast.format.version_data import VersionData
 # A relay adds one chunk's transfer time per hop, so a dense update needs many small chunks. A
 # sparse one needs large chunks, because each costs a fixed number of interpreter steps.
 DENSE_CHUNK_COUNT = 1024
+SPARSE_CHUNK_COUNT = 64
 SPARSE_CHUNK_SIZE = 4 * MIB
 MAX_SPARSE_UPDATE_FRACTION = 0.2
 _LARGE_CHUNK_COUNT = 1 << 15  # Chunks grow beyond SPARSE_CHUNK_SIZE only to stay below this.
@@ -82,7 +83,12 @@ def choose_chunk_size(
     words, base_words = samples.view(numpy.uint16)
     if 2 * numpy.count_nonzero(words != base_words) > MAX_SPARSE_UPDATE_FRACTION * sampled_length:
         return manifest
-    return msgspec.structs.replace(manifest, chunk_size=max(manifest.chunk_size, SPARSE_CHUNK_SIZE))
+    chunk_size = max(manifest.chunk_size, SPARSE_CHUNK_SIZE)
+    while (
+        chunk_size < MAX_CHUNK_SIZE and manifest.total_size >= 2 * chunk_size * SPARSE_CHUNK_COUNT
+    ):
+        chunk_size *= 2
+    return msgspec.structs.replace(manifest, chunk_size=chunk_size)
 
 
 def _list_ranges(

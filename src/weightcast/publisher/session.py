@@ -51,6 +51,8 @@ class PublishSession:
 
     def publish(self, snapshot: Snapshot, request: PublishRequest) -> LogEntry:
         """Takes ownership of `snapshot`: it becomes the base, or its files are released."""
+        if self._base is not None and self._base.headers == snapshot.headers:
+            snapshot.schema = self._base.schema  # Saves building it and comparing it.
         try:
             with self._log.record_fencing():
                 state = self._group.run_on_leader(

@@ -6,6 +6,7 @@ files, so nothing that the caller does later can make bytes and digest disagree.
 
 import os
 from collections.abc import Iterator
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,7 @@ from weightcast.format.digest import DIGEST_SIZE, hash_chunk
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import ChunkLayout, ChunkRange, FileSpec, Manifest
 from weightcast.format.parallel import run_in_parallel
+from weightcast.format.safetensors import Schema, build_schema
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.input_files import InputFiles
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, Base, plan_dense_upload
@@ -28,7 +30,7 @@ from weightcast.publisher.validation import check_model_layout
 def open_source(weights: Any, extra_files: Any, input_files: InputFiles, spool: Spool) -> Source:
     """Validate the input. Only an iterator's tensors are read now, since it yields them once."""
     is_spooled = isinstance(weights, Iterator)
-    if isinstance(weights, str | os.PathLike):
+    if is_path := isinstance(weights, str | os.PathLike):
         if weights == "":
             raise InvalidWeightsError("the path of the weights is empty")
         files = input_files.open_path(Path(weights))
@@ -39,7 +41,8 @@ def open_source(weights: Any, extra_files: Any, input_files: InputFiles, spool: 
     if extra_files is not None:
         files += input_files.open_path(Path(extra_files), skips_weights=True)
     source = Source(files, is_spooled=is_spooled)
-    check_model_layout(source)
+    if is_path or extra_files is not None:
+        check_model_layout(source)
     return source
 
 
@@ -47,7 +50,6 @@ class Snapshot:
     """Files from `pool`, filled from `source` either chunk by chunk or all at once."""
 
     def __init__(self, source: Source, input_files: InputFiles, pool: FilePool) -> None:
-        self.schema = source.schema
         self.headers = source.headers
         self.is_spooled = source.is_spooled
         self.pool = pool
@@ -61,6 +63,10 @@ class Snapshot:
         local_specs = (FileSpec(file.name, file.length * file.is_local) for file in source.files)
         self.local_manifest = msgspec.structs.replace(manifest, files=tuple(local_specs))
         self.data = VersionData(manifest, pool.acquire(self.local_manifest).files)
+
+    @cached_property
+    def schema(self) -> Schema:
+        return build_schema(self.headers)
 
     def set_manifest(self, manifest: Manifest) -> None:
         """Change the upload's ID, base or chunk size. It clears the chunk digests."""

@@ -7,12 +7,16 @@ import os
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 from itertools import accumulate
-from typing import Protocol
+from typing import Any, Protocol
+
+import msgspec
+import numpy
+from numpy.typing import NDArray
 
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.codec import copy_bytes
 from weightcast.format.manifest import ChunkRange, FileSpec, validate_files
-from weightcast.format.safetensors import Header, build_schema
+from weightcast.format.safetensors import Header
 
 
 class Segment(Protocol):
@@ -24,37 +28,37 @@ class Segment(Protocol):
         """Fill `destination` with the bytes from `start` on."""
 
 
-class MemorySegment:
-    __slots__ = ("_content", "length")
+# There is one segment per tensor. With `gc=False`, 50,000 of them trigger no full collections.
+class MemorySegment(msgspec.Struct, gc=False):
+    content: NDArray[numpy.uint8]
+    length: int
 
-    def __init__(self, content: bytes | memoryview) -> None:
-        self._content = memoryview(content)
-        self.length = len(content)
+    @classmethod
+    def from_buffer(cls, buffer: Any) -> "MemorySegment":
+        content = numpy.frombuffer(buffer, numpy.uint8)
+        return cls(content, len(content))
 
     def copy_to(self, start: int, destination: memoryview) -> None:
-        copy_bytes(destination, self._content[start : start + len(destination)])
+        copy_bytes(destination, self.content.data[start : start + len(destination)])
 
 
-class FileSegment:
+class FileSegment(msgspec.Struct, gc=False):
     """Read with system calls, because a mapping of a file that gets truncated raises SIGBUS."""
 
-    __slots__ = ("_descriptor", "_offset", "_path", "length")
-
-    def __init__(self, path: str, descriptor: int, offset: int, length: int) -> None:
-        self._path = path
-        self._descriptor = descriptor
-        self._offset = offset
-        self.length = length
+    path: str
+    descriptor: int
+    offset: int
+    length: int
 
     def copy_to(self, start: int, destination: memoryview) -> None:
-        offset = self._offset + start
+        offset = self.offset + start
         while destination:
             try:
-                read_length = os.preadv(self._descriptor, [destination], offset)
+                read_length = os.preadv(self.descriptor, [destination], offset)
             except OSError as error:
-                raise InvalidWeightsError(f"cannot read {self._path}: {error.strerror}") from error
+                raise InvalidWeightsError(f"cannot read {self.path}: {error.strerror}") from error
             if read_length == 0:
-                raise InvalidWeightsError(f"{self._path} was truncated while it was being read")
+                raise InvalidWeightsError(f"{self.path} was truncated while it was being read")
             offset += read_length
             destination = destination[read_length:]
 
@@ -107,7 +111,6 @@ class Source:
         if self.total_size == 0:
             raise InvalidWeightsError(f"there is nothing to publish: {self.files[0].name} is empty")
         self.headers = {file.name: file.header for file in self.files if file.header is not None}
-        self.schema = build_schema(self.headers)
 
     def copy_range(self, byte_range: ChunkRange, destination: memoryview) -> None:
         self.files[byte_range.file_index].copy_to(byte_range.offset, destination)

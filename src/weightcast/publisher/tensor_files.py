@@ -4,8 +4,9 @@ The layout depends only on the names, dtypes and shapes, so equal tensors have e
 order and from any framework, and each tensor keeps its offset from one version to the next.
 """
 
-import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import lru_cache
+from operator import attrgetter
 from typing import Any
 
 import msgspec
@@ -17,36 +18,18 @@ from weightcast.format.safetensors import (
     MAX_HEADER_SIZE,
     Header,
     TensorSpec,
+    compute_tensor_length,
     encode_header,
 )
 from weightcast.publisher.source import MemorySegment, Segment, SourceFile
-from weightcast.publisher.tensors import FlatTensor, flatten_tensor, is_torch_tensor
+from weightcast.publisher.tensors import FlatTensor, flatten_tensor
+from weightcast.publisher.torch_tensors import TiedTensorIndex
 from weightcast.publisher.validation import INDEX_SUFFIX
 
 MAX_SHARD_SIZE = 4 * GIB
 
-
-class TiedTensorIndex:
-    """Recognizes a torch tensor that is the same view of the same memory as an earlier one."""
-
-    def __init__(self) -> None:
-        self._first_uses: dict[object, tuple[str, weakref.ref[Any]]] = {}
-
-    def find_stored_name(self, name: str, tensor: Any) -> str:
-        """Return the name under which the tensor was first seen; `name` if it is new."""
-        # "format" has another meaning in a header's metadata.
-        if not is_torch_tensor(tensor) or tensor.numel() == 0 or name == "format":
-            return name
-        storage = tensor.untyped_storage()
-        view = (tensor.storage_offset(), tensor.shape, tensor.stride(), tensor.dtype)
-        # A generator may free a tensor, whose address is then reused, or refill one buffer.
-        write_count = None if tensor.is_inference() else tensor._version
-        key = (id(storage), view, tensor.is_conj(), tensor.is_neg(), write_count)
-        first_use = self._first_uses.get(key)
-        if first_use is not None and first_use[1]() is storage:
-            return first_use[0]
-        self._first_uses[key] = (name, weakref.ref(storage))
-        return name
+_TensorType = tuple[str, str, tuple[int, ...]]  # Name, dtype, shape.
+_get_tensor_type = attrgetter("name", "dtype", "shape")
 
 
 def iterate_named_tensors(weights: Any) -> Iterator[tuple[Any, Any]]:
@@ -59,7 +42,7 @@ def iterate_named_tensors(weights: Any) -> Iterator[tuple[Any, Any]]:
         )
     names: set[str] = set()
     for pair in pairs:
-        if not isinstance(pair, tuple | list) or len(pair) != 2 or not isinstance(pair[0], str):
+        if not isinstance(pair, (tuple, list)) or len(pair) != 2 or not isinstance(pair[0], str):
             first_type = type(pair[0] if isinstance(pair, tuple) and pair else pair).__name__
             raise InvalidWeightsError(
                 f"item {len(names)} of weights is not a (str, tensor) pair: found {first_type}"
@@ -81,7 +64,7 @@ def collect_tensors(
     """
     tensors: dict[str, FlatTensor] = {}
     aliases = {}
-    tied_tensors = TiedTensorIndex()
+    tied_tensors = TiedTensorIndex(may_keep_tensors=store is None)
     for name, value in iterate_named_tensors(weights):
         tensor = flatten_tensor(name, value)
         stored_name = tied_tensors.find_stored_name(name, value)
@@ -91,7 +74,8 @@ def collect_tensors(
         ):
             aliases[name] = stored_name
         else:
-            tensors[name] = tensor._replace(content=store(tensor.content)) if store else tensor
+            tensor.content = store(tensor.content) if store else tensor.content
+            tensors[name] = tensor
     return list(tensors.values()), aliases
 
 
@@ -113,7 +97,8 @@ def split_into_shards(
     shards: list[list[FlatTensor]] = []
     shard_size = 0
     # Wider dtypes come first, so that every tensor is aligned although the format has no padding.
-    for tensor in sorted(tensors, key=lambda tensor: (-DTYPE_BITS[tensor.dtype], tensor.name)):
+    tensors_by_name = sorted(tensors, key=attrgetter("name"))
+    for tensor in sorted(tensors_by_name, key=lambda tensor: -DTYPE_BITS[tensor.dtype]):
         if not shards or shard_size + tensor.content.length > max_shard_size:
             shards.append([])
             shard_size = 0
@@ -126,33 +111,43 @@ def build_shard_files(
     shards: Sequence[Sequence[FlatTensor]], aliases: Mapping[str, str]
 ) -> list[SourceFile]:
     """Return one file per shard, in order, then a Hugging Face index if there are several."""
-    if len(shards) == 1:
-        return [_build_shard_file("model.safetensors", shards[0], aliases)]
-    files = []
-    weight_map = {}
+    shard_types = tuple(tuple(map(_get_tensor_type, shard)) for shard in shards)
+    layouts, index = _lay_out_shards(shard_types, tuple(sorted(aliases.items())))
+    files = [
+        SourceFile(name, [prefix, *(tensor.content for tensor in shard)], header)
+        for shard, (name, prefix, header) in zip(shards, layouts, strict=True)
+    ]
+    return files if len(files) == 1 else [*files, SourceFile(f"model{INDEX_SUFFIX}", [index])]
+
+
+@lru_cache(maxsize=1)  # Successive versions almost always have the same tensors.
+def _lay_out_shards(
+    shards: tuple[tuple[_TensorType, ...], ...], aliases: tuple[tuple[str, str], ...]
+) -> tuple[list[tuple[str, Segment, Header]], Segment]:
+    """Return each shard's file name, encoded header and header; and the encoded index."""
+    layouts = []
     for number, shard in enumerate(shards, 1):
-        file_name = f"model-{number:05}-of-{len(shards):05}.safetensors"
-        files.append(_build_shard_file(file_name, shard, aliases))
-        weight_map.update({tensor.name: file_name for tensor in shard})
-    total_size = sum(tensor.content.length for shard in shards for tensor in shard)
+        suffix = f"-{number:05}-of-{len(shards):05}" if len(shards) > 1 else ""
+        layouts.append((f"model{suffix}.safetensors", *_lay_out_shard(shard, aliases)))
+    weight_map = {tensor.name: name for name, _, header in layouts for tensor in header.tensors}
+    total_size = sum(tensor.length for _, _, header in layouts for tensor in header.tensors)
     index = msgspec.json.encode({"metadata": {"total_size": total_size}, "weight_map": weight_map})
-    return [*files, SourceFile(f"model{INDEX_SUFFIX}", [MemorySegment(index)])]
+    return layouts, MemorySegment.from_buffer(index)
 
 
-def _build_shard_file(
-    file_name: str, tensors: Sequence[FlatTensor], aliases: Mapping[str, str]
-) -> SourceFile:
-    names = {tensor.name for tensor in tensors} if aliases else ()
-    own_aliases = {alias: name for alias, name in sorted(aliases.items()) if name in names}
-    prefix = encode_header((tensor[:3] for tensor in tensors), own_aliases)
+def _lay_out_shard(
+    tensors: tuple[_TensorType, ...], aliases: tuple[tuple[str, str], ...]
+) -> tuple[Segment, Header]:
+    names = {name for name, _, _ in tensors}
+    own_aliases = {alias: name for alias, name in aliases if name in names}
+    prefix = encode_header(tensors, own_aliases)
     if len(prefix) > MAX_HEADER_SIZE:
         raise LimitExceededError(
             f"the header of {len(tensors)} tensors exceeds {MAX_HEADER_SIZE} bytes"
         )
     specs = []
     offset = len(prefix)
-    for name, dtype, shape, content in tensors:
-        specs.append(TensorSpec(name, dtype, shape, offset, content.length))
-        offset += content.length
-    segments = [MemorySegment(prefix), *(tensor.content for tensor in tensors)]
-    return SourceFile(file_name, segments, Header(specs, own_aliases))
+    for name, dtype, shape in tensors:
+        specs.append(TensorSpec(name, dtype, shape, offset, compute_tensor_length(dtype, shape)))
+        offset += specs[-1].length
+    return MemorySegment.from_buffer(prefix), Header(specs, own_aliases)

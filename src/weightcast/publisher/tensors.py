@@ -1,11 +1,11 @@
 """Conversion of the caller's tensors to dtype, shape and row-major little-endian bytes."""
 
 import operator
-import sys
 from dataclasses import dataclass
 from functools import cache
-from typing import Any, NamedTuple
+from typing import Any
 
+import msgspec
 import numpy
 
 from weightcast.errors import InvalidWeightsError
@@ -15,7 +15,9 @@ from weightcast.format.safetensors import (
     compute_tensor_length,
 )
 from weightcast.publisher.source import MemorySegment, Segment
+from weightcast.publisher.torch_tensors import describe_content, is_torch_tensor
 
+_NUMPY_TYPES = (numpy.ndarray, numpy.generic)
 # Keyed by the name that numpy, ml_dtypes and torch all use.
 _DTYPES = {
     "bool": "BOOL",
@@ -41,16 +43,11 @@ class RawTensor:
     data: Any  # Any contiguous buffer, row-major and little-endian.
 
 
-class FlatTensor(NamedTuple):
+class FlatTensor(msgspec.Struct, gc=False):
     name: str
     dtype: str
     shape: tuple[int, ...]
     content: Segment
-
-
-def is_torch_tensor(tensor: object) -> bool:
-    torch = sys.modules.get("torch")  # A caller that has tensors has imported it.
-    return torch is not None and isinstance(tensor, torch.Tensor)
 
 
 @cache
@@ -69,13 +66,13 @@ def flatten_tensor(name: object, tensor: Any) -> FlatTensor:
             f"tensor {name=} is not a printable string other than {METADATA_KEY!r}"
         )
     try:
-        if isinstance(tensor, numpy.ndarray | numpy.generic):
+        if isinstance(tensor, _NUMPY_TYPES):
             return _flatten_array(name, numpy.asarray(tensor))
         if isinstance(tensor, RawTensor):
             return _flatten_raw_tensor(name, tensor)
         if is_torch_tensor(tensor):
             dtype = get_safetensors_dtype(tensor.dtype)
-            return FlatTensor(name, dtype, tuple(tensor.shape), _flatten_torch_tensor(tensor))
+            return FlatTensor(name, dtype, tuple(tensor.shape), describe_content(tensor))
     except (ValueError, TypeError, RuntimeError, BufferError) as error:
         raise InvalidWeightsError(f"cannot publish tensor {name!r}: {error}") from error
     raise InvalidWeightsError(
@@ -88,54 +85,19 @@ def _flatten_array(name: str, array: Any) -> FlatTensor:
     dtype = get_safetensors_dtype(array.dtype)
     if array.dtype.byteorder == ">":
         array = array.byteswap()
-    return FlatTensor(name, dtype, array.shape, MemorySegment(array.ravel().view(numpy.uint8).data))
+    return FlatTensor(
+        name, dtype, array.shape, MemorySegment(array.ravel().view(numpy.uint8), array.nbytes)
+    )
 
 
 def _flatten_raw_tensor(name: str, tensor: RawTensor) -> FlatTensor:
     shape = tuple(map(operator.index, tensor.shape))
     if len(shape) > MAX_DIMENSION_COUNT or any(not 0 <= size < 1 << 63 for size in shape):
         raise ValueError(f"{shape=} is invalid")
-    content = numpy.frombuffer(tensor.data, numpy.uint8).data
-    if len(content) != (expected_length := compute_tensor_length(tensor.dtype, shape)):
+    content = MemorySegment.from_buffer(tensor.data)
+    if content.length != (expected_length := compute_tensor_length(tensor.dtype, shape)):
         raise ValueError(
-            f"data has {len(content)} bytes, but dtype={tensor.dtype} with {shape=} "
+            f"data has {content.length} bytes, but dtype={tensor.dtype} with {shape=} "
             f"has {expected_length}"
         )
-    return FlatTensor(name, tensor.dtype, shape, MemorySegment(content))
-
-
-def view_as_bytes(tensor: Any) -> Any:
-    """Return a torch tensor's values as a flat uint8 tensor; a copy only if they are strided."""
-    dense = tensor.detach().resolve_conj().resolve_neg().contiguous()
-    return dense.as_strided((dense.numel(),), (1,)).view(sys.modules["torch"].uint8)
-
-
-def _flatten_torch_tensor(tensor: Any) -> Segment:
-    torch = sys.modules["torch"]
-    if hasattr(tensor, "device_mesh"):
-        raise ValueError("it is a DTensor; publish from every rank with DistributedPublisher")
-    if tensor.is_meta or tensor.layout != torch.strided:
-        raise ValueError(f"device={tensor.device} with layout={tensor.layout} has no dense values")
-    if tensor.numel() == 0:
-        return MemorySegment(b"")
-    content = view_as_bytes(tensor)
-    if content.is_cpu:
-        # `Tensor.numpy()` would forbid resizing the storage for good, which breaks FSDP.
-        return MemorySegment(numpy.from_dlpack(content).data)
-    # Other threads copy it, and they are not ordered after the caller's stream.
-    torch.get_device_module(content.device).synchronize(content.device)
-    return DeviceSegment(content)
-
-
-class DeviceSegment:
-    """A one-dimensional uint8 torch tensor, copied to the host range by range."""
-
-    def __init__(self, content: Any) -> None:
-        self._content = content
-        self.length: int = content.numel()
-
-    def copy_to(self, start: int, destination: memoryview) -> None:
-        torch = sys.modules["torch"]
-        if destination:
-            host_tensor = torch.frombuffer(destination, dtype=torch.uint8)
-            host_tensor.copy_(self._content[start : start + len(destination)])
+    return FlatTensor(name, tensor.dtype, shape, content)

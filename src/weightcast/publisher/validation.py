@@ -8,7 +8,7 @@ from itertools import islice
 import msgspec
 
 from weightcast.errors import InvalidWeightsError, SchemaChangeError
-from weightcast.format.safetensors import MAX_HEADER_SIZE, Schema, get_name_prefix
+from weightcast.format.safetensors import MAX_HEADER_SIZE, Schema, build_schema, get_name_prefix
 from weightcast.publisher.source import Source, SourceFile, read_segment
 
 INDEX_SUFFIX = ".safetensors.index.json"
@@ -32,7 +32,7 @@ def _format_type(dtype: str, shape: tuple[int, ...]) -> str:
 
 def check_schema(schema: Schema, head_schema: Schema, head_version: int) -> None:
     """Raise SchemaChangeError, naming the tensors, unless the schemas are equal."""
-    if schema == head_schema:
+    if schema is head_schema or schema == head_schema:
         return
     differences = {
         "missing": [name for name in head_schema if name not in schema],
@@ -56,6 +56,8 @@ def check_schema(schema: Schema, head_schema: Schema, head_version: int) -> None
 
 def check_model_layout(source: Source) -> None:
     """Raise if Hugging Face shards, their index or the configuration are incomplete."""
+    if len(source.headers) > 1:
+        build_schema(source.headers)  # Refuses a tensor that is in two shards.
     for file in source.files:
         if file.name.endswith(INDEX_SUFFIX):
             _check_index(file, source)
