@@ -97,8 +97,8 @@ def main() -> None:
             entropy_bytes = compute_entropy_bytes(words, base_words)
             print(
                 f"{learning_rate:13g} {step:4} {100 * numpy.mean(words != base_words):9.3f} "
-                f"{100 * delta_bytes / words.nbytes:7.3f} {100 * entropy_bytes / words.nbytes:9.3f} "
-                f"{delta_bytes / entropy_bytes:13.3f}",
+                f"{100 * delta_bytes / words.nbytes:7.3f} "
+                f"{100 * entropy_bytes / words.nbytes:9.3f} {delta_bytes / entropy_bytes:13.3f}",
                 flush=True,
             )
             if arguments.output_directory and step == arguments.step_count:

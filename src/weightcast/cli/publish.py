@@ -1,17 +1,17 @@
 """`weightcast publish`"""
 
-import contextlib
 import json
 import os
 import signal
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from weightcast.cli.options import JsonOption, OriginsOption
+from weightcast.cli.progress import show_progress
 from weightcast.errors import ConfigurationError, InvalidMetadataError
 
 
@@ -25,27 +25,6 @@ def parse_metadata(items: list[str]) -> dict[str, str]:
             raise InvalidMetadataError(f"--metadata repeats {key=}")
         metadata[key] = value
     return metadata
-
-
-@contextlib.contextmanager
-def show_progress(get_fraction: Callable[[], float]) -> Iterator[None]:
-    """Draw a progress bar on standard error if that is a terminal."""
-    if not sys.stderr.isatty():
-        yield
-        return
-    from rich.console import Console
-    from rich.live import Live
-    from rich.progress import Progress, TimeElapsedColumn
-
-    progress = Progress(*Progress.get_default_columns(), TimeElapsedColumn())
-    task_id = progress.add_task("Publishing", total=1.0)
-
-    def render_progress() -> Progress:
-        progress.update(task_id, completed=get_fraction())
-        return progress
-
-    with Live(get_renderable=render_progress, console=Console(stderr=True), transient=True):
-        yield
 
 
 def run_publish(
@@ -86,7 +65,7 @@ def run_publish(
         raise ConfigurationError("--watch derives each request ID itself; omit --request-id")
 
     def publish_path(path: Path, request_id: str | None, **metadata: str) -> PublishedVersion:
-        with show_progress(publisher.get_uploaded_fraction):
+        with show_progress("Publishing", publisher.get_uploaded_fraction):
             return publisher.publish(
                 path,
                 metadata=metadata | given_metadata,
