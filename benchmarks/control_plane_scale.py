@@ -2,10 +2,10 @@
 
     python -m benchmarks.control_plane_scale --host-count 10000
 
-A lightweight agent runs the real connections, log follower (leases, commit notices), upload notices,
-heartbeats and retention controller. It has no weights: it "downloads" for up to a second, and its
-pins are numbers. The phases are a simultaneous start, idling, publishing, a restart of the origin
-that plans, and the loss of one driver's share of the hosts.
+A lightweight agent runs the real connections, log follower (leases, commit notices), upload
+notices, heartbeats and retention controller. It has no weights: a download is a delay of up to a
+second, and its pins are numbers. The phases are a simultaneous start, idling, publishing, a restart
+of the origin that plans, and the loss of one driver's share of the hosts.
 """
 
 import argparse

@@ -48,6 +48,7 @@ class RetentionController:
         self._plan = RetentionPlan()
         self._window = HandoffWindow()
         self._current_version = 0
+        self._awaits_reload = False
         self._evicted_versions: dict[asyncio.Task[None], int] = {}  # By running eviction.
         self._idle_start_times: dict[int, float] = {}
         self._reload_retry_times: dict[int, float] = {}
@@ -107,10 +108,14 @@ class RetentionController:
     def _select_evictions(self, state: HostState, now_seconds: float) -> dict[int, float]:
         """Return the hand-off window of each version to evict, or to go on evicting faster."""
         versions = select_early_evictions(state, self._plan)
-        if state.current_version != self._current_version:
-            self._current_version = state.current_version
+        resident_versions = {resident.version for resident in state.versions}
+        awaits_reload = not resident_versions.issuperset(self._plan.retained_versions)
+        has_activated = state.current_version != self._current_version
+        if has_activated:
             self._window.record_activation(now_seconds)
+        if has_activated or (awaits_reload and not self._awaits_reload):
             versions += [resident.version for resident in state.versions if resident.is_evicting]
+        self._current_version, self._awaits_reload = state.current_version, awaits_reload
         self._idle_start_times = {
             resident.version: self._idle_start_times.get(resident.version, now_seconds)
             for cost, resident in rank_eviction_candidates(state, self._plan)
@@ -120,7 +125,7 @@ class RetentionController:
             if now_seconds - start_seconds >= IDLE_RETIREMENT_SECONDS:
                 versions.append(version)
         window_seconds = self._window.get_remaining_seconds(now_seconds)
-        if set(self._plan.retained_versions) - {resident.version for resident in state.versions}:
+        if awaits_reload:
             window_seconds = min(window_seconds, RELOAD_HANDOFF_WINDOW_SECONDS)
         return dict.fromkeys(versions, window_seconds)
 

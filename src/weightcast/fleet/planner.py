@@ -113,8 +113,11 @@ class _PlanningRound:
         self._holders: defaultdict[int, list[_Host]] = defaultdict(list)
         self._retainer_counts: Counter[int] = Counter()
         self.confirmed_counts: Counter[int] = Counter()
+        self._failure_counts: Counter[int] = Counter()
         demand = defaultdict(int, waiting_counts)
         for host in self._hosts:
+            for version in host.report.failed_reload_versions:
+                self._failure_counts[version] += 1
             for resident in host.report.state.versions:
                 demand[resident.version] += resident.pin_count
                 if host.can_serve and not resident.is_evicting:
@@ -123,6 +126,7 @@ class _PlanningRound:
                 for version in host.retained_versions:
                     demand[version] += 1
         self._demand = {version: count for version, count in demand.items() if count > 0}
+        self._serving_count = sum(host.can_serve for host in self._hosts)
         self._slot_count = sum(host.slot_count for host in self._hosts)
         self._newest_version = max((h.report.state.current_version for h in self._hosts), default=0)
         for host in self._hosts:
@@ -139,8 +143,11 @@ class _PlanningRound:
         )
         for version in held_versions:
             self._fill_quota(version, self._holders[version], 1)
-        for version in lost_versions if self._is_roster_complete else ():
-            self._fill_quota(version, (h for h in self._hosts if h.can_reload(version)), 1)
+            if not self._retainer_counts[version]:
+                self._displace_reload(version)
+        for version in lost_versions:
+            if self._is_roster_complete and not self._has_reload_failed(version):
+                self._fill_quota(version, (h for h in self._hosts if h.can_reload(version)), 1)
         for version in held_versions:
             self._fill_quota(version, self._holders[version], self._quotas[version])
         for host in self._hosts:
@@ -216,6 +223,20 @@ class _PlanningRound:
                 return True
         return False
 
+    def _displace_reload(self, version: int) -> None:
+        """A host never evicts pins that cannot move for a reload, which would then wait forever."""
+        for host in self._holders[version]:
+            missing_versions = host.retained_versions - host.pin_counts.keys()
+            if (
+                host.is_follower
+                and missing_versions
+                and version < host.report.state.current_version
+            ):
+                host.retained_versions.remove(max(missing_versions))
+                self._retainer_counts[max(missing_versions)] -= 1
+                self._assign(host, version)
+                return
+
     def _fill_spare_slots(self, host: _Host) -> None:
         for version in sorted(host.pin_counts, key=host.pin_counts.__getitem__, reverse=True):
             is_useful = host.pin_counts[version] and version not in host.retained_versions
@@ -229,12 +250,11 @@ class _PlanningRound:
     def _is_unplaceable(self, version: int) -> bool:
         if self._retainer_counts[version] or not self._is_roster_complete:
             return False
-        serving_hosts = [host for host in self._hosts if host.can_serve]
-        failed_count = sum(version in host.report.failed_reload_versions for host in serving_hosts)
         retained_count = sum(
             count > 0 and v < self._newest_version for v, count in self._retainer_counts.items()
         )
-        return bool(serving_hosts) and (
-            retained_count >= self._slot_count
-            or failed_count >= min(MAX_FAILED_RELOAD_COUNT, len(serving_hosts))
-        )
+        is_full = retained_count >= self._slot_count
+        return self._serving_count > 0 and (is_full or self._has_reload_failed(version))
+
+    def _has_reload_failed(self, version: int) -> bool:
+        return self._failure_counts[version] >= min(MAX_FAILED_RELOAD_COUNT, self._serving_count)

@@ -29,7 +29,8 @@ class SessionStore:
         self._shards: list[dict[str, _StoredSession]] = [{} for _ in range(SHARD_COUNT)]
         self._creation_heap: list[tuple[float, str]] = []
 
-    def merge_record(self, record: SessionRecord, now_seconds: float) -> None:
+    def merge_record(self, record: SessionRecord, now_seconds: float) -> bool:
+        """Return whether `record` was news."""
         is_short = max(len(record.session_id), len(record.digest)) <= MAX_FIELD_LENGTH
         if not (is_short and record.version >= 0 and record.age_seconds >= 0):
             raise ProtocolError(f"invalid session record: {str(record)[:400]}")
@@ -45,9 +46,12 @@ class SessionStore:
             )
             heapq.heappush(self._creation_heap, (stored.creation_seconds, record.session_id))
             self._add_open_count(record.version, 1)
-        elif record.version == 0:
+        elif record.version == 0 and stored.version != 0:
             self._add_open_count(stored.version, -1)
             shard[record.session_id] = _StoredSession(0, "", stored.creation_seconds)
+        else:
+            return False
+        return True
 
     def get_record(self, session_id: str, now_seconds: float) -> SessionRecord | None:
         stored = self._get_shard(session_id).get(session_id)

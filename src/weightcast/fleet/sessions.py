@@ -1,4 +1,4 @@
-"""Sessions as a gateway sees them: records that a majority of origins hold in memory."""
+"""Sessions as a gateway sees them: records that a majority of origins have stored."""
 
 import asyncio
 import re

@@ -9,6 +9,7 @@ import logging
 import time
 from collections import Counter, OrderedDict
 from collections.abc import Iterable
+from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from weightcast.broadcast.topology import Topology
@@ -76,6 +77,7 @@ class FleetService:
         router: Router,
         peers: OriginConnections,
         log_service: LogState,
+        data_directory: Path | None = None,
     ) -> None:
         self.roster = Roster()
         self.departure_counts: Counter[str] = Counter()  # By reason.
@@ -96,6 +98,7 @@ class FleetService:
         self._planning_finished = asyncio.Event()
         self._roster_changed = asyncio.Event()
         self.sessions = SessionService(
+            data_directory,
             router,
             self._other_origins,
             lambda: log_service.settings,

@@ -1,0 +1,142 @@
+"""Real origin processes, with simulated hosts that run the real reporter and controller."""
+
+import asyncio
+
+import pytest
+
+from tests.support.cluster import wait_until_async
+from tests.support.fleet import SimulatedHost
+from weightcast.agent.fleet_reporter import FleetReporter
+from weightcast.agent.retention import RetentionController
+from weightcast.errors import ConnectionFailedError
+from weightcast.fleet.messages import ReadRoster, RosterUpdate
+from weightcast.fleet.sessions import SessionClient
+from weightcast.fleet.view import FleetView
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
+
+
+class SimulatedAgent:
+    def __init__(self, config, index):
+        self.host = SimulatedHost(f"127.0.0.1:{index + 1}")
+        self.host.add_version(9)
+        self.sources = ()
+        self.origins = OriginConnections(config, Role.FLEET)
+        retention = RetentionController(self.host, self.host.reload_version)
+        reporter = FleetReporter(
+            self.origins, self.host.address, "", self.host, self.set_sources, retention.set_plan
+        )
+        self.tasks = [asyncio.create_task(reporter.run()), asyncio.create_task(retention.run())]
+
+    def set_sources(self, sources):
+        self.sources = sources
+
+    def stop_heartbeats(self):
+        for task in self.tasks:
+            task.cancel()
+
+
+class SimulatedFleet:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.agents = [SimulatedAgent(cluster.config, index) for index in range(4)]
+        self.origins = OriginConnections(cluster.config, Role.FLEET)
+        self.sessions = SessionClient(self.origins)
+        self.view = FleetView(self.origins)
+        self.departed_addresses = []
+        self.view.add_host_callback(self.record_departure)
+        self.view_task = asyncio.create_task(self.view.run())
+
+    def record_departure(self, address, report):
+        if report is None:
+            self.departed_addresses.append(address)
+
+    def count_holders(self, version):
+        return sum(version in agent.host.pin_counts for agent in self.agents)
+
+    async def wait_for_settled_roster(self, origin_index, host_count=4):
+        async def read_settled_roster():
+            origin = self.origins[origin_index]
+            await origin.wait_connected(60)
+            update = await origin.call(ReadRoster(), RosterUpdate, timeout_seconds=60)
+            return update.summary.is_settled and len(update.reports) == host_count and update
+
+        return await wait_until_async(read_settled_roster)
+
+    async def restart_origin(self, origin_index):
+        self.cluster.origins[origin_index].kill()
+        await wait_until_async(lambda: self.origins[origin_index].connection is None)
+        self.cluster.origins[origin_index].start()
+        return await self.wait_for_settled_roster(origin_index)
+
+
+@pytest.fixture
+async def fleet(start_cluster):
+    fleet = SimulatedFleet(start_cluster(agent_count=0, gateway_count=0))
+    await wait_until_async(lambda: len(fleet.view.hosts) == 4)
+    yield fleet
+    for agent in fleet.agents:
+        agent.stop_heartbeats()
+        agent.origins.close()
+    fleet.view_task.cancel()
+    fleet.origins.close()
+
+
+async def test_disconnected_and_silent_hosts_leave_the_topology(fleet):
+    observer, _, disconnected, silent = fleet.agents
+    await wait_until_async(lambda: len(observer.sources) == 3 + len(fleet.origins))
+    disconnected.origins.close()
+    silent.stop_heartbeats()
+    expected_addresses = [disconnected.host.address, silent.host.address]
+    await wait_until_async(lambda: not set(expected_addresses) & set(observer.sources))
+    await wait_until_async(lambda: fleet.departed_addresses == expected_addresses)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+async def test_another_origin_plans_when_the_planner_is_lost(fleet, fault):
+    await fleet.wait_for_settled_roster(0)
+    getattr(fleet.cluster.origins[0], fault)()
+    session = await fleet.sessions.create_session(3)
+    await wait_until_async(lambda: fleet.count_holders(3))
+    await wait_until_async(
+        lambda: any(len(r.state.versions) > 1 for r in fleet.view.hosts.values())
+    )
+    assert await fleet.sessions.delete_session(session.session_id)
+    await wait_until_async(lambda: not fleet.count_holders(3))
+    fleet.cluster.origins[0].resume()
+    assert fleet.departed_addresses == []
+
+
+async def test_sessions_and_the_plan_survive_a_restart_of_each_origin(fleet):
+    open_session = await fleet.sessions.create_session(3, "digest")
+    deleted_session = await fleet.sessions.create_session(9)
+    await fleet.sessions.delete_session(deleted_session.session_id)
+    await wait_until_async(lambda: fleet.count_holders(3))
+    for origin_index in range(3):
+        assert (await fleet.restart_origin(origin_index)).session_counts == {3: 1}
+    record = await fleet.sessions.get_session(open_session.session_id)
+    assert (record.version, record.digest) == (3, "digest")
+    assert record.age_seconds > 3
+    assert await fleet.sessions.get_session(deleted_session.session_id) is None
+    assert not any(agent.host.evicted_pin_counts for agent in fleet.agents)
+    assert fleet.departed_addresses == []
+
+
+async def test_session_is_never_reported_expired_without_a_majority(fleet):
+    session = await fleet.sessions.create_session(9)
+    for origin in fleet.cluster.origins[:2]:
+        origin.kill()
+    with pytest.raises(ConnectionFailedError, match="sessions need 2 origins"):
+        await SessionClient(fleet.origins, timeout_seconds=0.3).get_session(session.session_id)
+
+
+async def test_planner_answers_that_no_host_can_hold_a_version(fleet):
+    for version in range(1, 5):
+        await fleet.sessions.create_session(version)
+    await wait_until_async(lambda: all(map(fleet.count_holders, range(1, 5))))
+
+    async def is_refused():
+        return not await fleet.view.request_version(5)
+
+    await wait_until_async(is_refused)
+    assert await fleet.view.request_version(4)

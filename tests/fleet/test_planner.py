@@ -1,0 +1,219 @@
+"""The planner and the hosts' eviction rule together, with every message delivered by the test."""
+
+import random
+from collections import Counter, deque
+
+import pytest
+
+from weightcast.fleet.eviction import select_early_evictions
+from weightcast.fleet.messages import HostReport, RetentionPlan
+from weightcast.fleet.planner import RetentionPlanner
+from weightcast.versions.state import HostState, ResidentVersion, WorkerState
+
+
+class PlannedHost:
+    def __init__(self, address, pin_counts, slot_count=3):
+        self.address = address
+        self.pin_counts = dict(pin_counts)
+        self.slot_count = slot_count
+        self.evicting_versions = set()
+        self.failed_reload_versions = ()
+        self.is_draining = False
+        self.is_follower = True
+        self.plan = RetentionPlan()
+
+    def get_state(self):
+        return HostState(
+            current_version=max(self.pin_counts),
+            max_resident_versions=self.slot_count,
+            versions=tuple(
+                ResidentVersion(version, pin_count, version in self.evicting_versions)
+                for version, pin_count in sorted(self.pin_counts.items())
+            ),
+            workers=(WorkerState(self.address, is_draining=self.is_draining),),
+        )
+
+    def build_report(self):
+        return HostReport(
+            self.address, "", self.get_state(), self.plan, self.failed_reload_versions
+        )
+
+
+class Fleet:
+    def __init__(self, *pin_counts, slot_count=3):
+        self.hosts = [PlannedHost(f"h{i}:1", p, slot_count) for i, p in enumerate(pin_counts)]
+        self.planner = RetentionPlanner()
+
+    def plan(self, waiting_counts=None, **options):
+        for host in self.hosts:
+            self.planner.update_host(
+                host.build_report(), is_follower=host.is_follower, adopts_plan=False
+            )
+        return self.planner.update_plans(waiting_counts or {}, **options)
+
+    def deliver(self, *hosts):
+        for host in hosts or self.hosts:
+            host.plan = self.planner.get_plan(host.address)
+
+    def converge(self, waiting_counts=None, **options):
+        for _ in range(10):
+            result = self.plan(waiting_counts, **options)
+            self.deliver()
+            if not result.changed_addresses:
+                return result
+        raise AssertionError("the plan still changes after 10 rounds")
+
+    def get_retained(self):
+        return [host.plan.retained_versions for host in self.hosts]
+
+    def count_retainers(self):
+        return Counter(version for versions in self.get_retained() for version in versions)
+
+
+def test_two_hosts_never_hand_the_same_version_to_each_other():
+    fleet = Fleet({1: 5, 2: 5, 3: 0}, {1: 5, 2: 5, 3: 0})
+    fleet.converge()
+    evictions = [select_early_evictions(host.get_state(), host.plan) for host in fleet.hosts]
+    assert sorted(evictions) == [[1], [2]]
+
+
+def test_version_is_released_only_after_its_retainer_has_acknowledged():
+    fleet = Fleet({1: 9, 2: 0}, {1: 1, 2: 5})
+    retainer, other = fleet.hosts
+    fleet.plan()
+    fleet.deliver(other)
+    fleet.plan()
+    fleet.deliver(other)
+    assert other.plan.released_versions == ()
+    fleet.deliver(retainer)
+    fleet.plan()
+    fleet.deliver(other)
+    assert (retainer.plan.retained_versions, other.plan.released_versions) == ((1,), (1,))
+
+
+def test_host_that_started_to_evict_before_its_plan_arrived_is_replaced():
+    fleet = Fleet({1: 9, 2: 0}, {1: 1, 2: 0})
+    fleet.plan()
+    fleet.hosts[0].evicting_versions.add(1)
+    fleet.converge()
+    assert fleet.get_retained() == [(), (1,)]
+
+
+def test_distinct_versions_outrank_second_copies():
+    fleet = Fleet(*[{1: 1000, 4: 0}] * 3)
+    fleet.converge()
+    assert fleet.count_retainers() == {1: 3}
+    for host in fleet.hosts:
+        host.pin_counts |= {2: 1, 3: 1}
+    fleet.converge()
+    assert fleet.count_retainers() == {1: 1, 2: 1, 3: 1}
+
+
+def test_retainers_follow_pins_and_a_large_fleet_keeps_two_copies():
+    fleet = Fleet(*[{1: int(index == 0), 2: 10, 3: 30} for index in range(100)])
+    fleet.converge()
+    counts = fleet.count_retainers()
+    assert counts[1] == 2
+    assert counts.total() == 100
+    assert 23 <= counts[2] <= 27
+
+
+def test_idle_session_keeps_a_version_that_nothing_pins():
+    fleet = Fleet({1: 0, 2: 8}, {1: 0, 2: 8})
+    fleet.converge({1: 1})
+    assert fleet.count_retainers() == {1: 1, 2: 1}
+    fleet.converge()
+    assert fleet.count_retainers() == {2: 2}
+
+
+def test_exactly_one_host_reloads_a_version_that_has_no_holder():
+    fleet = Fleet(*[{5: 10}] * 20)
+    fleet.converge()
+    result = fleet.converge({2: 300})
+    assert (fleet.count_retainers()[2], result.unplaceable_versions) == (1, set())
+
+
+def test_lost_or_draining_retainer_is_replaced():
+    fleet = Fleet({1: 9, 5: 1}, {5: 1}, {5: 1})
+    fleet.converge({1: 1})
+    fleet.planner.remove_host(fleet.hosts.pop(0).address)
+    fleet.converge({1: 1})
+    (successor,) = (host for host in fleet.hosts if host.plan.retained_versions == (1,))
+    successor.is_draining = True
+    fleet.converge({1: 1})
+    assert (successor.plan.retained_versions, fleet.count_retainers()[1]) == ((), 1)
+
+
+def test_failed_reloads_move_to_other_hosts_and_then_give_up():
+    fleet = Fleet(*[{5: 0}] * 6)
+    for _ in range(3):
+        assert not fleet.converge({2: 1}).unplaceable_versions
+        (host,) = (host for host in fleet.hosts if host.plan.retained_versions == (2,))
+        assert not host.failed_reload_versions
+        host.failed_reload_versions = (2,)
+    assert fleet.converge({2: 1}).unplaceable_versions == {2}
+
+
+@pytest.mark.parametrize("host_count", [1, 2, 3, 4])
+@pytest.mark.parametrize("slot_count", [2, 3, 4])
+def test_fleet_places_as_many_old_versions_as_it_has_spare_slots(host_count, slot_count):
+    fleet = Fleet(*[{20: 3}] * host_count, slot_count=slot_count)
+    result = fleet.converge(dict.fromkeys(range(1, 11), 1))
+    assert 10 - len(result.unplaceable_versions) == host_count * (slot_count - 2)
+
+
+def test_reload_is_given_up_when_pins_that_cannot_move_occupy_the_slot():
+    fleet = Fleet({5: 3})
+    fleet.converge({1: 1})
+    fleet.hosts[0].pin_counts[6] = 0  # Activated before the reload has started.
+    assert fleet.converge({1: 1}).unplaceable_versions == {1}
+    assert fleet.get_retained() == [(5,)]
+
+
+def test_restarted_planner_keeps_the_plan_while_its_roster_is_incomplete():
+    fleet = Fleet({1: 0, 3: 5}, {2: 4, 3: 5}, {3: 5})
+    fleet.converge({1: 1})
+    expected = fleet.get_retained()
+    fleet.planner = RetentionPlanner()
+    absent_host = fleet.hosts.pop(1)
+    result = fleet.converge({2: 1}, is_roster_complete=False)  # The session is not copied yet.
+    fleet.hosts.insert(1, absent_host)
+    assert (fleet.get_retained(), result.unplaceable_versions) == (expected, set())
+    fleet.converge({1: 1})
+    assert fleet.get_retained() == expected
+
+
+def test_host_that_follows_another_origin_is_counted_but_not_changed():
+    fleet = Fleet({1: 1, 2: 9}, {1: 9, 2: 1})
+    fleet.hosts[0].is_follower = False
+    fleet.hosts[0].plan = RetentionPlan(7, (1,))
+    fleet.converge()
+    assert fleet.get_retained() == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_early_evictions_keep_a_holder_whatever_the_message_order(seed):
+    """Plans and reports are delayed at random while the pins move, so retainers keep changing."""
+    generator = random.Random(seed)
+    fleet = Fleet(*[{1: 1, 2: 1, 3: 1}] * generator.randint(2, 6))
+    reports = {host: deque() for host in fleet.hosts}
+    plans = {host: deque() for host in fleet.hosts}
+    fleet.plan()
+    for step_index in range(3000):
+        host, action = generator.choice(fleet.hosts), generator.randrange(5)
+        if action == 0:
+            host.pin_counts = {v: generator.choice([1, 1, 50]) for v in host.pin_counts}
+            reports[host].append(host.build_report())
+        elif action == 1 and reports[host]:
+            report = reports[host].popleft()
+            fleet.planner.update_host(report, is_follower=True, adopts_plan=False)
+            fleet.planner.update_plans({})
+        elif action == 2:
+            plans[host].append(fleet.planner.get_plan(host.address))
+        elif action == 3 and plans[host]:
+            host.plan = plans[host].popleft()
+        elif action == 4 and step_index > 500:
+            host.evicting_versions.update(select_early_evictions(host.get_state(), host.plan))
+        for version in (1, 2):
+            assert any(version not in h.evicting_versions for h in fleet.hosts), f"{step_index=}"
+    assert any(host.evicting_versions for host in fleet.hosts)

@@ -1,0 +1,125 @@
+import asyncio
+
+import pytest
+
+from tests.support.cluster import wait_until_async
+from tests.support.fleet import SimulatedHost
+from weightcast.agent.retention import RetentionController
+from weightcast.errors import VersionUnavailableError
+from weightcast.fleet.eviction import MAX_HANDOFF_WINDOW_SECONDS, HandoffWindow
+from weightcast.fleet.messages import RetentionPlan
+
+
+@pytest.fixture
+async def start_controller():
+    tasks = []
+
+    def start(pin_counts, plan, reload_version=None):
+        host = SimulatedHost("host:1")
+        for version, pin_count in pin_counts.items():
+            host.add_version(version, pin_count)
+        controller = RetentionController(host, reload_version or host.reload_version)
+        controller.set_plan(plan)
+        tasks.append(asyncio.create_task(controller.run()))
+        return host, controller
+
+    yield start
+    for task in tasks:
+        assert task.cancel(), task.exception()
+
+
+@pytest.mark.parametrize(
+    ("pin_counts", "plan", "expected_version"),
+    [
+        pytest.param({1: 5, 2: 0}, RetentionPlan(), 2, id="unpinned, out of order"),
+        pytest.param({1: 2, 2: 9}, RetentionPlan(), 1, id="fewest aborts without a planner"),
+        pytest.param({1: 1, 2: 9}, RetentionPlan(1, (), (2,)), 2, id="hand-off before abort"),
+        pytest.param({1: 0, 2: 9}, RetentionPlan(1, (1,), (2,)), 2, id="hand-off before reload"),
+        pytest.param({1: 0, 2: 9}, RetentionPlan(1, (1,)), 1, id="reload before abort"),
+        pytest.param({1: 1, 2: 9}, RetentionPlan(1, (1,)), 2, id="retained version last"),
+    ],
+)
+async def test_committed_version_takes_the_cheapest_slot(
+    start_controller, pin_counts, plan, expected_version
+):
+    host, controller = start_controller(pin_counts | {3: 0}, plan)
+    await controller.free_slot()
+    assert list(host.evicted_pin_counts) == [expected_version]
+
+
+async def test_version_without_a_retainer_is_not_evicted_early(start_controller):
+    host, controller = start_controller({1: 4, 2: 4, 3: 4}, RetentionPlan(1, (1,)))
+    for _ in range(10):
+        await asyncio.sleep(0)
+    assert not host.eviction_deadlines
+    controller.set_plan(RetentionPlan(1, (1,), (2, 3)))
+    await wait_until_async(lambda: host.eviction_deadlines)
+    assert list(host.eviction_deadlines) == [2]
+    host.set_pin_count(2, 0)
+    await wait_until_async(lambda: host.has_free_slot)
+    assert host.evicted_pin_counts == {2: 0}
+
+
+async def test_slot_that_is_being_released_costs_no_second_version(start_controller):
+    host, controller = start_controller({1: 4, 2: 0, 3: 4}, RetentionPlan())
+    is_released, evict = asyncio.Event(), host.evict
+
+    async def evict_slowly(version, window_seconds):
+        await evict(version, window_seconds)
+        host.max_resident_versions -= 1
+        await is_released.wait()
+        host.max_resident_versions += 1
+
+    host.evict = evict_slowly
+    await wait_until_async(lambda: host.evicted_pin_counts)
+    asyncio.get_running_loop().call_later(0.05, is_released.set)
+    await controller.free_slot()
+    assert host.evicted_pin_counts == {2: 0}
+
+
+async def test_drained_version_is_retired_unless_it_is_retained(start_controller):
+    host, controller = start_controller({1: 0, 2: 0}, RetentionPlan(1, (1,)))
+    host.max_resident_versions = 5
+    host.add_version(3)
+    await wait_until_async(lambda: host.evicted_pin_counts)
+    assert list(host.pin_counts) == [1, 3]
+    controller.set_plan(RetentionPlan(2))
+    await wait_until_async(lambda: list(host.pin_counts) == [3])
+
+
+async def test_reload_first_hands_off_a_released_version(start_controller):
+    host, _ = start_controller({4: 3, 5: 3}, RetentionPlan(1, (1,), (4,)))
+    await wait_until_async(lambda: sorted(host.pin_counts) == [1, 5])
+    assert host.has_free_slot
+
+
+async def test_failed_reload_is_reported(start_controller):
+    async def fail_reload(version):
+        raise VersionUnavailableError(f"{version=} is no longer archived")
+
+    _, controller = start_controller({5: 0}, RetentionPlan(1, (1,)), fail_reload)
+    assert await wait_until_async(controller.get_failed_reload_versions) == (1,)
+
+
+async def test_reload_is_cancelled_when_the_plan_drops_its_version(start_controller):
+    reload_future = asyncio.get_running_loop().create_future()
+    started_versions = []
+
+    async def reload_forever(version):
+        started_versions.append(version)
+        await reload_future
+
+    _, controller = start_controller({5: 0}, RetentionPlan(1, (1,)), reload_forever)
+    await wait_until_async(lambda: started_versions == [1])
+    controller.set_plan(RetentionPlan(2))
+    await wait_until_async(reload_future.cancelled)
+
+
+def test_burst_of_activations_shortens_the_handoff_window():
+    window = HandoffWindow()
+    for now_seconds in (0, 90, 180):
+        window.record_activation(now_seconds)
+    assert window.get_remaining_seconds(180) == MAX_HANDOFF_WINDOW_SECONDS
+    assert window.get_remaining_seconds(250) == 10
+    window.record_activation(181)
+    assert window.get_remaining_seconds(181) == 0.5
