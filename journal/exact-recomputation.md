@@ -23,6 +23,11 @@ who need throughput need a GPU server anyway.
 
 The random number for each step is a hash of seed, prompt and position, so no generator state has to move with a request.
 
+## Result
+
+`examples/async_rl.py --step-count 10` on two workers, plus one chat stream whose worker was killed after 15 of its 60 tokens: the audit verified all 41
+outputs (860 tokens, 7 versions). When 8 of them were relabelled with the next version, one optimizer step away, it rejected all 8.
+
 ## Loading
 
 `from_pretrained` in the stored dtype makes no private copy: three more versions added 2.6 MiB of anonymous memory in total. It sets torch's global default
