@@ -28,6 +28,7 @@ from weightcast.errors import (
     InvalidRequestError,
     RequestAbortedError,
 )
+from weightcast.transport.metrics import METRICS_CONTENT_TYPE, Metric, format_metrics
 from weightcast.transport.server import LISTEN_BACKLOG, open_listener
 
 SESSION_HEADER = "X-Weightcast-Session"
@@ -65,6 +66,11 @@ def create_health_response(refusal: GenerationError | None, **fields: object) ->
     if refusal is None:
         return create_json_response({"status": "ok", **fields})
     return create_json_response({"status": refusal.code, **fields}, 503)
+
+
+def create_metrics_response(prefix: str, metrics: list[Metric]) -> web.Response:
+    headers = {"Content-Type": METRICS_CONTENT_TYPE}
+    return web.Response(body=format_metrics(prefix, metrics), headers=headers)
 
 
 class ApiServer:

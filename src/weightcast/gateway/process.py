@@ -7,13 +7,13 @@ from collections.abc import Callable, Mapping
 
 from aiohttp import web
 
-from weightcast.api.metrics import Metric, create_metrics_response
 from weightcast.api.server import (
     MIN_VERSION_HEADER,
     SESSION_HEADER,
     ApiServer,
     create_health_response,
     create_json_response,
+    create_metrics_response,
 )
 from weightcast.api.trajectory import Trajectory
 from weightcast.config import ClusterConfig
@@ -22,6 +22,7 @@ from weightcast.fleet.messages import SessionRecord
 from weightcast.gateway.dispatcher import Dispatcher, open_dispatcher
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.runtime import run_until_stopped
+from weightcast.transport.metrics import Metric
 
 logger = logging.getLogger(__name__)
 

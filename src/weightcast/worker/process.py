@@ -8,18 +8,19 @@ from contextlib import suppress
 from aiohttp import web
 
 from weightcast.api.link import LINK_PATH
-from weightcast.api.metrics import Metric, create_metrics_response
 from weightcast.api.server import (
     MIN_VERSION_HEADER,
     SESSION_HEADER,
     ApiServer,
     create_health_response,
     create_json_response,
+    create_metrics_response,
 )
 from weightcast.api.trajectory import Trajectory
 from weightcast.config import ClusterConfig
 from weightcast.errors import InvalidRequestError, RequestAbortedError, RequestRefusedError
 from weightcast.runtime import run_until_stopped
+from weightcast.transport.metrics import Metric
 from weightcast.worker.executor import Executor
 from weightcast.worker.link_server import LinkServer
 from weightcast.worker.statistics import WorkerStatistics
