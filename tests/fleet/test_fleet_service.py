@@ -66,6 +66,8 @@ class SimulatedFleet:
     async def restart_origin(self, origin_index):
         self.cluster.origins[origin_index].kill()
         await wait_until_async(lambda: self.origins[origin_index].connection is None)
+        for path in self.cluster.origins[origin_index].data_directory.glob("sessions.*"):
+            path.unlink()
         self.cluster.origins[origin_index].start()
         return await self.wait_for_settled_roster(origin_index)
 
@@ -112,7 +114,7 @@ async def test_sessions_and_the_plan_survive_a_restart_of_each_origin(fleet):
     deleted_session = await fleet.sessions.create_session(9)
     await fleet.sessions.delete_session(deleted_session.session_id)
     await wait_until_async(lambda: fleet.count_holders(3))
-    for origin_index in range(3):
+    for origin_index in range(3):  # Without its session file, it has only its peers' copies.
         assert (await fleet.restart_origin(origin_index)).session_counts == {3: 1}
     record = await fleet.sessions.get_session(open_session.session_id)
     assert (record.version, record.digest) == (3, "digest")
@@ -120,6 +122,20 @@ async def test_sessions_and_the_plan_survive_a_restart_of_each_origin(fleet):
     assert await fleet.sessions.get_session(deleted_session.session_id) is None
     assert not any(agent.host.evicted_pin_counts for agent in fleet.agents)
     assert fleet.departed_addresses == []
+
+
+async def test_sessions_survive_a_restart_of_all_origins_at_once(fleet):
+    open_session, deleted_session = [await fleet.sessions.create_session(9) for _ in range(2)]
+    await fleet.sessions.delete_session(deleted_session.session_id)
+    for origin in fleet.cluster.origins[1:]:
+        origin.kill()
+    fleet.cluster.origins[0].restart()
+    for origin in fleet.cluster.origins[1:]:
+        origin.start()
+    await wait_until_async(lambda: not any(origin.connection for origin in fleet.origins))
+    await wait_until_async(lambda: all(origin.connection for origin in fleet.origins))
+    assert (await fleet.sessions.get_session(open_session.session_id)).version == 9
+    assert await fleet.sessions.get_session(deleted_session.session_id) is None
 
 
 async def test_session_is_never_reported_expired_without_a_majority(fleet):

@@ -77,7 +77,7 @@ class FleetService:
         router: Router,
         peers: OriginConnections,
         log_service: LogState,
-        data_directory: Path | None = None,
+        data_directory: Path,
     ) -> None:
         self.roster = Roster()
         self.departure_counts: Counter[str] = Counter()  # By reason.

@@ -63,7 +63,7 @@ async def serve_origin(
         content_service = ContentService(
             config, address, data_directory, server, peers, log_service, archive_limit_bytes
         )
-        fleet_service = FleetService(config, address, router, peers, log_service)
+        fleet_service = FleetService(config, address, router, peers, log_service, data_directory)
         server.http_routes["/health"] = lambda: report_health(log_service, content_service)
         server.http_routes["/metrics"] = lambda: report_metrics(
             log_service, content_service, fleet_service

@@ -31,7 +31,7 @@ COPY_RETRY_DELAY_SECONDS = 1.0
 class SessionService:
     def __init__(
         self,
-        data_directory: Path | None,
+        data_directory: Path,
         router: Router,
         other_origins: list[PersistentConnection],
         get_settings: Callable[[], ClusterSettings | None],
@@ -41,8 +41,8 @@ class SessionService:
         self._other_origins = other_origins
         self._get_settings = get_settings
         self._on_versions_changed = on_versions_changed
-        self._file = data_directory and SessionFile(data_directory)
-        for record in self._file.read_records() if self._file else ():
+        self._file = SessionFile(data_directory)
+        for record in self._file.read_records():
             self._store.merge_record(record, get_boot_seconds())
         self._unsaved_records: list[SessionRecord] = []
         self._is_save_due = asyncio.Event()
@@ -104,8 +104,7 @@ class SessionService:
             settings = self._get_settings()
             max_age_seconds = math.inf if settings is None else settings.max_pin_seconds
             try:
-                if self._file:
-                    await asyncio.to_thread(self._file.append_records, records, max_age_seconds)
+                await asyncio.to_thread(self._file.append_records, records, max_age_seconds)
                 result.set_result(None)
             except WeightcastError as error:
                 result.set_result(error)
