@@ -1,6 +1,7 @@
 """The receiving half of one version's transfer: drives a ChunkSchedule over the source links."""
 
 import asyncio
+import logging
 import random
 import time
 from collections.abc import Callable, Collection
@@ -21,6 +22,8 @@ from weightcast.broadcast.supply import Supply
 from weightcast.errors import VersionUnavailableError
 from weightcast.format.manifest import MAX_CHUNK_COUNT
 
+logger = logging.getLogger(__name__)
+
 TICK_SECONDS = 0.02
 
 
@@ -32,6 +35,8 @@ class Download:
         self.store = supply.store
         self.progress_seconds = time.monotonic()  # When the last new chunk arrived.
         self.on_complete: Callable[[], object] | None = None
+        self._start_seconds = self.progress_seconds
+        self._received_bytes = self._duplicate_count = 0
         self._supply = supply
         self._sources = sources
         self._update_id = self.store.data.update_id
@@ -103,6 +108,8 @@ class Download:
         if schedule is None:
             return
         bit = 1 << index
+        self._received_bytes += arrival.payload_length
+        self._duplicate_count += arrival.chunk is None
         if arrival.is_pushed:
             link.connection.send(AcknowledgeChunks(self._update_id, pack_mask(bit)))
         if arrival.is_failed:
@@ -117,6 +124,13 @@ class Download:
             if schedule.missing:
                 self._schedule_planning()
             else:
+                logger.info(
+                    "downloaded update_id=%s seconds=%.3f received_bytes=%d duplicate_count=%d",
+                    self._update_id,
+                    self.progress_seconds - self._start_seconds,
+                    self._received_bytes,
+                    self._duplicate_count,
+                )
                 self.stop()
                 if self.on_complete is not None:
                     self.on_complete()

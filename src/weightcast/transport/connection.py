@@ -1,6 +1,7 @@
 """An authenticated connection on which either end sends one-way messages and makes calls."""
 
 import asyncio
+import contextlib
 import hmac
 import inspect
 import itertools
@@ -157,8 +158,12 @@ class Connection(asyncio.Protocol):
             return
         if (unsent_bytes := self.transport.get_write_buffer_size()) > MAX_UNSENT_BYTES:
             self.close(ConnectionFailedError(f"{self.peer} is not reading: {unsent_bytes=}"))
-        else:
-            self.transport.write(self.encoder.encode_frame(_encode((kind, call_id, name, body))))
+            return
+        frame = self.encoder.encode_frame(_encode((kind, call_id, name, body)))
+        try:
+            self.transport.write(frame)
+        except RuntimeError as error:  # uvloop closes a failed socket before connection_lost.
+            self.connection_lost(error)
 
     def _dispatch(self, kind: _Kind, call_id: int, name: str, body: msgspec.Raw) -> None:
         if kind <= _Kind.CALL:
@@ -244,7 +249,7 @@ async def dial(
 
 
 async def _authenticate(connection: Connection, token: str, role: Role) -> None:
-    if not connection.is_closed:
+    with contextlib.suppress(RuntimeError):  # Already closed, which the call below reports.
         connection.transport.write(handshake.CONTROL_MARKER)
     hello = handshake.Hello(handshake.PROTOCOL_VERSION, role, os.urandom(handshake.NONCE_SIZE))
     challenge = await connection.call(

@@ -19,11 +19,12 @@ from weightcast.errors import (
 from weightcast.transport import handshake
 from weightcast.transport.bulk import TICKET_PART_SIZE, BulkTicket
 from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, Connection, describe_socket_error
-from weightcast.transport.router import Role, Router
+from weightcast.transport.router import Reply, Role, Router
 
 logger = logging.getLogger(__name__)
 
 LISTEN_BACKLOG = 4096
+MAX_ACCEPT_BATCH_COUNT = 256
 MAX_HTTP_REQUEST_SIZE = 16384
 _TLS_RECORD_MARKER = b"\x16"
 _TLS_HANDSHAKE_FAILURE_ALERT = b"\x15\x03\x03\x00\x02\x02\x28"
@@ -85,14 +86,21 @@ class Server:
     async def _accept_forever(self) -> None:
         while True:
             try:
-                accepted_socket, peer = await asyncio.get_running_loop().sock_accept(self._listener)
+                self._start_routing(*await asyncio.get_running_loop().sock_accept(self._listener))
+                # With one accept per iteration of a busy loop, the backlog would time out.
+                for _ in range(MAX_ACCEPT_BATCH_COUNT):
+                    self._start_routing(*self._listener.accept())
+            except BlockingIOError:
+                pass
             except OSError as error:  # For example, the descriptor limit is reached.
                 logger.warning("accept failed: address=%s error=%r", self.address, str(error))
                 await asyncio.sleep(0.1)
-                continue
-            task = asyncio.create_task(self._route_socket(accepted_socket, f"{peer[0]}:{peer[1]}"))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+
+    def _start_routing(self, accepted_socket: socket.socket, peer: tuple[str, int]) -> None:
+        accepted_socket.setblocking(False)
+        task = asyncio.create_task(self._route_socket(accepted_socket, f"{peer[0]}:{peer[1]}"))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
 
     async def _route_socket(self, accepted_socket: socket.socket, peer: str) -> None:
         loop = asyncio.get_running_loop()
@@ -152,6 +160,7 @@ class _AcceptedConnection(Connection):
         self._server = server
         self._lacks_tls = lacks_tls
         self._is_control = False
+        self._next_encoder_key: bytes | None = None
         self._http_request = b""
         self._exchange: tuple[handshake.Hello, handshake.Challenge] | None = None
 
@@ -176,6 +185,13 @@ class _AcceptedConnection(Connection):
                 self.close()
             elif b"\r\n\r\n" in self._http_request:
                 self._answer_http_request()
+
+    def _send_reply(self, call_id: int, reply: Reply) -> None:
+        super()._send_reply(call_id, reply)
+        # Not by call_soon: the loop may read and answer the peer's first call before that runs.
+        if self._next_encoder_key is not None:
+            self.encoder.set_key(self._next_encoder_key)
+            self._next_encoder_key = None
 
     def _answer_http_request(self) -> None:
         method, _, remainder = self._http_request.decode("latin-1").partition(" ")
@@ -226,8 +242,7 @@ class _AcceptedConnection(Connection):
         self.role, self.router = hello.role, self._server.router
         self.decoder.set_key(handshake.derive_key(token, hello, challenge, "client frames"))
         # The reply below is the last frame under the handshake key.
-        server_key = handshake.derive_key(token, hello, challenge, "server frames")
-        loop.call_soon(self.encoder.set_key, server_key)
+        self._next_encoder_key = handshake.derive_key(token, hello, challenge, "server frames")
         return handshake.Proof(handshake.derive_key(token, hello, challenge, "server proof"))
 
 
