@@ -49,7 +49,7 @@ def test_sparse_delta_is_near_the_entropy(fraction):
 
 def test_unchanged_chunk_costs_a_few_bytes():
     words = generate_bf16_words(MIB)
-    assert get_payload_size(transfer_file(words, words)) < 20
+    assert get_payload_size(transfer_file(words, words)) < 40
 
 
 def test_dense_update_is_compressed_only_on_request():
@@ -90,9 +90,22 @@ def test_any_length_and_density_round_trips(length, compress):
 def test_changes_that_the_sample_misses_round_trip():
     base = generate_bf16_words(MIB // 2)
     words = numpy.random.default_rng(1).integers(0, 1 << 16, len(base), numpy.uint16)
-    stride = len(base) // 499 | 1
+    stride = (len(base) // 1024 - 1) | 1
     words[::stride] = base[::stride]
     transfer_file(words, base)
+
+
+@pytest.mark.parametrize("ranges", [[(0, 0.5)], [(0.4, 1)], [(0.1, 0.3), (0.55, 0.8)]])
+@pytest.mark.parametrize("element_count", [2 * MIB, 333_333])
+def test_replaced_range_costs_about_its_own_size(ranges, element_count):
+    base = generate_bf16_words(element_count)
+    words = perturb_words(base, 0.005)
+    for start, end in ranges:
+        replaced = words[int(start * element_count) : int(end * element_count)]
+        replaced[:] = generate_bf16_words(len(replaced), seed=5)
+    chunks = transfer_file(words, base, chunk_size=4 * MIB)
+    replaced_fraction = sum(end - start for start, end in ranges)
+    assert get_payload_size(chunks) < (replaced_fraction + 0.04) * words.nbytes
 
 
 def test_gaps_longer_than_16_bits_round_trip():
@@ -125,7 +138,7 @@ def test_extents_compare_moved_bytes_with_their_old_offset():
 @pytest.mark.parametrize("extents", [None, (Extent(0, 0, 100, 0, 50),), (Extent(0, 0, 9, 7, 0),)])
 def test_base_without_the_range_is_rejected(extents):
     target = create_version_data({"w": bytes(100)}, base_extents=extents)
-    chunk = EncodedChunk(Encoding.DELTA, b"\x01" + bytes(5))
+    chunk = EncodedChunk(Encoding.DELTA, b"\x01" + bytes(13))
     with pytest.raises(ChecksumMismatchError, match="has no range"):
         decode_chunk(chunk, target, 0, create_version_data({"w": bytes(64)}))
     with pytest.raises(ChecksumMismatchError, match="needs a base"):

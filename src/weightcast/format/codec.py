@@ -17,7 +17,6 @@ from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.format.version_data import VersionData
 
-MAX_CHAIN_LENGTH = 1024
 # A smaller saving does not repay the time that every host spends on decoding.
 _MAX_USEFUL_RATIO = 0.9
 _MIN_COMPRESSED_LENGTH = 4 * KIB
@@ -44,14 +43,10 @@ def encode_chunk(
     base_content = None
     if base is not None:
         base_content = read_base_range(target.manifest, target.layout.locate_chunk(index), base)
-    if (
-        base_content is not None
-        and delta.estimate_changed_fraction(content, base_content) <= delta.MAX_SPARSE_FRACTION
-    ):
-        chunk = EncodedChunk(Encoding.DELTA, delta.encode_sparse_delta(content, base_content))
-        if len(chunk.payload) <= len(content):
-            return chunk
-    elif compress and len(content) >= _MIN_COMPRESSED_LENGTH:
+        payload = delta.encode_sparse_delta(content, base_content)
+        if payload is not None and len(payload) <= len(content):
+            return EncodedChunk(Encoding.DELTA, payload)
+    if compress and len(content) >= _MIN_COMPRESSED_LENGTH:
         chunk = _compress_chunk(content, base_content)
         if len(chunk.payload) <= _MAX_USEFUL_RATIO * len(content):
             return chunk
@@ -74,10 +69,7 @@ def decode_chunk(
     elif chunk.encoding == Encoding.DELTA and base is not None:
         if base is not target:
             _copy_base_range(target.manifest, target.layout.locate_chunk(index), base, content)
-        for _ in range(MAX_CHAIN_LENGTH):
-            delta.apply_delta(reader, content)
-            if reader.is_at_end:
-                break
+        delta.apply_delta(reader, content)
     else:
         raise ChecksumMismatchError(
             f"chunk {index=} has encoding={chunk.encoding!r}, which is unknown or needs a base"

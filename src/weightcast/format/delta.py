@@ -4,11 +4,13 @@ An optimizer step moves a few bf16 weights to a neighboring value, so the differ
 patterns is almost always +1 or -1. Other dtypes need no special case: a wider element is several
 words, and a word is two narrower elements. See journal/delta-codec.md.
 
-A delta is a header, the planes of its kind, and then the bytes after the last 8-byte boundary.
+A delta is a sequence of patches, applied in order, so concatenated deltas are a delta too. A patch
+is a header, the planes of its kind, and the bytes of its range after the last multiple of 8.
 """
 
 import struct
 from enum import IntEnum
+from itertools import groupby
 
 import numpy
 from numpy.typing import NDArray
@@ -23,35 +25,43 @@ from weightcast.format.byte_planes import (
 
 Words = NDArray[numpy.uint16]
 
-# Above this fraction of changed words, listing them costs more time than coding every word.
+# Above this fraction of changed words, listing them costs more time than it saves on a fast link.
 MAX_SPARSE_FRACTION = 0.25
-_SAMPLE_WORD_COUNT = 499
-_HEADER = struct.Struct("<BBI")  # Kind, planes per index gap, changed words.
+MAX_PATCH_COUNT = 4096
+_BLOCK_COUNT = 64
+_SAMPLES_PER_BLOCK = 16
+_MAX_LITERAL_FRACTION = 0.875
+_MAX_FRACTION_BESIDE_LITERALS = 0.1
+_HEADER = struct.Struct("<BBIII")  # Kind, planes per index gap, changed words, offset, length.
 _BIAS = numpy.uint16(128)  # Makes the high byte zero for differences from -128 to 127.
 
 
 class _Kind(IntEnum):
     SPARSE = 1  # Gaps between the indexes of changed words, then the differences of those words.
     DENSE = 2  # The differences of all words, in pairs, so that fp32 gets four distinct planes.
+    LITERAL = 3  # The new bytes.
 
 
-def _split_words(content: memoryview) -> tuple[Words, memoryview]:
-    length = len(content) & ~7
-    return numpy.frombuffer(content, numpy.uint16, length // 2), content[length:]
-
-
-def _subtract_words(words: Words, base_words: Words) -> Words:
-    differences = words - base_words
-    differences += _BIAS
-    return differences
-
-
-def estimate_changed_fraction(content: memoryview, base_content: memoryview) -> float:
-    """Return the fraction of words that differ, from a sample."""
+def encode_sparse_delta(content: memoryview, base_content: memoryview) -> bytes | None:
+    """Return a delta, or None if a sample shows that most of the content has changed."""
     words, base_words = _split_words(content)[0], _split_words(base_content)[0]
-    stride = len(words) // _SAMPLE_WORD_COUNT | 1  # Odd, to sample both halves of fp32 values.
+    # An odd stride samples both halves of fp32 values.
+    stride = max(0, len(words) // (_BLOCK_COUNT * _SAMPLES_PER_BLOCK) - 1) | 1
     is_changed = words[::stride] != base_words[::stride]
-    return int(numpy.count_nonzero(is_changed)) / max(1, len(is_changed))
+    if numpy.count_nonzero(is_changed) <= MAX_SPARSE_FRACTION * len(is_changed):
+        return _encode_sparse_patch(content, base_content, 0)
+    if len(is_changed) < _BLOCK_COUNT * _SAMPLES_PER_BLOCK:
+        return None
+    # A replaced or added tensor may share the chunk with tensors that barely changed.
+    block_samples = is_changed[: len(is_changed) // _SAMPLES_PER_BLOCK * _SAMPLES_PER_BLOCK]
+    change_counts = block_samples.reshape(-1, _SAMPLES_PER_BLOCK).sum(axis=1).tolist()
+    are_literal = [count > _SAMPLES_PER_BLOCK // 2 for count in change_counts]
+    sparse_counts = [count for count in change_counts if count <= _SAMPLES_PER_BLOCK // 2]
+    if sum(are_literal) > _MAX_LITERAL_FRACTION * len(are_literal) or (
+        sum(sparse_counts) > _MAX_FRACTION_BESIDE_LITERALS * _SAMPLES_PER_BLOCK * len(sparse_counts)
+    ):
+        return None
+    return _encode_blocks(content, base_content, are_literal, 2 * stride * _SAMPLES_PER_BLOCK)
 
 
 def estimate_dense_ratio(content: memoryview, base_content: memoryview) -> float:
@@ -61,7 +71,51 @@ def estimate_dense_ratio(content: memoryview, base_content: memoryview) -> float
         _split_words(buffer)[0].view(numpy.uint32)[::stride].copy().view(numpy.uint16)
         for buffer in (content, base_content)
     )
-    return estimate_plane_ratio(_subtract_words(pairs, base_pairs).view(numpy.uint32))
+    return estimate_plane_ratio(_subtract_pairs(pairs, base_pairs))
+
+
+def encode_dense_delta(content: memoryview, base_content: memoryview) -> bytes:
+    words, tail = _split_words(content)
+    planes = encode_planes(_subtract_pairs(words, _split_words(base_content)[0]), 4)
+    return b"".join([_HEADER.pack(_Kind.DENSE, 0, 0, 0, len(content)), *planes, tail])
+
+
+def apply_delta(reader: PayloadReader, content: memoryview) -> None:
+    """Read patches to the end of the payload, and apply them to the base in `content`."""
+    for _ in range(MAX_PATCH_COUNT):
+        _apply_patch(reader, content)
+        if reader.is_at_end:
+            return
+    raise ChecksumMismatchError(f"a delta has more than {MAX_PATCH_COUNT} patches")
+
+
+def _split_words(content: memoryview) -> tuple[Words, memoryview]:
+    length = len(content) & ~7
+    return numpy.frombuffer(content, numpy.uint16, length // 2), content[length:]
+
+
+def _subtract_pairs(words: Words, base_words: Words) -> NDArray[numpy.uint32]:
+    differences = words - base_words
+    differences += _BIAS
+    return differences.view(numpy.uint32)
+
+
+def _encode_blocks(
+    content: memoryview, base_content: memoryview, are_literal: list[bool], block_length: int
+) -> bytes:
+    parts: list[bytes | memoryview] = []
+    start = 0
+    for is_literal, blocks in groupby(are_literal):
+        end = start + block_length * len(list(blocks))
+        if end == block_length * len(are_literal):
+            end = len(content)
+        run = content[start:end]
+        if is_literal:
+            parts += (_HEADER.pack(_Kind.LITERAL, 0, 0, start, len(run)), run)
+        else:
+            parts.append(_encode_sparse_patch(run, base_content[start:end], start))
+        start = end
+    return b"".join(parts)
 
 
 def _find_changes(words: Words, base_words: Words) -> tuple[NDArray[numpy.intp], Words]:
@@ -76,43 +130,41 @@ def _find_changes(words: Words, base_words: Words) -> tuple[NDArray[numpy.intp],
     return indexes, differences.take(positions) + _BIAS
 
 
-def encode_sparse_delta(content: memoryview, base_content: memoryview) -> bytes:
+def _encode_sparse_patch(content: memoryview, base_content: memoryview, offset: int) -> bytes:
     words, tail = _split_words(content)
     indexes, differences = _find_changes(words, _split_words(base_content)[0])
     if not len(indexes):
-        return _HEADER.pack(_Kind.SPARSE, 0, 0) + tail
+        return _HEADER.pack(_Kind.SPARSE, 0, 0, offset, len(content)) + tail
     gaps = numpy.empty(len(indexes), numpy.uint32)
     gaps[0] = indexes[0]
     numpy.subtract(indexes[1:], indexes[:-1], out=gaps[1:], casting="unsafe")
     gap_plane_count = max(1, (int(gaps.max()).bit_length() + 7) // 8)
-    header = _HEADER.pack(_Kind.SPARSE, gap_plane_count, len(indexes))
+    header = _HEADER.pack(_Kind.SPARSE, gap_plane_count, len(indexes), offset, len(content))
     return b"".join(
         [header, *encode_planes(gaps, gap_plane_count), *encode_planes(differences, 2), tail]
     )
 
 
-def encode_dense_delta(content: memoryview, base_content: memoryview) -> bytes:
-    words, tail = _split_words(content)
-    differences = _subtract_words(words, _split_words(base_content)[0])
-    header = _HEADER.pack(_Kind.DENSE, 0, len(words))
-    return b"".join([header, *encode_planes(differences.view(numpy.uint32), 4), tail])
-
-
-def apply_delta(reader: PayloadReader, content: memoryview) -> None:
-    """Read one delta and apply it in place to `content`, which holds the base."""
-    words, tail = _split_words(content)
-    kind, gap_plane_count, change_count = _HEADER.unpack(reader.read_bytes(_HEADER.size))
-    if kind == _Kind.DENSE and change_count == len(words):
+def _apply_patch(reader: PayloadReader, content: memoryview) -> None:
+    header = _HEADER.unpack(reader.read_bytes(_HEADER.size))
+    kind, gap_plane_count, change_count, offset, length = header
+    if offset + length > len(content):
+        raise ChecksumMismatchError(
+            f"a patch with {offset=} {length=} exceeds {len(content)} bytes"
+        )
+    words, tail = _split_words(content[offset : offset + length])
+    if kind == _Kind.LITERAL:
+        tail = content[offset : offset + length]
+    elif kind == _Kind.DENSE:
         differences = numpy.empty_like(words)
         decode_planes(reader, 4, differences.view(numpy.uint32))
         differences -= _BIAS
         words += differences
     elif kind == _Kind.SPARSE and 0 < change_count <= len(words) and 1 <= gap_plane_count <= 4:
         _apply_changes(reader, words, gap_plane_count, change_count)
-    elif (kind, gap_plane_count, change_count) != (_Kind.SPARSE, 0, 0):
+    elif (kind, change_count) != (_Kind.SPARSE, 0):
         raise ChecksumMismatchError(
-            f"invalid delta header for {len(words)} words: "
-            f"{kind=} {gap_plane_count=} {change_count=}"
+            f"invalid patch: {kind=} {gap_plane_count=} {change_count=} {length=}"
         )
     tail[:] = reader.read_bytes(len(tail))
 
@@ -124,7 +176,7 @@ def _apply_changes(
     decode_planes(reader, gap_plane_count, gaps)
     indexes = gaps.cumsum(dtype=numpy.int64)
     if indexes[-1] >= len(words):
-        raise ChecksumMismatchError(f"a delta changes word {indexes[-1]} of {len(words)}")
+        raise ChecksumMismatchError(f"a patch changes word {indexes[-1]} of {len(words)}")
     differences = numpy.empty(change_count, numpy.uint16)
     decode_planes(reader, 2, differences)
     differences -= _BIAS
