@@ -96,7 +96,10 @@ def run_campaign(options: argparse.Namespace) -> int:
     )
     with start_harness(scenario, options.output_directory) as harness:
         campaign = Campaign(harness, has_privileges=is_privileged)
-        campaign.run(options.fault_count, options.output_count)
+        if options.only_host_failures:
+            campaign.run_host_failures(options.fault_count)
+        else:
+            campaign.run(options.fault_count, options.output_count)
         exit_status = print_report(harness.finish_run())
         defects = harness.find_process_defects()
     print("\n".join(defects) or "no process exited, logged a traceback or exceeded its slots")
@@ -127,6 +130,9 @@ def parse_options() -> argparse.Namespace:
     add_numbers(record, step_read_bytes=65536, max_resident_versions=3, max_pin_seconds=900.0)
     check.add_argument("--fault-file", type=Path, help=read_fault_schedule.__doc__)
     check.add_argument("--check-throughput", action="store_true", help="fail below P7's 85%%")
+    campaign.add_argument(
+        "--only-host-failures", action="store_true", help=Campaign.run_host_failures.__doc__
+    )
     add_numbers(campaign, fault_count=200, output_count=100_000)
     add_numbers(campaign, origin_count=3, agent_count=8, workers_per_agent=1)
     return parser.parse_args()

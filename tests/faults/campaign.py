@@ -16,6 +16,7 @@ FaultFactory = Callable[[], AbstractContextManager[None]]
 PUBLISH_INTERVAL_SECONDS = 0.7
 ROUNDS_PER_CONVERGENCE = 6
 BURST_VERSION_COUNT = 8
+HOST_FAILURE_SECONDS = 6.0  # Longer than a gateway takes to give up on a silent worker.
 
 
 class Campaign:
@@ -43,6 +44,19 @@ class Campaign:
             harness.recorder.stop_publishing()
             harness.advance_fleet()
             print(f"injected {len(harness.history.get_records(Fault))} faults", flush=True)
+
+    def run_host_failures(self, fault_count: int) -> None:
+        """Fail one whole host at a time and nothing else, to measure what that costs requests."""
+        injector = self._injector
+        self._harness.recorder.start_publishing(HOST_FAILURE_SECONDS)
+        for index in range(fault_count):
+            time.sleep(HOST_FAILURE_SECONDS)
+            agent = self._generator.choice(self._cluster.agents)
+            processes = injector.get_host_processes(agent)
+            faults = [partial(injector.kill, *processes), partial(injector.pause, *processes)]
+            faults += self._list_network_faults(agent.host)[:1]
+            with faults[index % len(faults)]():
+                time.sleep(HOST_FAILURE_SECONDS)
 
     def _has_reached(self, fault_count: int, output_count: int) -> bool:
         history = self._harness.history

@@ -2,6 +2,8 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from hashlib import sha256
 
 from tests.faults.check_log import ObservedLog, VersionObservations, Violation
@@ -10,12 +12,14 @@ from tests.faults.reference import WeightsBuilder, compute_tokens
 from tests.faults.timeline import FaultTimeline, overlaps
 
 MAX_VERSION_LAG = 3
+VERIFICATION_THREAD_COUNT = 4  # SHA-256 releases the GIL.
 REFUSAL_CODES = {"not_ready", "version_lag_exceeded", "lease_expired", "overloaded"}
 ABORT_CODES = {
     "version_evicted",
     "version_unavailable",
     "pin_timeout",
     "worker_lost",
+    "gateway_lost",
     "session_expired",
 }
 # Expiry is measured on other machines' clocks, from a moment inside the creating request.
@@ -40,6 +44,7 @@ def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
             yield Violation("P2", f"{version=} was served but is not published", (records[0],))
             continue
         weights = memoryview(builder.build_elements(content)).cast("B")
+        outputs = []
         for record in records:
             if isinstance(record, Fetch):
                 if record.weights_sha256 != sha256(weights).hexdigest():
@@ -47,12 +52,15 @@ def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
             elif record.labels[0][1] != log.entries[version].digest:
                 yield Violation("P1", f"the digest is not that of {version=}", (record,))
             else:
-                yield from _check_tokens(record, weights, history.setup.step_read_bytes)
+                outputs.append(record)
+        check_tokens = partial(_check_tokens, weights, history.setup.step_read_bytes)
+        with ThreadPoolExecutor(VERIFICATION_THREAD_COUNT) as executor:
+            yield from filter(None, executor.map(check_tokens, outputs))
 
 
 def _check_tokens(
-    completion: Completion, weights: memoryview, step_read_bytes: int
-) -> Iterator[Violation]:
+    weights: memoryview, step_read_bytes: int, completion: Completion
+) -> Violation | None:
     actual = completion.resumed_token_ids + completion.token_ids
     expected = compute_tokens(
         weights, completion.prompt, completion.seed, len(actual), step_read_bytes
@@ -63,7 +71,8 @@ def _check_tokens(
             f"token {index=} is {actual[index]}, but version {completion.version} "
             f"gives {expected[index]}"
         )
-        yield Violation("P1", message, (completion,))
+        return Violation("P1", message, (completion,))
+    return None
 
 
 def observe_workers(history: History) -> dict[str, VersionObservations]:
@@ -120,7 +129,7 @@ def _find_ending_defect(completion: Completion, timeline: FaultTimeline) -> str 
         return f"{token_count=} but max_tokens={completion.max_tokens}"
     if completion.outcome == "error":
         if code not in REFUSAL_CODES | ABORT_CODES:
-            return f"undocumented error {code=}"
+            return f"unexpected error {code=}"
         if status not in ((200, 503) if code in REFUSAL_CODES else (200, 410)):
             return f"error {code=} has {status=}"
         if code in REFUSAL_CODES and completion.token_ids:

@@ -3,10 +3,12 @@
 import json
 import re
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
+from http.client import HTTPConnection
 from pathlib import Path
 
 from tests.faults.checker import Report, check_history
@@ -15,12 +17,8 @@ from tests.faults.history import Completion, Fetch, LogRead, Session, Setup, get
 from tests.faults.injector import Injector, list_files
 from tests.faults.recorder import Recorder, wait_until
 from tests.faults.workload import LoadProfile
-from weightcast.archive.messages import ArchiveState, ReadArchiveState
 from weightcast.cluster.local import ClusterSpec
 from weightcast.cluster.process import ServerProcess
-from weightcast.errors import WeightcastError
-from weightcast.transport.persistent import OriginConnections
-from weightcast.transport.router import Role
 
 MIB = 1 << 20
 HEADER_ALLOWANCE_BYTES = 64 * 1024
@@ -77,22 +75,20 @@ class Harness:
 
         return wait_until(find_codes, f"{worker.name} refused a request")[0]
 
-    def wait_for_archives(self) -> None:
-        """Wait until no origin has versions to refill, so that the next one may lose its disk."""
+    def wait_for_archives(self, origins: Sequence[ServerProcess] = ()) -> None:
+        """Wait for the origins' /health, as an operator does before replacing the next one."""
 
-        async def count_missing_versions() -> int | None:
-            async with OriginConnections(self.cluster.config, Role.FLEET) as origins:
-                try:
-                    states = [
-                        await origin.call(ReadArchiveState(), ArchiveState, timeout_seconds=5)
-                        for origin in origins
-                    ]
-                except WeightcastError:
-                    return None
-            return sum(state.missing_version_count for state in states)
+        def is_healthy(origin: ServerProcess) -> bool:
+            with (
+                closing(HTTPConnection(origin.address, timeout=5)) as connection,
+                suppress(OSError),
+            ):
+                connection.request("GET", "/health")
+                return connection.getresponse().status == 200
+            return False
 
-        run_coroutine = self.recorder.run_coroutine
-        wait_until(lambda: run_coroutine(count_missing_versions()) == 0, "the archives were full")
+        for origin in origins or self.cluster.origins:
+            wait_until(partial(is_healthy, origin), f"{origin.name} had caught up")
 
     def start_request(
         self, server: ServerProcess, max_tokens: int, session: Session | None = None

@@ -121,3 +121,48 @@ def test_pins_end_at_max_pin_seconds(start_scenario: StartScenario):
     for gateway in cluster.gateways:
         assert harness.run_request(gateway, session=session).error_code == "session_expired"
     harness.assert_promises_kept()
+
+
+def test_paused_worker_emits_nothing_from_a_revoked_slot(start_scenario: StartScenario):
+    harness = start_scenario(seed=10, agent_count=3)
+    worker = harness.cluster.workers[0]
+    streams = [harness.start_request(worker, 300)]
+    harness.advance_fleet()
+    streams.append(harness.start_request(worker, 301))
+    with harness.injector.pause(worker):
+        harness.recorder.publish_versions(6, is_dense=True)
+        harness.advance_fleet(1, worker)
+    for _, future in streams:
+        future.result()
+    assert "version_evicted" in {completion.error_code for completion, _ in streams}
+    harness.assert_promises_kept()
+
+
+@pytest.mark.parametrize("is_rolling", [False, True])
+def test_lease_of_a_silent_host_outlives_origin_restarts(
+    start_scenario: StartScenario, is_rolling: bool
+):
+    harness = start_scenario(seed=15, agent_count=2, lease_seconds=8)
+    cluster = harness.cluster
+    with harness.injector.pause(cluster.agents[0]):
+        for origins in (
+            [[origin] for origin in cluster.origins] if is_rolling else [cluster.origins]
+        ):
+            with harness.injector.kill(*origins):
+                pass
+            harness.wait_for_archives()
+        harness.recorder.publish_versions(4)
+        assert harness.run_request(cluster.workers[0]).status == 503
+    harness.assert_promises_kept()
+
+
+def test_five_origins_publish_with_one_down_and_one_replaced(start_scenario: StartScenario):
+    harness = start_scenario(seed=16, origin_count=5, agent_count=2)
+    injector, origins = harness.injector, harness.cluster.origins
+    with injector.kill(origins[0], disk="empty"):
+        with injector.kill(origins[1], disk="empty"):
+            harness.advance_fleet(2)
+        harness.wait_for_archives(origins[1:])
+        with injector.pause(origins[2]):  # The replacement's vote is now needed.
+            harness.advance_fleet(2)
+    harness.assert_promises_kept()

@@ -114,7 +114,8 @@ class Workload:
             token_ids = completion.resumed_token_ids + completion.token_ids
             if (
                 resume_token is None
-                or completion.outcome in ("finished", "error", "malformed")
+                or completion.outcome in ("finished", "malformed")
+                or completion.error_code not in (None, "gateway_lost", "not_ready")
                 or len(token_ids) == completion.max_tokens
             ):
                 break
@@ -126,6 +127,8 @@ class Workload:
                 else:
                     altered.resumed_token_ids[generator.randrange(len(token_ids))] ^= 1
                 await self._client.send_completion(altered, resume_token)
+            if completion.resumed_version and not completion.token_ids:
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
             completion = self._continue_completion(generator, completion)
             resume_token = await self._client.send_completion(completion, resume_token)
         return completion.outcome == "finished"
