@@ -13,7 +13,7 @@ from rich.table import Table
 from rich.text import Text
 
 from weightcast.bench.driver import HTTP_TIMEOUT_SECONDS, BenchDriver, Progress
-from weightcast.bench.faults import RelayFaults
+from weightcast.bench.faults import FAULT_LEASE_SECONDS, RelayFaults
 from weightcast.bench.http_client import create_session
 from weightcast.bench.report import describe_version
 from weightcast.bench.results import BenchResult
@@ -44,7 +44,7 @@ def fit_to_machine(agent_count: int, model_bytes: int, console: Console) -> tupl
     """Halve the model, and then the hosts, until they fit. Return the spec and the model size."""
     spec = ClusterSpec(
         agent_count=agent_count,
-        init_arguments=("--lease-seconds", "8"),
+        init_arguments=("--lease-seconds", str(FAULT_LEASE_SECONDS)),
         worker_arguments=("--step-interval-seconds", "0.02"),
     )
     first_shortage = None
@@ -72,7 +72,7 @@ class DemoDisplay:
 
     def report_progress(self, progress: Progress) -> None:
         if not isinstance(progress, str):
-            self._console.print(describe_version(progress))
+            self._console.print(describe_version(progress), soft_wrap=True)
         elif self._console.is_terminal:
             self._spinner.update(text=Text(progress))
         else:

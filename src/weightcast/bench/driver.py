@@ -36,7 +36,7 @@ from weightcast.bench.workload import PlannedUpdate, UpdateKind, Workload
 from weightcast.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.cluster.network import NetworkHost
 from weightcast.cluster.reaper import Reaper
-from weightcast.errors import ConnectionFailedError, OperationTimeoutError
+from weightcast.errors import ConnectionFailedError, OperationTimeoutError, WeightcastError
 
 HTTP_TIMEOUT_SECONDS = 10.0
 COLLECTION_INTERVAL_SECONDS = 240.0
@@ -94,8 +94,13 @@ class BenchDriver:
         await self._idle_until(time.monotonic() + workload.warmup_seconds)
         baseline_start_seconds = time.monotonic()
         await self._idle_until(baseline_start_seconds + workload.baseline_seconds)
-        for index, update in enumerate(workload.updates):
-            await self._publish_update(update, workload.updates[index + 1 : index + 2])
+        try:
+            for index, update in enumerate(workload.updates):
+                await self._publish_update(update, workload.updates[index + 1 : index + 2])
+        except WeightcastError as error:
+            if not self._versions:
+                raise
+            self._timer.failures.append(f"stopped after {len(self._versions)} updates: {error}")
         end_seconds = time.monotonic()
         await self._counters.collect(target.workers)
 

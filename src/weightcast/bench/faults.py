@@ -16,6 +16,9 @@ from weightcast.cluster.network import NamespaceNetwork
 from weightcast.cluster.process import ServerProcess
 from weightcast.errors import ConfigurationError, ConnectionFailedError
 
+# A killed agent's lease delays the fourth later publish until it expires. Benchmarks publish every
+# few seconds, so they shorten the lease as they shorten the interval.
+FAULT_LEASE_SECONDS = 8.0
 SLOW_UPLOAD_FACTOR = 0.25
 DOWNLOAD_METRIC_NAME = "weightcast_agent_downloaded_bytes"
 POLL_INTERVAL_SECONDS = 0.005  # Only victims are polled.

@@ -116,7 +116,7 @@ class ActivationProbes:
                 await collector.closed.wait()
             finally:
                 transport.abort()
-            if collector.reply.startswith(b"HTTP/1.1 200"):
+            if collector.reply.startswith(b"HTTP/1.1 200") and collector.reply.endswith(b"}"):
                 return collector
             body = collector.reply.rpartition(b"\r\n\r\n")[2]
             self.last_errors[worker] = body.decode(errors="replace") or "connection closed"

@@ -1,10 +1,16 @@
 """What a benchmark publishes and requests. Equal values give equal bytes and requests."""
 
+import math
+from collections.abc import Sequence
 from enum import StrEnum
 
 import msgspec
 
 LONG_TRAJECTORY_FACTOR = 10  # A trajectory is long from this multiple of `median_tokens`.
+MAX_TOKENS_FACTOR = 20
+REQUESTS_PER_LOAD_PROCESS = 1024
+REQUEST_RATE_PER_LOAD_PROCESS = 200
+MAX_LOAD_PROCESS_COUNT = 8
 
 
 class UpdateKind(StrEnum):
@@ -45,3 +51,44 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     baseline_seconds: float = 5.0
     activation_timeout_seconds: float = 120.0
     is_publish_blocking: bool = False  # Call `publish` instead of `publish_async`.
+
+
+def plan_updates(
+    kinds: Sequence[UpdateKind] | None, version_count: int, *, has_faults: bool
+) -> tuple[PlannedUpdate, ...]:
+    updates = []
+    for kind in kinds or (UpdateKind.DENSE, UpdateKind.SPARSE):
+        if has_faults:
+            updates.append(PlannedUpdate(kind))  # Shows how many bytes half of an update is.
+        updates += [PlannedUpdate(kind, has_faults)] * version_count
+    return tuple(updates)
+
+
+def plan_load(
+    worker_count: int,
+    *,
+    is_paced: bool,
+    concurrency_per_worker: int | None,
+    requests_per_second: float | None,
+    median_tokens: int | None,
+    max_tokens: int | None,
+    process_count: int | None,
+    is_streamed: bool,
+    seed: int,
+) -> LoadSpec:
+    """Fill in the defaults. Unpaced steps are short, so their requests need more tokens."""
+    concurrency = (concurrency_per_worker or (16 if is_paced else 4)) * worker_count
+    median_tokens = median_tokens or (50 if is_paced else 2000)
+    if requests_per_second is None:
+        required_count = concurrency / REQUESTS_PER_LOAD_PROCESS
+    else:
+        required_count = requests_per_second / REQUEST_RATE_PER_LOAD_PROCESS
+    return LoadSpec(
+        concurrency=concurrency,
+        requests_per_second=requests_per_second,
+        median_tokens=median_tokens,
+        max_tokens=max_tokens or MAX_TOKENS_FACTOR * median_tokens,
+        is_streamed=is_streamed,
+        process_count=process_count or min(MAX_LOAD_PROCESS_COUNT, math.ceil(required_count)),
+        seed=seed,
+    )

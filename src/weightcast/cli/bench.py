@@ -1,31 +1,22 @@
 """`weightcast bench`. Results are compared across releases, so its workload options are stable."""
 
-import math
 import os
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
-from weightcast.bench.workload import LoadSpec, ModelSpec, PlannedUpdate, UpdateKind, Workload
+from weightcast.bench.workload import ModelSpec, UpdateKind, Workload, plan_load, plan_updates
 from weightcast.cli.options import JsonOption, LogDirectoryOption, OriginsOption
 from weightcast.config import MIB, load_config
 from weightcast.errors import ConfigurationError, InsufficientSpaceError
 
-PACED_DEFAULTS = (16, 50)  # Requests in flight per worker, and median tokens.
-SATURATING_DEFAULTS = (4, 2000)
-MAX_TOKENS_PER_MEDIAN = 20
-REQUESTS_PER_LOAD_PROCESS = 1024
-REQUEST_RATE_PER_LOAD_PROCESS = 200
-MAX_LOAD_PROCESS_COUNT = 8
-FAULT_LEASE_SECONDS = 8.0
+# The panels of the help text.
+UPDATES, LOAD, LOCAL, RUNNING = "Updates", "Load", "A new local cluster", "A running cluster"
 
 
 def create_option(panel: str, description: str, **settings: Any) -> Any:
     return typer.Option(help=description, rich_help_panel=panel, **settings)
-
-
-UPDATES, LOAD, LOCAL, RUNNING = "Updates", "Load", "A new local cluster", "A running cluster"
 
 
 def parse_list(text: str) -> list[str]:
@@ -129,7 +120,7 @@ def run_bench(
     import uvloop
 
     from weightcast.bench.driver import BenchDriver, Progress
-    from weightcast.bench.faults import RelayFaults, slow_relays
+    from weightcast.bench.faults import FAULT_LEASE_SECONDS, RelayFaults, slow_relays
     from weightcast.bench.report import create_console, describe_version, print_report
     from weightcast.bench.target import describe_local_cluster, describe_running_cluster
     from weightcast.cluster.local import ClusterSpec, LocalCluster
@@ -143,17 +134,12 @@ def run_bench(
     for path in (output, records):
         if path is not None:
             path.touch()  # Fails now rather than after the run.
-    updates = []
-    for kind in update or (UpdateKind.DENSE, UpdateKind.SPARSE):
-        # An update without faults comes first, and shows how many bytes half of one is.
-        updates += [PlannedUpdate(kind)] if failed_relay_share else []
-        updates += [PlannedUpdate(kind, has_fault=failed_relay_share > 0)] * version_count
+    updates = plan_updates(update, version_count, has_faults=failed_relay_share > 0)
     progress_console = create_console(stderr=True)
 
     def report_progress(progress: Progress) -> None:
-        is_phase = isinstance(progress, str)
         text = progress if isinstance(progress, str) else describe_version(progress)
-        progress_console.print(text, style="dim" if is_phase else None, soft_wrap=True)
+        progress_console.print(text, soft_wrap=True)
 
     raise_descriptor_limit()
     with contextlib.ExitStack() as stack:
@@ -192,16 +178,21 @@ def run_bench(
             faults = RelayFaults(cluster, failed_relay_share, seed) if failed_relay_share else None
             target = describe_local_cluster(cluster)
 
-        defaults = PACED_DEFAULTS if step_interval_seconds else SATURATING_DEFAULTS
-        concurrency = (concurrency_per_worker or defaults[0]) * len(target.workers)
-        median_tokens = median_tokens or defaults[1]
-        max_tokens = max_tokens or MAX_TOKENS_PER_MEDIAN * median_tokens
-        if requests_per_second is None:
-            process_count = concurrency / REQUESTS_PER_LOAD_PROCESS
-            default_warmup_seconds = 2.0
-        else:
-            process_count = requests_per_second / REQUEST_RATE_PER_LOAD_PROCESS
-            default_warmup_seconds = max(2.0, max_tokens * step_interval_seconds)
+        load = plan_load(
+            len(target.workers),
+            is_paced=step_interval_seconds > 0,
+            concurrency_per_worker=concurrency_per_worker,
+            requests_per_second=requests_per_second,
+            median_tokens=median_tokens,
+            max_tokens=max_tokens,
+            process_count=load_process_count,
+            is_streamed=stream,
+            seed=seed,
+        )
+        if warmup_seconds is None:
+            # Open-loop throughput grows until the longest requests begin to finish.
+            longest_seconds = load.max_tokens * step_interval_seconds if requests_per_second else 0
+            warmup_seconds = max(2.0, longest_seconds)
         workload = Workload(
             model=ModelSpec(
                 size_bytes=model_mib * MIB,
@@ -209,19 +200,10 @@ def run_bench(
                 changed_fraction=changed_fraction,
                 seed=seed,
             ),
-            load=LoadSpec(
-                concurrency=concurrency,
-                requests_per_second=requests_per_second,
-                median_tokens=median_tokens,
-                max_tokens=max_tokens,
-                is_streamed=stream,
-                process_count=load_process_count
-                or min(MAX_LOAD_PROCESS_COUNT, math.ceil(process_count)),
-                seed=seed,
-            ),
-            updates=tuple(updates),
+            load=load,
+            updates=updates,
             publish_interval_seconds=publish_interval_seconds,
-            warmup_seconds=default_warmup_seconds if warmup_seconds is None else warmup_seconds,
+            warmup_seconds=warmup_seconds,
             baseline_seconds=baseline_seconds,
             activation_timeout_seconds=activation_timeout_seconds,
             is_publish_blocking=blocking_publish,
