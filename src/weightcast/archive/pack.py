@@ -2,9 +2,9 @@
 
     payloads | chunk records | chunk digests | summary | footer
 
-Payloads are in arrival order and records in chunk order. Every byte is covered by a checksum:
-payloads by their record, records by a CRC, chunk digests by the version digest in the summary,
-and the summary by the footer. The footer has the same layout in every format version.
+Payloads are in arrival order, with padding between them, and records are in chunk order. All but
+the padding has a checksum: payloads in their record, records a CRC, chunk digests the version
+digest in the summary, and the summary in the footer. Every format version has the same footer.
 """
 
 import os
@@ -17,6 +17,7 @@ from typing import NamedTuple
 import msgspec
 from blake3 import blake3
 
+from weightcast.archive.direct_file import BLOCK_SIZE
 from weightcast.archive.messages import ArchivedChunk, PackSummary
 from weightcast.errors import ChecksumMismatchError, ConfigurationError
 from weightcast.format.digest import DIGEST_SIZE, compute_version_digest, hash_chunk
@@ -30,7 +31,6 @@ _RECORD_FIELDS = struct.Struct("<QIB32s")
 _RECORD_SIZE = _RECORD_FIELDS.size + 4
 _FOOTER_FIELDS = struct.Struct("<8sIQI")  # Magic, format version, records offset, summary size.
 _FOOTER_SIZE = _FOOTER_FIELDS.size + DIGEST_SIZE
-INDEX_BYTES_PER_CHUNK = _RECORD_SIZE + DIGEST_SIZE
 
 
 class ChunkRecord(NamedTuple):
@@ -47,13 +47,16 @@ def _compute_crc(fields: bytes) -> bytes:
 def encode_index(
     summary: PackSummary, records: Sequence[ChunkRecord], chunk_digests: bytes, offset: int
 ) -> bytes:
-    """Return everything that follows the payloads, which end at `offset`."""
+    """Return everything that follows the payloads, which end at `offset`, up to a block's end."""
     packed_records = (_RECORD_FIELDS.pack(*record) for record in records)
     table = b"".join(fields + _compute_crc(fields) for fields in packed_records)
     encoded_summary = msgspec.msgpack.encode(summary)
-    footer = _FOOTER_FIELDS.pack(_MAGIC, PACK_FORMAT_VERSION, offset, len(encoded_summary))
+    end = offset + len(table) + len(chunk_digests) + len(encoded_summary) + _FOOTER_SIZE
+    padding = bytes(-end % BLOCK_SIZE)
+    records_offset = offset + len(padding)
+    footer = _FOOTER_FIELDS.pack(_MAGIC, PACK_FORMAT_VERSION, records_offset, len(encoded_summary))
     checksum = blake3(encoded_summary + footer).digest()
-    return b"".join((table, chunk_digests, encoded_summary, footer, checksum))
+    return b"".join((padding, table, chunk_digests, encoded_summary, footer, checksum))
 
 
 class PackFile:

@@ -10,8 +10,10 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from pathlib import Path
 
+from weightcast.archive.direct_file import DirectAppender
 from weightcast.archive.messages import PackSummary
 from weightcast.archive.pack import ChunkRecord, encode_index
+from weightcast.archive.threads import wait_uninterrupted
 from weightcast.config import MIB
 from weightcast.errors import InsufficientSpaceError, WeightcastError
 from weightcast.format.digest import compute_version_digest, hash_chunk
@@ -19,8 +21,8 @@ from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import ChunkLayout, Manifest
 
 PARTIAL_SUFFIX = ".partial"
-MAX_QUEUED_BYTES = 64 * MIB
-WRITEBACK_BYTES = 4 * MIB
+MAX_QUEUED_BYTES = 256 * MIB
+MIN_WRITE_BYTES = 1 * MIB
 
 
 def sync_directory(directory: Path) -> None:
@@ -70,7 +72,7 @@ class PackWriter:
         ).start()
 
     def add_content(self, index: int, content: memoryview, digest: bytes) -> None:
-        """Queue a raw chunk without a copy. `content` must not change until the writer finishes."""
+        """Queue a chunk of a mapped file, uncopied. It must not change until the writer ends."""
         with self._condition:
             if not self._is_stopped:
                 self._queue.append((index, EncodedChunk(Encoding.RAW, content), digest))
@@ -100,7 +102,7 @@ class PackWriter:
     async def abort(self) -> None:
         """Remove the pack unless it is sealed. Afterwards no queued content is referenced."""
         self._stop()
-        await asyncio.shield(self._result)
+        await wait_uninterrupted([self._result])
 
     def _stop(self) -> None:
         with self._condition:
@@ -136,16 +138,16 @@ class PackWriter:
             )
 
     def _write_pack(self, descriptor: int) -> PackSummary:
-        writeback_offset = 0
+        file = DirectAppender(descriptor, self._reserve_space)
         while (item := self._take_chunk()) is not None:
             index, (encoding, payload), digest = item
-            digest = digest or hash_chunk(memoryview(payload))
-            self._records[index] = ChunkRecord(self.size, len(payload), encoding, digest)
-            self._append(descriptor, payload)
-            if (dirty_bytes := self.size - writeback_offset) >= WRITEBACK_BYTES:
-                # On dirty pages this starts writeback without waiting, which shortens the fsync.
-                os.posix_fadvise(descriptor, writeback_offset, dirty_bytes, os.POSIX_FADV_DONTNEED)
-                writeback_offset = self.size
+            view = memoryview(payload)
+            offset = file.append_copy(view) if digest is None else file.append_mapped(view)
+            self._records[index] = ChunkRecord(
+                offset, len(view), encoding, digest or hash_chunk(view)
+            )
+            if not self._queue and file.pending_bytes >= MIN_WRITE_BYTES:
+                file.flush()
         assert self._chunk_digests is not None
         records = [self._records[index] for index in range(ChunkLayout(self._manifest).chunk_count)]
         has_deltas = any(record.encoding == Encoding.DELTA for record in records)
@@ -153,9 +155,10 @@ class PackWriter:
             manifest=self._manifest,
             digest=compute_version_digest(self._manifest, self._chunk_digests),
             base_update_id=self._manifest.base_update_id if has_deltas else None,
-            payload_bytes=self.size,
+            payload_bytes=sum(record.length for record in records),
         )
-        self._append(descriptor, encode_index(summary, records, self._chunk_digests, self.size))
+        file.append_copy(encode_index(summary, records, self._chunk_digests, file.size))
+        file.flush()
         return summary
 
     def _take_chunk(self) -> tuple[int, EncodedChunk, bytes | None] | None:
@@ -173,9 +176,6 @@ class PackWriter:
                 self._condition.notify_all()
             return item
 
-    def _append(self, descriptor: int, data: bytes | memoryview) -> None:
-        self._reserve_bytes(len(data))
-        self.size += len(data)
-        remaining = memoryview(data)
-        while remaining:
-            remaining = remaining[os.write(descriptor, remaining) :]
+    def _reserve_space(self, byte_count: int) -> None:
+        self._reserve_bytes(byte_count)
+        self.size += byte_count

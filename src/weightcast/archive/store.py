@@ -143,9 +143,9 @@ class ArchiveStore:
         return chunks
 
     async def close(self) -> None:
+        """Remove partial packs. `executor` stays usable, since handlers may still be running."""
         for writer in list(self._writers):
             await writer.abort()
-        self.executor.shutdown(wait=False, cancel_futures=True)
 
     async def _read_pack(self, update_id: str, read: Callable[[PackFile], ResultT]) -> ResultT:
         pack = self.get_pack(update_id)

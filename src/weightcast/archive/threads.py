@@ -1,7 +1,6 @@
 """Blocking work that must not outlive the coroutine that started it."""
 
 import asyncio
-import contextlib
 from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import Executor
 from typing import Any, TypeVar
@@ -9,13 +8,19 @@ from typing import Any, TypeVar
 ResultT = TypeVar("ResultT")
 
 
-async def _wait_uninterrupted(futures: Iterable[asyncio.Future[Any]]) -> None:
+async def wait_uninterrupted(futures: Iterable[asyncio.Future[Any]]) -> None:
+    """Wait for every future, ignoring its result. A cancellation is raised only afterward."""
+    cancellation = None
     for future in futures:
         while not future.done():
-            with contextlib.suppress(asyncio.CancelledError):
+            try:
                 await asyncio.wait([future])
+            except asyncio.CancelledError as error:
+                cancellation = error
         if not future.cancelled():
             future.exception()  # Marks it as retrieved.
+    if cancellation is not None:
+        raise cancellation
 
 
 async def run_in_thread(executor: Executor, function: Callable[[], ResultT]) -> ResultT:
@@ -26,7 +31,7 @@ async def run_in_thread(executor: Executor, function: Callable[[], ResultT]) -> 
         return await asyncio.shield(future)
     except asyncio.CancelledError:
         thread_future.cancel()
-        await _wait_uninterrupted([future])
+        await wait_uninterrupted([future])
         raise
 
 
@@ -38,4 +43,4 @@ async def run_all(coroutines: Iterable[Coroutine[Any, Any, None]]) -> None:
     finally:
         for task in tasks:
             task.cancel()
-        await _wait_uninterrupted(tasks)
+        await wait_uninterrupted(tasks)

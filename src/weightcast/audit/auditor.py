@@ -10,7 +10,7 @@ from weightcast.archive.reader import ArchiveReader
 from weightcast.archive.threads import run_all
 from weightcast.audit.claim_spool import ClaimSpool, read_lines
 from weightcast.audit.recomputation import RecomputationProcess
-from weightcast.audit.records import Claim
+from weightcast.audit.records import Claim, InvalidRecordError
 from weightcast.audit.report import AuditReport, Finding, Outcome
 from weightcast.audit.version_directory import VersionDirectory
 from weightcast.config import ClusterConfig, load_config
@@ -128,6 +128,8 @@ async def audit_file(
             spool.add_line(line, line_number, report)
             if line_number % LINES_PER_YIELD == 0:
                 await asyncio.sleep(0)  # Lets a cancellation through.
+        if not spool.line_count:
+            raise InvalidRecordError(f"{path} has no records")
         if not spool.token_counts:
             return report
         log = LogClient(origins)

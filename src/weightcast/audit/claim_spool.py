@@ -48,6 +48,7 @@ def read_lines(path: Path) -> Iterator[str]:
 class ClaimSpool:
     def __init__(self, directory: Path | None) -> None:
         self.token_counts: Counter[int] = Counter()  # To recompute, by version.
+        self.line_count = 0  # Excludes blank lines.
         self.engine_names: set[str] = set()
         self._file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115  Closed by `close`.
         self._ranges: dict[int, array[int]] = defaultdict(lambda: array("Q"))  # Offset, size, ...
@@ -60,6 +61,11 @@ class ClaimSpool:
         """Store the line's claim, or add to `report` why it has none."""
         if not (line := line.strip().removeprefix("\ufeff")):  # Concatenated files repeat the BOM.
             return
+        if line_number == 1 and line.startswith("["):
+            raise InvalidRecordError(
+                "the file is a JSON array, not JSON Lines: convert it with `jq -c '.[]'`"
+            )
+        self.line_count += 1
         try:
             claim = parse_record(line, line_number)
         except InconsistentRecordError as error:

@@ -1,5 +1,6 @@
 """Turns a line of an audit file into the claim that it makes, and compares it with an output."""
 
+import json
 from typing import Annotated, Any
 
 import msgspec
@@ -33,12 +34,15 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     finish_reason: str | None  # None for a stream that the caller stopped reading.
 
 
+_Logprob = Annotated[float, msgspec.Meta(ge=-1e308, le=1e308)]
+
+
 class _TokenLogprob(msgspec.Struct):
-    logprob: float
+    logprob: _Logprob
 
 
 class _Logprobs(msgspec.Struct):
-    token_logprobs: list[float] | None = None
+    token_logprobs: list[_Logprob] | None = None
     content: list[_TokenLogprob] | None = None
 
 
@@ -85,7 +89,8 @@ def _join_events(events: list[dict[str, Any]]) -> dict[str, Any]:
 def parse_record(line: str, line_number: int) -> Claim | None:
     """Return None for a refusal, an abort, or a stream that was stopped before its first token."""
     try:
-        record = msgspec.json.decode(line, type=_Record)
+        # Unlike msgspec, `json` reads the NaN that Python writes for a field such as a reward.
+        record = msgspec.convert(json.loads(line), _Record)
         if isinstance(record.response, list):
             body = _join_events(record.response)
         else:
@@ -94,7 +99,8 @@ def parse_record(line: str, line_number: int) -> Claim | None:
             return None
         response = msgspec.convert(body, _Response)
         request = parse_completion_request(_decode_object(record.request))
-    except (msgspec.MsgspecError, InvalidRequestError, UnicodeError, RecursionError) as error:
+        msgspec.json.encode(response)  # Raises for a string that is not valid Unicode.
+    except (ValueError, InvalidRequestError, RecursionError) as error:
         raise InvalidRecordError(
             f'{error}; expected {{"request": BODY, "response": BODY}} on one line'
         ) from error

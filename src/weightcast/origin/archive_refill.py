@@ -2,14 +2,19 @@
 
 import asyncio
 import logging
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import ArchiveState, PackChain, ReadArchiveState, ReadChain
 from weightcast.archive.repair import PEER_TIMEOUT_SECONDS, copy_pack
 from weightcast.archive.store import ArchiveStore
-from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError, WeightcastError
-from weightcast.log.entry import LogEntry
+from weightcast.errors import (
+    ChecksumMismatchError,
+    InsufficientSpaceError,
+    VersionUnavailableError,
+    WeightcastError,
+)
+from weightcast.log.entry import LogEntry, get_version
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
 from weightcast.runtime import get_boot_seconds, wait_for_event
@@ -40,12 +45,24 @@ class ArchiveRefill:
         self._store = store
         self._retention = retention
         self._first_peer_version = 1  # Every peer has dropped the earlier versions.
+        self._unavailable_update_ids: set[str] = set()  # No peer had them at the last attempt.
         self._retries: dict[str, tuple[float, float]] = {}  # Boot time of the next one, and delay.
 
     def has_failed(self, update_id: str) -> bool:
         return update_id in self._retries
 
-    def find_missing_entries(self) -> Iterator[LogEntry]:
+    def count_missing_versions(self, arriving_update_ids: Container[str]) -> int:
+        """Count the versions that this origin lacks although a peer may hold them."""
+        return len(
+            {
+                entry.version
+                for entry in self._find_missing_entries()
+                if entry.update_id not in arriving_update_ids
+                and entry.update_id not in self._unavailable_update_ids
+            }
+        )
+
+    def _find_missing_entries(self) -> Iterator[LogEntry]:
         """Yield undecided entries first, then committed ones from the head downward."""
         for entry in self._retention.get_pending_entries():
             if not self._store.is_rebuildable(entry.update_id):
@@ -55,9 +72,7 @@ class ArchiveRefill:
             max(self._retention.first_kept_version, self._first_peer_version),
         )
         checked_update_ids: set[str] = set()
-        for version in range(
-            self._log.head.version if self._log.head else 0, first_version - 1, -1
-        ):
+        for version in range(get_version(self._log.head), first_version - 1, -1):
             committed = self._log.get_entry(version)
             if committed is None or committed.update_id in checked_update_ids:
                 continue
@@ -78,7 +93,7 @@ class ArchiveRefill:
 
     def _find_due_entry(self) -> LogEntry | None:
         now_seconds = get_boot_seconds()
-        for entry in self.find_missing_entries():
+        for entry in self._find_missing_entries():
             retry_seconds, _ = self._retries.get(entry.update_id, (0.0, 0.0))
             if retry_seconds <= now_seconds and not self._store.is_writing(entry.update_id):
                 return entry
@@ -99,13 +114,20 @@ class ArchiveRefill:
         for state in states:
             self._retention.horizon.raise_to(state.first_protected_version)
         self._first_peer_version = min((state.first_kept_version for state in states), default=1)
+        if len(states) == len(self._peers) - 1:
+            self._retention.first_kept_version = max(
+                self._retention.first_kept_version, self._first_peer_version
+            )
 
     async def _refill_or_postpone(self, entry: LogEntry) -> None:
+        self._unavailable_update_ids.discard(entry.update_id)
         try:
             await self._refill(entry)
             logger.info("refilled version: version=%d", entry.version)
         except WeightcastError as error:
             logger.warning("cannot refill: version=%d error=%r", entry.version, str(error))
+            if isinstance(error, VersionUnavailableError):
+                self._unavailable_update_ids.add(entry.update_id)
         if self._store.is_rebuildable(entry.update_id):
             self._retries.pop(entry.update_id, None)
             return

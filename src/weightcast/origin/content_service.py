@@ -21,7 +21,11 @@ from weightcast.log.entry import LogEntry
 from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
-from weightcast.origin.resident_versions import ResidentVersion, ResidentVersions
+from weightcast.origin.resident_versions import (
+    SERVED_VERSION_COUNT,
+    ResidentVersion,
+    ResidentVersions,
+)
 from weightcast.origin.upload_receiver import UploadReceiver
 from weightcast.runtime import wait_for_event
 from weightcast.transport.connection import Connection
@@ -31,7 +35,6 @@ from weightcast.transport.server import Server
 logger = logging.getLogger(__name__)
 
 ARCHIVE_DIRECTORY_NAME = "archive"
-SERVED_VERSION_COUNT = 2  # The head, and its predecessor for agents that are still receiving it.
 HEAD_RETRY_SECONDS = 0.5
 MAINTENANCE_INTERVAL_SECONDS = 0.5
 SCRUB_START_DELAY_SECONDS = 60.0
@@ -102,7 +105,7 @@ class ContentService:
             pack_count=len(self._store.packs),
             first_kept_version=self._retention.first_kept_version,
             first_protected_version=self._retention.horizon.first_protected_version,
-            missing_version_count=len({e.version for e in self._refill.find_missing_entries()}),
+            missing_version_count=self._refill.count_missing_versions(self._receiver.uploads),
         )
 
     def _can_accept(self, entry: LogEntry) -> bool:

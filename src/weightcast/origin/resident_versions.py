@@ -12,6 +12,8 @@ from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 
+SERVED_VERSION_COUNT = 2  # The head, and its predecessor for agents that are still receiving it.
+
 
 class ResidentVersion:
     def __init__(self, data: VersionData) -> None:

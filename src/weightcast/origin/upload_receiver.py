@@ -26,9 +26,14 @@ from weightcast.errors import (
 )
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import Manifest, validate_manifest
+from weightcast.log.entry import get_version
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
-from weightcast.origin.resident_versions import ResidentVersion, ResidentVersions
+from weightcast.origin.resident_versions import (
+    SERVED_VERSION_COUNT,
+    ResidentVersion,
+    ResidentVersions,
+)
 from weightcast.runtime import get_boot_seconds, wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.router import Role, Router
@@ -89,11 +94,15 @@ class UploadReceiver:
         """Forget the uploads that are committed and finished, and drop those that are stalled."""
         if self._staged and self._retention.get_version(self._staged.manifest.update_id):
             self._staged = None
+        first_served_version = get_version(self._log.head) - SERVED_VERSION_COUNT + 1
         for update_id, upload in list(self.uploads.items()):
             idle_seconds = get_boot_seconds() - upload.activity_boot_seconds
             is_connected = any(not connection.is_closed for connection in upload.connections)
-            if self._retention.get_version(update_id) and upload.task.done():
+            version = self._retention.get_version(update_id)
+            if version and upload.task.done():
                 del self.uploads[update_id]
+            elif version and upload.resident.digest is None and version < first_served_version:
+                self._drop(upload, "the other origins no longer serve it")
             elif self._retention.is_named(update_id):
                 if upload.resident.digest is None and idle_seconds > STALL_TIMEOUT_SECONDS:
                     self._drop(upload, "no peer sends its chunks")  # The archive provides it.
@@ -147,7 +156,7 @@ class UploadReceiver:
         upload.task = asyncio.create_task(self._receive(upload))
         await asyncio.sleep(0)  # Starts the download before any agent asks for its chunks.
         if not self._retention.get_version(manifest.update_id):
-            self._staged = UploadStaged(manifest, self._log.head.version if self._log.head else 0)
+            self._staged = UploadStaged(manifest, get_version(self._log.head))
             self._notify_watchers(self._staged)
 
     async def _receive(self, upload: Upload) -> None:

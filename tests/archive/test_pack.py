@@ -1,0 +1,209 @@
+"""The stored format, the store's byte limit and the retention rule, without a cluster."""
+
+import errno
+import os
+import random
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.support.weights import create_version_data
+from weightcast.archive import direct_file, pack
+from weightcast.archive.pack import PackFile
+from weightcast.archive.repair import scrub_pack, write_full_copy
+from weightcast.archive.retention import PinHorizon, select_packs_to_drop
+from weightcast.archive.store import ArchiveStore
+from weightcast.config import MIB
+from weightcast.errors import ChecksumMismatchError, ConfigurationError, InsufficientSpaceError
+from weightcast.format.codec import decode_chunk
+from weightcast.format.encoding import EncodedChunk, Encoding
+from weightcast.format.parallel import hash_all_chunks
+from weightcast.format.version_data import VersionData
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures" / "format-1"
+
+
+def create_random_version(*file_sizes: int) -> VersionData:
+    contents = {f"file{i}": random.Random(i).randbytes(size) for i, size in enumerate(file_sizes)}
+    data = create_version_data(contents)
+    hash_all_chunks(data)
+    return data
+
+
+def open_store(directory: Path, limit_bytes: int | None = None) -> ArchiveStore:
+    return ArchiveStore(directory / "archive", limit_bytes, on_corruption=lambda: None)
+
+
+async def read_payloads(store: ArchiveStore, data: VersionData) -> list[bytes]:
+    payloads: list[bytes] = []
+    while indexes := range(len(payloads), data.layout.chunk_count):
+        chunks = await store.read_chunks(data.update_id, indexes)
+        assert [chunk.index for chunk in chunks] == list(indexes[: max(1, len(chunks))])
+        payloads += [bytes(chunk.payload) for chunk in chunks]
+    return payloads
+
+
+def get_contents(data: VersionData) -> list[bytes]:
+    return [bytes(data.get_chunk(index)) for index in range(data.layout.chunk_count)]
+
+
+@pytest.mark.parametrize("block_size", [4096, 1], ids=["direct", "alignment-refused"])
+async def test_copied_and_mapped_chunks_in_any_order_survive_a_restart(
+    tmp_path, monkeypatch, block_size
+):
+    monkeypatch.setattr(direct_file, "BLOCK_SIZE", block_size)
+    data = create_random_version(0, 1, 20 * MIB + 5, 4096, 300_000)
+    store = open_store(tmp_path)
+    writer = store.create_writer(data.manifest)
+    generator = random.Random(1)
+    for index in generator.sample(range(data.layout.chunk_count), data.layout.chunk_count):
+        if generator.random() < 0.5:
+            writer.add_content(index, data.get_chunk(index), data.get_chunk_digest(index))
+        else:
+            writer.add_chunk(index, EncodedChunk(Encoding.RAW, data.get_chunk(index)))
+    await writer.seal(bytes(data.chunk_digests))
+
+    reopened = open_store(tmp_path)
+
+    assert reopened.used_bytes == store.used_bytes < data.manifest.total_size * 1.01
+    assert reopened.get_pack(data.update_id).summary.digest == data.compute_digest()
+    assert await reopened.read_chunk_digests(data.update_id) == data.chunk_digests
+    assert await read_payloads(reopened, data) == get_contents(data)
+
+
+async def test_every_flipped_byte_is_detected_or_is_padding(tmp_path):
+    data = create_random_version(40, 7)
+    await write_full_copy(open_store(tmp_path), data)
+    (path,) = tmp_path.glob("archive/*.pack")
+    original = path.read_bytes()
+    undetected_offsets = []
+    with path.open("r+b", buffering=0) as raw_file:
+        for offset, value in enumerate(original):
+            os.pwrite(raw_file.fileno(), bytes([value ^ 1]), offset)
+            try:
+                with PackFile(path) as file:
+                    file.read_chunk_digests()
+                    if not file.read_chunks(range(2), MIB)[1]:
+                        undetected_offsets.append(offset)
+            except ChecksumMismatchError:
+                pass
+            os.pwrite(raw_file.fileno(), bytes([value]), offset)
+
+    assert undetected_offsets == list(range(47, 47 + len(undetected_offsets)))
+    assert not any(original[offset] for offset in undetected_offsets)
+
+
+async def test_scrub_marks_a_corrupt_pack_whose_other_chunks_stay_readable(tmp_path):
+    data = create_random_version(12 * MIB)
+    store = open_store(tmp_path)
+    await write_full_copy(store, data)
+    await scrub_pack(store, data.update_id, bytes_per_second=1e12)
+    assert store.is_rebuildable(data.update_id)
+    with next(store.directory.glob("*.pack")).open("r+b") as file:
+        file.seek(11 * MIB)
+        file.write(b"corrupt")
+
+    await scrub_pack(store, data.update_id, bytes_per_second=1e12)
+
+    assert not store.is_rebuildable(data.update_id)
+    assert [chunk.index for chunk in await store.read_chunks(data.update_id, [44, 45])] == [45]
+
+
+async def test_partial_and_truncated_packs_are_removed_at_start(tmp_path):
+    store = open_store(tmp_path)
+    await write_full_copy(store, create_random_version(MIB))
+    os.truncate(next(store.directory.glob("*.pack")), MIB // 2)
+    (store.directory / "upload.partial").write_bytes(b"interrupted")
+
+    assert open_store(tmp_path).packs == {}
+    assert list(store.directory.iterdir()) == []
+
+
+async def test_pack_of_a_later_format_is_refused_and_kept(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(pack, "PACK_FORMAT_VERSION", 2)
+        await write_full_copy(open_store(tmp_path), create_random_version(10))
+
+    with pytest.raises(ConfigurationError, match="format_version=2"):
+        open_store(tmp_path)
+    assert len(list(tmp_path.glob("archive/*.pack"))) == 1
+
+
+async def test_write_beyond_the_limit_fails_and_returns_its_space(tmp_path):
+    store = open_store(tmp_path, limit_bytes=20 * MIB)
+
+    with pytest.raises(InsufficientSpaceError, match="limit_bytes=20971520"):
+        await write_full_copy(store, create_random_version(40 * MIB))
+
+    assert (store.used_bytes, list(store.directory.iterdir())) == (0, [])
+
+
+async def test_failed_fsync_leaves_no_pack(tmp_path, monkeypatch):
+    def fail_fsync(descriptor: int) -> None:
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    store = open_store(tmp_path)
+    monkeypatch.setattr(os, "fsync", fail_fsync)
+
+    with pytest.raises(InsufficientSpaceError, match="No space left on device"):
+        await write_full_copy(store, create_random_version(MIB))
+
+    assert (store.packs, list(store.directory.iterdir())) == ({}, [])
+
+
+async def test_packs_of_format_1_stay_readable(tmp_path):
+    shutil.copytree(FIXTURE_DIRECTORY, tmp_path / "archive")
+    store = open_store(tmp_path)
+    encodings = set()
+    base = None
+    for stored in store.get_chain("3" * 32):
+        manifest = stored.summary.manifest
+        blank = create_version_data({file.name: bytes(file.size) for file in manifest.files})
+        data = VersionData(manifest, blank.files)
+        for chunk in await store.read_chunks(data.update_id, range(data.layout.chunk_count)):
+            decode_chunk(EncodedChunk(chunk.encoding, chunk.payload), data, chunk.index, base)
+            encodings.add(chunk.encoding)
+        hash_all_chunks(data)
+        assert data.compute_digest() == stored.summary.digest
+        base = data
+
+    assert encodings == set(Encoding)
+    assert (
+        base.compute_digest() == "5062e82fd25b7ff086f9930f5c2e161b30de77f72cf8d3fd5a58dd1db4ee2e7f"
+    )
+
+
+def test_version_is_protected_until_max_pin_seconds_after_four_later_ones():
+    horizon = PinHorizon()
+    horizon.observe_head(4, now_seconds=0)
+    horizon.observe_head(5, now_seconds=100)
+
+    horizon.advance(now_seconds=999, max_pin_seconds=900)
+    assert horizon.first_protected_version == 1
+    horizon.advance(now_seconds=1000, max_pin_seconds=900)
+    assert horizon.first_protected_version == 2
+    horizon.advance(now_seconds=1e9, max_pin_seconds=900)
+    assert horizon.first_protected_version == 2
+
+
+@pytest.mark.parametrize(
+    ("candidates", "protected", "excess_bytes", "expected"),
+    [
+        ("abcde", "e", 0, ""),
+        ("abcde", "e", 1, "cba"),
+        ("abcde", "e", 1000, "cba"),
+        ("abcde", "be", 1000, "c"),
+        ("abcde", "ce", 1000, ""),
+        ("a", "", 1000, ""),
+    ],
+)
+def test_base_is_dropped_only_with_all_its_dependents(
+    candidates, protected, excess_bytes, expected
+):
+    bases = {"a": None, "b": "a", "c": "b", "d": None, "e": "d"}
+    sizes = dict.fromkeys(bases, 10)
+
+    dropped = select_packs_to_drop(bases, sizes, candidates, set(protected), excess_bytes)
+
+    assert "".join(dropped) == expected
