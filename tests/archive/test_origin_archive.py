@@ -124,7 +124,8 @@ class Archive:
 
 
 @pytest.fixture
-def start_archive(start_cluster, tmp_path) -> Iterator[Any]:
+def start_archive(start_cluster, tmp_path, monkeypatch) -> Iterator[Any]:
+    monkeypatch.setattr("weightcast.publisher.pipeline.IS_ENCODING_ENABLED", True, raising=False)
     with ExitStack() as stack:
 
         def start(limit_bytes: int | None = None, max_pin_seconds: float = 900) -> Archive:
@@ -347,7 +348,9 @@ def test_full_disk_fails_the_publish_until_space_is_freed(start_cluster, tmp_pat
     if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "test", disk]).returncode:
         pytest.skip("needs the right to mount a tmpfs")
     try:
-        cluster = start_cluster(agent_count=0, gateway_count=0, disk_directory=disk)
+        cluster = start_cluster(
+            agent_count=0, gateway_count=0, disk_directory=disk, log_directory=tmp_path / "logs"
+        )
         with weightcast.Publisher() as publisher:
             archive = Archive(cluster, publisher, tmp_path)
             archive.publish_dense()
