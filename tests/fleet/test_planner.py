@@ -130,7 +130,8 @@ def test_exactly_one_host_reloads_a_version_that_has_no_holder():
     fleet = Fleet(*[{5: 10}] * 20)
     fleet.converge()
     result = fleet.converge({2: 300})
-    assert (fleet.count_retainers()[2], result.unplaceable_versions) == (1, set())
+    assert [host.plan.reload_versions for host in fleet.hosts].count((2,)) == 1
+    assert not result.unplaceable_versions
 
 
 def test_lost_or_draining_retainer_is_replaced():

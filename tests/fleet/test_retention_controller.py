@@ -88,16 +88,25 @@ async def test_drained_version_is_retired_unless_it_is_retained(start_controller
 
 
 async def test_reload_first_hands_off_a_released_version(start_controller):
-    host, _ = start_controller({4: 3, 5: 3}, RetentionPlan(1, (1,), (4,)))
+    host, _ = start_controller({4: 3, 5: 3}, RetentionPlan(1, (1,), (4,), (1,)))
     await wait_until_async(lambda: sorted(host.pin_counts) == [1, 5])
     assert host.has_free_slot
+
+
+async def test_outdated_plan_does_not_reload_a_version_that_the_host_has_evicted(start_controller):
+    host, controller = start_controller({1: 0, 2: 9, 3: 0}, RetentionPlan(1, (1,)))
+    await controller.free_slot()
+    host.set_pin_count(2, 0)
+    await wait_until_async(lambda: 2 in host.evicted_pin_counts)
+    await asyncio.sleep(0.05)
+    assert (list(host.pin_counts), controller.reload_counts) == ([3], {})
 
 
 async def test_failed_reload_is_reported(start_controller):
     async def fail_reload(version):
         raise VersionUnavailableError(f"{version=} is no longer archived")
 
-    _, controller = start_controller({5: 0}, RetentionPlan(1, (1,)), fail_reload)
+    _, controller = start_controller({5: 0}, RetentionPlan(1, (1,), (), (1,)), fail_reload)
     assert await wait_until_async(controller.get_failed_reload_versions) == (1,)
 
 
@@ -109,7 +118,7 @@ async def test_reload_is_cancelled_when_the_plan_drops_its_version(start_control
         started_versions.append(version)
         await reload_future
 
-    _, controller = start_controller({5: 0}, RetentionPlan(1, (1,)), reload_forever)
+    _, controller = start_controller({5: 0}, RetentionPlan(1, (1,), (), (1,)), reload_forever)
     await wait_until_async(lambda: started_versions == [1])
     controller.set_plan(RetentionPlan(2))
     await wait_until_async(reload_future.cancelled)

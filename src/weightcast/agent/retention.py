@@ -109,7 +109,7 @@ class RetentionController:
         """Return the hand-off window of each version to evict, or to go on evicting faster."""
         versions = select_early_evictions(state, self._plan)
         resident_versions = {resident.version for resident in state.versions}
-        awaits_reload = not resident_versions.issuperset(self._plan.retained_versions)
+        awaits_reload = not resident_versions.issuperset(self._plan.reload_versions)
         has_activated = state.current_version != self._current_version
         if has_activated:
             self._window.record_activation(now_seconds)

@@ -49,7 +49,7 @@ def select_early_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
     slot, because its requests may still finish.
     """
     kept_versions = {resident.version for resident in state.versions if not resident.is_evicting}
-    excess_count = len(kept_versions.union(plan.retained_versions)) + 1
+    excess_count = len(kept_versions.union(plan.reload_versions)) + 1
     excess_count -= state.max_resident_versions
     versions = [
         resident.version
@@ -60,10 +60,10 @@ def select_early_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
 
 
 def select_reload(state: HostState, plan: RetentionPlan) -> int | None:
-    """Return a retained version that is not resident, if reloading it leaves a slot free."""
+    """Return a version to reload from the archive, if that leaves a slot free."""
     if len(state.versions) + 2 > state.max_resident_versions:
         return None
-    missing_versions = set(plan.retained_versions) - {v.version for v in state.versions}
+    missing_versions = set(plan.reload_versions) - {v.version for v in state.versions}
     return min((v for v in missing_versions if v < state.current_version), default=None)
 
 

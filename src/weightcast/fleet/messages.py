@@ -7,11 +7,14 @@ from weightcast.versions.state import HostState
 
 
 class RetentionPlan(msgspec.Struct, frozen=True, array_like=True):
-    """One host's share of the fleet-wide plan. A version in neither tuple has no known retainer."""
+    """One host's share of the fleet-wide plan. A version that it omits has no known retainer."""
 
     sequence: int = 0  # Changes with `retained_versions`; the host acknowledges it by echoing it.
-    retained_versions: tuple[int, ...] = ()  # Keep these; reload any that is not resident.
+    retained_versions: tuple[int, ...] = ()
     released_versions: tuple[int, ...] = ()  # Another host has acknowledged that it keeps these.
+    # Retained versions that no host holds. Explicit, because a host may evict a version while the
+    # plan that retains it is in transit, and must then not reload what other hosts hold.
+    reload_versions: tuple[int, ...] = ()
 
 
 class HostReport(msgspec.Struct, frozen=True, array_like=True):

@@ -97,9 +97,10 @@ class RetentionPlanner:
             released = tuple(
                 [v for v in host.pin_counts if v in confirmed_versions and v not in retained]
             )
-            if retained != plan.retained_versions or released != plan.released_versions:
-                sequence = plan.sequence + (retained != plan.retained_versions)
-                host.plan = RetentionPlan(sequence, retained, released)
+            reloads = tuple([v for v in retained if v not in host.pin_counts])
+            sequence = plan.sequence + (retained != plan.retained_versions)
+            host.plan = RetentionPlan(sequence, retained, released, reloads)
+            if host.plan != plan:
                 changed_addresses.append(address)
         return PlanningResult(changed_addresses, unplaceable_versions)
 

@@ -86,6 +86,7 @@ class FleetService:
         self._topology = Topology(config.origins)
         self._planner = RetentionPlanner()
         self._links: dict[str, _HostLink] = {}
+        self._cached_sources: dict[str, tuple[str, ...]] = {}  # Most pushes change only the plan.
         self._addresses: dict[Connection, str] = {}
         self._push_addresses: OrderedDict[str, None] = OrderedDict()  # A queue without repeats.
         self._request_deadlines: dict[int, float] = {}
@@ -149,9 +150,9 @@ class FleetService:
                 f"this connection reports host {self._addresses[connection]}, not {address}"
             )
         if previous is not None and previous.zone != report.zone:
-            self._schedule_pushes(self._topology.remove_host(address))
+            self._invalidate_sources(self._topology.remove_host(address))
         if previous is None or previous.zone != report.zone:
-            self._schedule_pushes(self._topology.add_host(address, report.zone))
+            self._invalidate_sources(self._topology.add_host(address, report.zone))
         self._links[address] = link
         self._schedule_pushes({address})
 
@@ -164,11 +165,17 @@ class FleetService:
         logger.info("host left: address=%s reason=%s", address, reason)
         self.departure_counts[reason] += 1
         del self._links[address]
+        self._cached_sources.pop(address, None)
         self.roster.remove_host(address)
         self._planner.remove_host(address)
-        self._schedule_pushes(self._topology.remove_host(address))
+        self._invalidate_sources(self._topology.remove_host(address))
         self._is_planning_due.set()
         self._roster_changed.set()
+
+    def _invalidate_sources(self, addresses: set[str]) -> None:
+        for address in addresses:
+            self._cached_sources.pop(address, None)
+        self._schedule_pushes(addresses)
 
     def _schedule_pushes(self, addresses: Iterable[str]) -> None:
         for address in addresses:
@@ -253,7 +260,10 @@ class FleetService:
                 address = self._push_addresses.popitem(last=False)[0]
                 link = self._links.get(address)
                 if link is not None and link.selection_id:
-                    sources = self._topology.get_sources(address)
+                    if (sources := self._cached_sources.get(address)) is None:
+                        sources = self._cached_sources[address] = self._topology.get_sources(
+                            address
+                        )
                     link.connection.send(HostAssignment(sources, self._planner.get_plan(address)))
             if not self._push_addresses:
                 self._is_push_due.clear()
