@@ -96,12 +96,18 @@ def run_campaign(options: argparse.Namespace) -> int:
     )
     with start_harness(scenario, options.output_directory) as harness:
         campaign = Campaign(harness, has_privileges=is_privileged)
-        if options.only_host_failures:
-            campaign.run_host_failures(options.fault_count)
-        else:
-            campaign.run(options.fault_count, options.output_count)
-        exit_status = print_report(harness.finish_run())
-        defects = harness.find_process_defects()
+        defects = []
+        try:
+            if options.only_host_failures:
+                campaign.run_host_failures(options.fault_count)
+            else:
+                campaign.run(options.fault_count, options.output_count)
+            harness.recorder.finish_recording()
+        except TimeoutError as error:
+            defects.append(str(error))
+            harness.recorder.read_log()
+        exit_status = print_report(check_history(harness.history))
+        defects += harness.find_process_defects()
     print("\n".join(defects) or "no process exited, logged a traceback or exceeded its slots")
     return 1 if defects else exit_status
 

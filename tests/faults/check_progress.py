@@ -3,12 +3,19 @@
 import math
 from bisect import bisect_left
 from collections.abc import Iterator
-from itertools import accumulate
+from itertools import accumulate, count
 from statistics import median
 
 from tests.faults.check_log import ObservedLog, VersionObservations, Violation
 from tests.faults.check_outputs import ABORT_CODES, EXPIRY_MARGIN_SECONDS
-from tests.faults.history import Completion, History, Session, SessionDeletion, TokenCount
+from tests.faults.history import (
+    Completion,
+    History,
+    LostSession,
+    Session,
+    SessionDeletion,
+    TokenCount,
+)
 from tests.faults.timeline import FaultTimeline, find_longest_gap, overlaps
 
 ACTIVATION_LIMIT_SECONDS = 30.0
@@ -126,11 +133,14 @@ def _list_pins(history: History) -> list[tuple[int, float, float]]:
         (s.version, s.start, deletion_ends.get(s.session_id, s.end + lifetime_seconds))
         for s in history.get_records(Session)
     ]
-    for index, completion in enumerate(history.get_records(Completion)):
+    unknown_versions = count(-1, -1)
+    for lost in history.get_records(LostSession):
+        pins.append((next(unknown_versions), lost.start, lost.end + lifetime_seconds))
+    for completion in history.get_records(Completion):
         if version := completion.version or completion.resumed_version:
             pins.append((version, completion.start, completion.end))
         elif completion.is_new_work and completion.error_code in ABORT_CODES:
-            pins.append((-index - 1, completion.start, completion.end))
+            pins.append((next(unknown_versions), completion.start, completion.end))
     return pins
 
 

@@ -5,7 +5,14 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from tests.faults.history import Completion, History, Session, SessionDeletion, get_time
+from tests.faults.history import (
+    Completion,
+    History,
+    LostSession,
+    Session,
+    SessionDeletion,
+    get_time,
+)
 
 # Longer than a gateway waits for a holder of a version (120 s by default).
 STALL_TIMEOUT_SECONDS = 140.0
@@ -103,7 +110,10 @@ class RecordingClient:
                 if not response.ok:
                     return None
                 body = await response.json()
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError):
+            return None
         except (aiohttp.ClientError, OSError):
+            self._history.add_record(LostSession(start=start, end=get_time()))
             return None
         session = Session(
             session_id=body["session_id"],

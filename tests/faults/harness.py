@@ -128,9 +128,9 @@ class Harness:
 
         return wait_until(attempt_creation, f"a session on {version=} was created")
 
-    def finish_run(self, *, is_throughput_checked: bool = False) -> Report:
+    def finish_run(self) -> Report:
         self.recorder.finish_recording()
-        return check_history(self.history, is_throughput_checked=is_throughput_checked)
+        return check_history(self.history)
 
     def find_process_defects(self) -> list[str]:
         """Return what no client sees: exits, tracebacks and weights beyond the memory bound."""

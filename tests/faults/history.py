@@ -82,6 +82,13 @@ class Session(msgspec.Struct, tag=True, kw_only=True):
     end: float
 
 
+class LostSession(msgspec.Struct, tag=True, kw_only=True):
+    """A request to create a session that was sent and got no response. It may hold a pin."""
+
+    start: float
+    end: float
+
+
 class SessionDeletion(msgspec.Struct, tag=True, kw_only=True):
     session_id: str
     is_acknowledged: bool
@@ -155,7 +162,16 @@ class Fault(msgspec.Struct, tag=True, kw_only=True):
 
 
 Record = (
-    Setup | Completion | Session | SessionDeletion | Publish | LogRead | Fetch | TokenCount | Fault
+    Setup
+    | Completion
+    | Session
+    | LostSession
+    | SessionDeletion
+    | Publish
+    | LogRead
+    | Fetch
+    | TokenCount
+    | Fault
 )
 RecordType = TypeVar("RecordType", bound=Record)
 

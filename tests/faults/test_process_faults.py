@@ -166,3 +166,37 @@ def test_five_origins_publish_with_one_down_and_one_replaced(start_scenario: Sta
         with injector.pause(origins[2]):  # The replacement's vote is now needed.
             harness.advance_fleet(2)
     harness.assert_promises_kept()
+
+
+def test_agent_restarts_behind_the_head_with_every_slot_pinned(start_scenario: StartScenario):
+    harness = start_scenario(seed=17, agent_count=2)
+    agent, worker = harness.cluster.agents[0], harness.cluster.workers[0]
+    streams = [harness.start_request(worker, 100_000)]
+    for _ in range(2):
+        harness.advance_fleet()
+        streams.append(harness.start_request(worker, 100_000))
+    with harness.injector.kill(agent):
+        version = harness.advance_fleet(1, agent)
+    harness.recorder.wait_until_served(version)
+    for _, future in streams:
+        future.cancel()
+    harness.assert_promises_kept()
+
+
+def test_refused_sessions_hold_no_slot(start_scenario: StartScenario):
+    profile = LoadProfile(
+        gateway_client_count=0, worker_client_count=0, session_client_count=0, long_client_count=0
+    )
+    harness = start_scenario(seed=18, agent_count=2, lease_seconds=20, profile=profile)
+    cluster, recorder = harness.cluster, harness.recorder
+    gateway = cluster.gateways[0]
+    for _ in range(2):
+        with harness.injector.pause(*cluster.origins[1:]):
+            assert recorder.run_coroutine(recorder.client.create_session(gateway.address)) is None
+        version = harness.advance_fleet()
+    session = harness.create_session(version)
+    for _ in range(3):
+        harness.advance_fleet()
+    turn = harness.run_request(gateway, session=session)
+    assert turn.outcome == "finished", turn
+    harness.assert_promises_kept()
