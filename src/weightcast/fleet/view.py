@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 
 from weightcast.errors import WeightcastError
@@ -16,7 +17,7 @@ from weightcast.fleet.messages import (
     VersionPlacement,
 )
 from weightcast.fleet.origin_selection import select_origin
-from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
+from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS, compute_silence_timeout
 from weightcast.log.entry import ClusterSettings
 from weightcast.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
@@ -44,7 +45,9 @@ class FleetView:
         self._selected_index: int | None = None
         self._selection_events = [asyncio.Event() for _ in origins]
         self._cursor = RosterCursor()
-        self._unconfirmed_addresses: set[str] = set()  # Missing from an unsettled origin's roster.
+        # Hosts that were missing from the last snapshot may still be connecting to its origin.
+        self._unconfirmed_addresses: set[str] = set()
+        self._confirmation_deadline = 0.0
         self._host_callbacks: list[Callable[[str, HostReport | None], object]] = []
         self._updated = asyncio.Event()
 
@@ -126,12 +129,16 @@ class FleetView:
         self.settings = update.settings or self.settings
         if update.is_snapshot:
             self._unconfirmed_addresses = set(self.hosts)
+            self._confirmation_deadline = time.monotonic() + compute_silence_timeout(
+                len(self.hosts)
+            )
         for report in update.reports:
             self._unconfirmed_addresses.discard(report.address)
             self._set_host(report.address, report)
         for address in update.removed_addresses:
             self._set_host(address, None)
-        while update.summary.is_settled and self._unconfirmed_addresses:
+        is_complete = update.summary.is_settled and time.monotonic() > self._confirmation_deadline
+        while is_complete and self._unconfirmed_addresses:
             self._set_host(self._unconfirmed_addresses.pop(), None)
         self._updated.set()
         self._updated = asyncio.Event()

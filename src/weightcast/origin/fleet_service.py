@@ -10,7 +10,7 @@ import time
 from collections import Counter, OrderedDict
 from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 from weightcast.broadcast.topology import Topology
 from weightcast.config import ClusterConfig, parse_address
@@ -28,7 +28,9 @@ from weightcast.fleet.messages import (
 )
 from weightcast.fleet.planner import RetentionPlanner
 from weightcast.fleet.roster import Roster
-from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.fleet.timing import compute_heartbeat_interval
+from weightcast.log.entry import get_version
+from weightcast.origin.log_service import LogService
 from weightcast.origin.session_service import SessionService
 from weightcast.runtime import wait_for_event
 from weightcast.transport.connection import Connection
@@ -52,16 +54,8 @@ MAX_PUSH_CPU_SHARE = 0.25  # While many hosts join, one push then covers several
 PUSH_BATCH_COUNT = 256
 VERSION_REQUEST_LIFETIME_SECONDS = 3.0
 MAX_REQUESTED_VERSION_COUNT = 1024
+UNPLACEABLE_HEARTBEAT_COUNT = 3
 MAX_WAIT_SECONDS = 1.0
-
-
-class LogState(Protocol):
-    @property
-    def is_active(self) -> bool: ...
-    @property
-    def settings(self) -> ClusterSettings | None: ...
-    @property
-    def head(self) -> LogEntry | None: ...
 
 
 class _HostLink(NamedTuple):
@@ -76,7 +70,7 @@ class FleetService:
         address: str,
         router: Router,
         peers: OriginConnections,
-        log_service: LogState,
+        log_service: LogService,
         data_directory: Path,
     ) -> None:
         self.roster = Roster()
@@ -90,13 +84,12 @@ class FleetService:
         self._addresses: dict[Connection, str] = {}
         self._push_addresses: OrderedDict[str, None] = OrderedDict()  # A queue without repeats.
         self._request_deadlines: dict[int, float] = {}
-        self._unplaceable_versions: frozenset[int] = frozenset()
+        self._unplaceable_start_times: dict[int, float] = {}
         # Counts sweeps, so that hosts do not appear silent after this process was paused.
         self._clock_seconds = 0.0
         self._has_roster_settled = False
         self._is_push_due = asyncio.Event()
         self._is_planning_due = asyncio.Event()
-        self._planning_finished = asyncio.Event()
         self._roster_changed = asyncio.Event()
         self.sessions = SessionService(
             data_directory,
@@ -120,10 +113,6 @@ class FleetService:
 
     def _get_summary(self) -> RosterSummary:
         return RosterSummary(len(self._links), self._has_roster_settled and self._log.is_active)
-
-    def _get_head_version(self) -> int:
-        head = self._log.head
-        return 0 if head is None else head.version
 
     def _handle_heartbeat(self, connection: Connection, heartbeat: Heartbeat) -> RosterSummary:
         report, link = heartbeat.report, _HostLink(connection, heartbeat.selection_id)
@@ -191,12 +180,12 @@ class FleetService:
             self.roster.cursor,
             *self.roster.read_changes(message.cursor),
             self._get_summary(),
-            self._get_head_version(),
+            get_version(self._log.head),
             self._log.settings,
             dict(self.sessions.get_open_counts()),
         )
 
-    async def _request_version(self, _: Connection, message: RequestVersion) -> VersionPlacement:
+    def _request_version(self, _: Connection, message: RequestVersion) -> VersionPlacement:
         version = message.version
         is_new = version not in self._request_deadlines
         if is_new and len(self._request_deadlines) >= MAX_REQUESTED_VERSION_COUNT:
@@ -206,8 +195,10 @@ class FleetService:
         self._request_deadlines[version] = self._clock_seconds + VERSION_REQUEST_LIFETIME_SECONDS
         if is_new:
             self._is_planning_due.set()
-            await wait_for_event(self._planning_finished, MAX_WAIT_SECONDS)
-        return VersionPlacement(version not in self._unplaceable_versions)
+        # A refusal aborts requests, so it must outlast the age of the reports that it rests on.
+        start_seconds = self._unplaceable_start_times.get(version, self._clock_seconds)
+        grace_seconds = UNPLACEABLE_HEARTBEAT_COUNT * compute_heartbeat_interval(len(self._links))
+        return VersionPlacement(self._clock_seconds - start_seconds < grace_seconds)
 
     async def _sweep_forever(self) -> None:
         while True:
@@ -244,12 +235,13 @@ class FleetService:
                 result = self._planner.update_plans(
                     waiting_counts, is_roster_complete=self._has_roster_settled
                 )
-                self._unplaceable_versions = result.unplaceable_versions
+                self._unplaceable_start_times = {
+                    version: self._unplaceable_start_times.get(version, self._clock_seconds)
+                    for version in result.unplaceable_versions
+                }
                 self._schedule_pushes(result.changed_addresses)
             else:
-                self._unplaceable_versions = frozenset()
-            self._planning_finished.set()
-            self._planning_finished = asyncio.Event()
+                self._unplaceable_start_times.clear()
             cpu_seconds = time.thread_time() - start_seconds
             await asyncio.sleep(max(MIN_PLANNING_GAP_SECONDS, cpu_seconds / MAX_PLANNING_CPU_SHARE))
 
