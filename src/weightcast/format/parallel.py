@@ -11,8 +11,10 @@ from typing import TypeVar
 from weightcast.format.digest import hash_chunk
 from weightcast.format.version_data import VersionData
 
-# More threads contend for the GIL and for memory bandwidth without adding throughput.
 MAX_THREAD_COUNT = 8
+# Hashing and coding release the GIL every few dozen microseconds. With more threads than this,
+# handing it over takes longer than the work. See journal/delta-codec.md.
+MAX_CODING_THREAD_COUNT = 4
 
 ItemT = TypeVar("ItemT")
 
@@ -30,7 +32,11 @@ def get_thread_pool() -> ThreadPoolExecutor:
 os.register_at_fork(after_in_child=get_thread_pool.cache_clear)
 
 
-def run_in_parallel(function: Callable[[ItemT], object], items: Iterable[ItemT]) -> None:
+def run_in_parallel(
+    function: Callable[[ItemT], object],
+    items: Iterable[ItemT],
+    max_thread_count: int = MAX_CODING_THREAD_COUNT,
+) -> None:
     """Call `function` on each item, starting them in order, on the calling thread and the pool.
 
     The first exception cancels the remaining items and is re-raised. No call is still running
@@ -53,7 +59,7 @@ def run_in_parallel(function: Callable[[ItemT], object], items: Iterable[ItemT])
     futures = []
     try:
         with contextlib.suppress(RuntimeError):  # The pool refuses work at interpreter exit.
-            for _ in range(min(get_thread_count(), len(pending_items)) - 1):
+            for _ in range(min(get_thread_count(), max_thread_count, len(pending_items)) - 1):
                 futures.append(get_thread_pool().submit(process_items))
         process_items()
     finally:

@@ -6,9 +6,11 @@ import time
 from weightcast.config import MIB
 from weightcast.format.codec import encode_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
-from weightcast.format.parallel import run_in_parallel
+from weightcast.format.parallel import MAX_CODING_THREAD_COUNT, run_in_parallel
+from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_meter import LinkMeter
 from weightcast.publisher.origin_upload import OriginUpload
+from weightcast.publisher.planning import SPARSE_CHUNK_SIZE
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 
@@ -19,7 +21,6 @@ _MIN_BACKLOG_SIZE = 2 * MIB
 _MIN_BACKLOG_SECONDS = 0.02
 _MAX_ENCODED_BACKLOG_SIZE = 32 * MIB  # Below the size of the broadcast's payload caches.
 _POLL_INTERVAL_SECONDS = 0.002
-IS_ENCODING_ENABLED = False  # The first release uploads raw chunks only.
 
 
 class UploadPipeline:
@@ -37,12 +38,18 @@ class UploadPipeline:
         upload: OriginUpload,
         request: PublishRequest,
         link_meter: LinkMeter,
+        encoders: EncoderPool,
     ) -> None:
         self._snapshot = snapshot
         self._base = base
         self._upload = upload
         self._request = request
         self._link_meter = link_meter
+        manifest = snapshot.data.manifest
+        is_in_memory = not (snapshot.is_spooled or base is None or base.is_spooled)
+        has_large_chunks = manifest.chunk_size >= SPARSE_CHUNK_SIZE
+        uses_processes = is_in_memory and has_large_chunks and manifest.base_extents is None
+        self._encoders = encoders if uses_processes else None
         self._indexes = snapshot.list_chunks()
         self._deferred_indexes: list[int] = []
         self._added_indexes: list[int] = []
@@ -53,23 +60,34 @@ class UploadPipeline:
         return added_fraction * self._link_meter.get_sent_fraction()
 
     def load_chunks(self) -> None:
-        run_in_parallel(self._load_chunk, self._indexes)
+        thread_count = self._encoders.count_ready_processes() if self._encoders else 0
+        run_in_parallel(self._load_chunk, self._indexes, max(thread_count, MAX_CODING_THREAD_COUNT))
 
     def add_deferred_chunks(self) -> None:
         run_in_parallel(self._add_deferred_chunk, sorted(self._deferred_indexes))
 
     def _load_chunk(self, index: int) -> None:
         self._upload.raise_if_failed(self._request)
-        self._snapshot.load_chunk(index)
+        self._snapshot.copy_chunk(index)
         link = self._link_meter.read_state()
         is_short = self._is_backlog_short(link.backlog_size, link.rate)
         if is_short or (self._base is not None and link.backlog_size < _MAX_ENCODED_BACKLOG_SIZE):
-            chunk = self._encode_chunk(index, compress=False)
+            chunk = self._hash_and_encode_chunk(index)
             if is_short or chunk.encoding is not Encoding.RAW:
                 self._add_chunk(index, chunk)
                 return
-        self._snapshot.unmap_range(self._snapshot.data.layout.locate_chunk(index))
+        else:
+            self._snapshot.hash_chunk(index)
+            self._snapshot.unmap_range(self._snapshot.data.layout.locate_chunk(index))
         self._deferred_indexes.append(index)
+
+    def _hash_and_encode_chunk(self, index: int) -> EncodedChunk:
+        if self._encoders is not None and self._base is not None:
+            chunk = self._encoders.encode_chunk(self._snapshot.data, index, self._base.data)
+            if chunk is not None:
+                return chunk
+        self._snapshot.hash_chunk(index)
+        return self._encode_chunk(index, compress=False)
 
     def _add_deferred_chunk(self, index: int) -> None:
         with self._wait_lock:  # One thread polls; the others wait here without using the GIL.
@@ -85,7 +103,7 @@ class UploadPipeline:
                 return False
             is_slow = link.is_rate_stable and link.rate < MAX_COMPRESSED_LINK_RATE
             if is_slow and link.backlog_size < _MAX_ENCODED_BACKLOG_SIZE:
-                return IS_ENCODING_ENABLED
+                return True
             time.sleep(_POLL_INTERVAL_SECONDS)
 
     def _is_backlog_short(self, backlog_size: int, rate: float) -> bool:

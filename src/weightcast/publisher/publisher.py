@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, Self
 
-from weightcast.config import TlsConfig, load_config
+from weightcast.config import MIB, TlsConfig, load_config
 from weightcast.errors import ConfigurationError, WeightcastError
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import Manifest
@@ -22,6 +22,8 @@ from weightcast.publisher.spool import Spool
 PathLike = str | os.PathLike[str]
 Weights = PathLike | Mapping[str, Any] | Iterable[tuple[str, Any]]
 
+MIN_SIZE_FOR_ENCODER_PROCESSES = 64 * MIB
+
 
 class Publisher:
     """Publishes versions, one at a time, from any thread. Keep one for the whole training run.
@@ -31,7 +33,8 @@ class Publisher:
 
     Arguments override the `WEIGHTCAST_*` environment variables. It holds two copies of the
     weights: in memory, or for an iterator in `spool_directory` (default: the temporary directory).
-    The second is allocated during the first publish, unless `preallocate` is false.
+    Unless `preallocate` is false, the first publish also allocates the second copy and starts
+    encoder processes, which makes later ones faster.
     """
 
     _group = RankGroup()
@@ -128,8 +131,8 @@ class Publisher:
             if self._is_closed:
                 return
             self._is_closed = True
-            self._session.close()
             self._wait_for_preallocation()
+            self._session.close()
             self._memory_pool.close()
             self._spool_pool.close()
             self._spool.close()
@@ -200,6 +203,8 @@ class Publisher:
     def _preallocate(self, manifest: Manifest) -> None:
         with contextlib.suppress(WeightcastError):  # The next publish retries, and reports it.
             self._memory_pool.prepare(manifest)
+        if manifest.total_size >= MIN_SIZE_FOR_ENCODER_PROCESSES:
+            self._session.start_encoders()
 
     def _wait_for_preallocation(self) -> None:
         if self._preallocation is not None:

@@ -9,8 +9,9 @@ from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.errors import PublishOutcomeUnknownError, RankFailedError
 from weightcast.format.manifest import Manifest
+from weightcast.format.parallel import get_thread_count
 from weightcast.log.entry import LogEntry
-from weightcast.publisher import pipeline as pipeline_module
+from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_meter import LinkMeter
 from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_digest
 from weightcast.publisher.loop_thread import LoopThread
@@ -34,6 +35,7 @@ class PublishSession:
         self._base: Snapshot | None = None
         self._upload: OriginUpload | None = None
         self._pipeline: UploadPipeline | None = None
+        self._encoders = EncoderPool()
         self._loop = LoopThread()
         try:
             self._loop.call(lambda: self._connect(config))
@@ -49,10 +51,16 @@ class PublishSession:
         pipeline = self._pipeline
         return 0.0 if pipeline is None else pipeline.get_uploaded_fraction()
 
+    def start_encoders(self) -> None:
+        """Callable from any thread."""
+        self._encoders.start_processes(get_thread_count())
+
     def publish(self, snapshot: Snapshot, request: PublishRequest) -> LogEntry:
         """Takes ownership of `snapshot`: it becomes the base, or its files are released."""
         if self._base is not None and self._base.headers == snapshot.headers:
             snapshot.schema = self._base.schema  # Saves building it and comparing it.
+        base_files = self._base.data.files if self._base else ()
+        self._encoders.retain_files([*snapshot.data.files, *base_files])
         try:
             with self._log.record_fencing():
                 state = self._group.run_on_leader(
@@ -81,6 +89,7 @@ class PublishSession:
         self._close_upload()
         self._loop.call(self._origins.close)
         self._loop.close()
+        self._encoders.close()
         if self._base is not None:
             self._base.release()
 
@@ -101,7 +110,9 @@ class PublishSession:
         try:
             base = self._get_base(snapshot, manifest.base_update_id)
             link_meter = LinkMeter(lambda: self._node.uploaded_bytes)
-            pipeline = self._pipeline = UploadPipeline(snapshot, base, upload, request, link_meter)
+            pipeline = self._pipeline = UploadPipeline(
+                snapshot, base, upload, request, link_meter, self._encoders
+            )
             digest = self._compute_digest(snapshot, pipeline.load_chunks, request)
             self._loop.call_soon(upload.set_digest, digest)
             self._group.run_on_all(pipeline.add_deferred_chunks, None, request)
@@ -160,7 +171,7 @@ class PublishSession:
         """Use the base only if it is the head, because that is what origins and agents hold."""
         manifest = snapshot.data.manifest
         base = self._get_base(snapshot, head.update_id if head else None)
-        if base is None or not pipeline_module.IS_ENCODING_ENABLED:
+        if base is None:
             return manifest
         manifest = plan_delta_upload(manifest, snapshot.headers, base.get_base())
         return choose_chunk_size(

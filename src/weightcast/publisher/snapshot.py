@@ -16,7 +16,7 @@ from weightcast.errors import InvalidWeightsError
 from weightcast.format.digest import DIGEST_SIZE, hash_chunk
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import ChunkLayout, ChunkRange, FileSpec, Manifest
-from weightcast.format.parallel import run_in_parallel
+from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.format.safetensors import Schema, build_schema
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.input_files import InputFiles
@@ -100,17 +100,20 @@ class Snapshot:
             self._copy_range(byte_range)
             self.unmap_range(byte_range)
 
-        run_in_parallel(copy_block, range(layout.chunk_count))
+        run_in_parallel(copy_block, range(layout.chunk_count), MAX_THREAD_COUNT)
         self.detach_source()
 
-    def load_chunk(self, index: int) -> None:
-        """Copy one chunk unless `copy_all` has, and hash it while it is in the cache."""
+    def copy_chunk(self, index: int) -> None:
+        """Does nothing after `copy_all`."""
         self._copy_range(self.data.layout.locate_chunk(index))
+
+    def hash_chunk(self, index: int) -> None:
         self.data.set_chunk_digest(index, hash_chunk(self.data.get_chunk(index)))
 
     def load_all_chunks(self) -> None:
         def load_and_unmap_chunk(index: int) -> None:
-            self.load_chunk(index)
+            self.copy_chunk(index)
+            self.hash_chunk(index)
             self.unmap_range(self.data.layout.locate_chunk(index))
 
         run_in_parallel(load_and_unmap_chunk, self.list_chunks())
