@@ -13,6 +13,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
 
+from weightcast.api.acceptor import accept_connections
 from weightcast.api.requests import (
     DEFAULT_MODEL_NAME,
     MAX_BODY_BYTES,
@@ -29,7 +30,7 @@ from weightcast.errors import (
     RequestAbortedError,
 )
 from weightcast.transport.metrics import METRICS_CONTENT_TYPE, Metric, format_metrics
-from weightcast.transport.server import LISTEN_BACKLOG, open_listener
+from weightcast.transport.server import open_listener
 
 SESSION_HEADER = "X-Weightcast-Session"
 MIN_VERSION_HEADER = "X-Weightcast-Min-Version"
@@ -118,16 +119,18 @@ class ApiServer:
             handler_cancellation=True,  # A disconnect cancels the generation.
             shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
         )
+        tls_context = self._config.tls.server_context if self._config.tls else None
         await runner.setup()
-        try:
-            ssl_context = self._config.tls.server_context if self._config.tls else None
-            listener = open_listener(address)
-            await web.SockSite(
-                runner, listener, ssl_context=ssl_context, backlog=LISTEN_BACKLOG
-            ).start()
-            yield
-        finally:
-            await runner.cleanup()
+        assert runner.server is not None, "setup creates the server"
+        with open_listener(address) as listener:
+            acceptor = asyncio.create_task(accept_connections(listener, runner.server, tls_context))
+            try:
+                yield
+            finally:
+                acceptor.cancel()
+                await asyncio.wait([acceptor])
+                listener.close()
+                await runner.cleanup()
 
     async def drain(self, timeout_seconds: float, abort_code: str) -> None:
         """Let requests finish, then abort the rest. The owner must already refuse new ones."""

@@ -25,6 +25,7 @@ from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL_SECONDS = 0.5
+MIN_LOOP_ITERATIONS_PER_CHECK = 4
 # Keeps the worker from closing the link, and finds a hung worker before a request does.
 KEEPALIVE_SECONDS = 15.0
 MAX_REDIAL_DELAY_SECONDS = 1.0
@@ -262,6 +263,9 @@ class LinkPool:
     async def run(self) -> None:
         while True:
             await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            # A dial takes about ten loop iterations; an overloaded loop must not time it out.
+            for _ in range(MIN_LOOP_ITERATIONS_PER_CHECK):
+                await asyncio.sleep(0)
             for worker_link in self._links.values():
                 worker_link.check_liveness()
 
