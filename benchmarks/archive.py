@@ -11,6 +11,7 @@ import statistics
 import tempfile
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import numpy
@@ -46,12 +47,12 @@ def publish_versions(size_mib: int, delta_count: int) -> None:
     with weightcast.Publisher() as publisher:
         for index in range(REPEAT_COUNT + delta_count):
             if index < REPEAT_COUNT:
-                words *= 40503
+                numpy.multiply(words, 40503, out=words)
             else:
                 gaps = generator.geometric(0.01, words.size // 100)
                 words[gaps.cumsum() % words.size] += 1
             time.sleep(max(1, size_mib / 500) if index < 2 * REPEAT_COUNT else 0)
-            seconds = measure_seconds(lambda: publisher.publish({"weight": words}))
+            seconds = measure_seconds(partial(publisher.publish, {"weight": words}))
             (dense_samples if index < REPEAT_COUNT else sparse_samples).append(seconds)
     print_samples("publish, dense", dense_samples)
     print_samples("publish, 1% changed", sparse_samples)

@@ -18,6 +18,7 @@ from tests.support.cluster import wait_until, wait_until_async
 from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
 from weightcast.archive import messages
 from weightcast.archive.fetch import fetch_version
+from weightcast.archive.pack import PackFile
 from weightcast.archive.retention import FULL_COPY_INTERVAL
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.cluster.local import LocalCluster
@@ -118,9 +119,8 @@ class Archive:
             file.write(bytes(32))
 
     def is_pack_intact(self, origin: ServerProcess, version: int) -> bool:
-        request = messages.ReadChunks(self.read_update_id(version), tuple(range(9)))
-        chunks = self.call_origin(origin, request, messages.ChunkBatch).chunks
-        return sum(len(chunk.payload) for chunk in chunks) > 2 * ELEMENT_COUNT
+        with PackFile(self.get_pack_path(origin, version)) as file:
+            return len(list(file.read_chunks(range(file.chunk_count)))) == file.chunk_count
 
 
 @pytest.fixture
@@ -320,10 +320,11 @@ def test_origins_with_different_corrupt_chunks_repair_each_other(start_archive):
     for index, origin in enumerate(archive.origins):
         archive.corrupt_chunk(origin, 1, content_offset=index * MIB // 2)
 
-    archive.assert_fetchable()
+    def fetch_and_check_packs() -> bool:
+        archive.assert_fetchable(1)  # Starts at a random origin, which then finds its corruption.
+        return all(archive.is_pack_intact(origin, 1) for origin in archive.origins)
 
-    for origin in archive.origins:
-        wait_until(lambda origin=origin: archive.is_pack_intact(origin, 1))
+    wait_until(fetch_and_check_packs)
 
 
 def test_chunk_that_is_corrupt_everywhere_is_never_returned(start_archive, tmp_path):

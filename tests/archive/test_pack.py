@@ -10,7 +10,7 @@ import pytest
 
 from tests.support.weights import create_version_data
 from weightcast.archive import direct_file, pack
-from weightcast.archive.pack import PackFile
+from weightcast.archive.pack import ArchivedChunk, PackFile
 from weightcast.archive.repair import scrub_pack, write_full_copy
 from weightcast.archive.retention import PinHorizon, select_packs_to_drop
 from weightcast.archive.store import ArchiveStore
@@ -35,17 +35,18 @@ def open_store(directory: Path, limit_bytes: int | None = None) -> ArchiveStore:
     return ArchiveStore(directory / "archive", limit_bytes, on_corruption=lambda: None)
 
 
-async def read_payloads(store: ArchiveStore, data: VersionData) -> list[bytes]:
-    payloads: list[bytes] = []
-    while indexes := range(len(payloads), data.layout.chunk_count):
-        chunks = await store.read_chunks(data.update_id, indexes)
-        assert [chunk.index for chunk in chunks] == list(indexes[: max(1, len(chunks))])
-        payloads += [bytes(chunk.payload) for chunk in chunks]
-    return payloads
+async def read_chunks(store: ArchiveStore, update_id: str, indexes) -> dict[int, EncodedChunk]:
+    chunks = {}
+
+    def copy_chunk(chunk: ArchivedChunk) -> None:
+        chunks[chunk.index] = EncodedChunk(chunk.encoding, bytes(chunk.payload))
+
+    await store.read_chunks(update_id, indexes, copy_chunk)
+    return chunks
 
 
-def get_contents(data: VersionData) -> list[bytes]:
-    return [bytes(data.get_chunk(index)) for index in range(data.layout.chunk_count)]
+def get_raw_chunks(data: VersionData, indexes) -> dict[int, EncodedChunk]:
+    return {index: EncodedChunk(Encoding.RAW, bytes(data.get_chunk(index))) for index in indexes}
 
 
 @pytest.mark.parametrize("block_size", [4096, 1], ids=["direct", "alignment-refused"])
@@ -69,7 +70,8 @@ async def test_copied_and_mapped_chunks_in_any_order_survive_a_restart(
     assert reopened.used_bytes == store.used_bytes < data.manifest.total_size * 1.01
     assert reopened.get_pack(data.update_id).summary.digest == data.compute_digest()
     assert await reopened.read_chunk_digests(data.update_id) == data.chunk_digests
-    assert await read_payloads(reopened, data) == get_contents(data)
+    indexes = range(data.layout.chunk_count)
+    assert await read_chunks(reopened, data.update_id, indexes) == get_raw_chunks(data, indexes)
 
 
 async def test_every_flipped_byte_is_detected_or_is_padding(tmp_path):
@@ -84,7 +86,7 @@ async def test_every_flipped_byte_is_detected_or_is_padding(tmp_path):
             try:
                 with PackFile(path) as file:
                     file.read_chunk_digests()
-                    if not file.read_chunks(range(2), MIB)[1]:
+                    if len(list(file.read_chunks(range(2)))) == 2:
                         undetected_offsets.append(offset)
             except ChecksumMismatchError:
                 pass
@@ -107,7 +109,7 @@ async def test_scrub_marks_a_corrupt_pack_whose_other_chunks_stay_readable(tmp_p
     await scrub_pack(store, data.update_id, bytes_per_second=1e12)
 
     assert not store.is_rebuildable(data.update_id)
-    assert [chunk.index for chunk in await store.read_chunks(data.update_id, [44, 45])] == [45]
+    assert await read_chunks(store, data.update_id, [43, 45]) == get_raw_chunks(data, [43, 45])
 
 
 async def test_partial_and_truncated_packs_are_removed_at_start(tmp_path):
@@ -161,8 +163,9 @@ async def test_packs_of_format_1_stay_readable(tmp_path):
         manifest = stored.summary.manifest
         blank = create_version_data({file.name: bytes(file.size) for file in manifest.files})
         data = VersionData(manifest, blank.files)
-        for chunk in await store.read_chunks(data.update_id, range(data.layout.chunk_count)):
-            decode_chunk(EncodedChunk(chunk.encoding, chunk.payload), data, chunk.index, base)
+        chunks = await read_chunks(store, data.update_id, range(data.layout.chunk_count))
+        for index, chunk in chunks.items():
+            decode_chunk(chunk, data, index, base)
             encodings.add(chunk.encoding)
         hash_all_chunks(data)
         assert data.compute_digest() == stored.summary.digest

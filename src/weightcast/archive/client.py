@@ -2,31 +2,38 @@
 
 import asyncio
 import random
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Callable, Collection
+from concurrent.futures import Executor, ThreadPoolExecutor
+from itertools import pairwise
 
 import msgspec
 
-from weightcast.archive.messages import ArchivedChunk, ChunkBatch, PackSummary, ReadChunks
+from weightcast.archive.chunk_stream import receive_stream
+from weightcast.archive.messages import PackSummary, StreamChunks
+from weightcast.archive.pack import ArchivedChunk
 from weightcast.archive.threads import run_all
 from weightcast.config import MIB
 from weightcast.errors import (
     AuthenticationError,
     ChecksumMismatchError,
     ConnectionFailedError,
+    NotReadyError,
     OperationTimeoutError,
     VersionUnavailableError,
     WeightcastError,
 )
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import ChunkLayout
+from weightcast.format.parallel import get_thread_count
+from weightcast.transport.bulk import BulkTicket
 from weightcast.transport.connection import ReplyT
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 
 HEDGE_DELAY_SECONDS = 0.25
-CHUNK_TIMEOUT_SECONDS = 20.0
-BATCH_PAYLOAD_BYTES = 2 * MIB
-BATCH_CONTENT_BYTES = 32 * MIB
-CONCURRENT_BATCH_COUNT = 8
+STREAM_OPEN_TIMEOUT_SECONDS = 5.0
+MIN_STREAM_BYTES = 32 * MIB
+MAX_FAILED_ROUND_COUNT = 4
+_TRANSIENT_ERRORS = (ConnectionFailedError, NotReadyError, OperationTimeoutError)
 
 
 def _describe_errors(errors: dict[str, WeightcastError]) -> str:
@@ -35,7 +42,7 @@ def _describe_errors(errors: dict[str, WeightcastError]) -> str:
 
 class ArchiveClient:
     def __init__(self, origins: OriginConnections, preferred_address: str | None = None) -> None:
-        self._majority_count = origins.config.majority_count
+        self._config = origins.config
         self._origins = random.sample(list(origins), len(origins))  # Spreads readers' load.
         self._origins.sort(key=lambda origin: origin.address != preferred_address)
 
@@ -61,7 +68,7 @@ class ArchiveClient:
                     origin = waiting.pop(0)
                     call = origin.call(message, reply_type, timeout_seconds=timeout_seconds)
                     calls[asyncio.create_task(call)] = origin
-                elif unavailable_count >= self._majority_count and all(
+                elif unavailable_count >= self._config.majority_count and all(
                     origin.last_error for origin in calls.values()
                 ):
                     break
@@ -83,61 +90,67 @@ class ArchiveClient:
             for task in calls:
                 task.cancel()
             await asyncio.gather(*calls, return_exceptions=True)
-        if unavailable_count >= self._majority_count:
+        if unavailable_count >= self._config.majority_count:
             raise VersionUnavailableError(_describe_errors(errors))
         if all(isinstance(error, AuthenticationError) for error in errors.values()):
             raise AuthenticationError(_describe_errors(errors))
         raise ConnectionFailedError(f"cannot read the archive: {_describe_errors(errors)}")
 
     async def stream_pack(
-        self, pack: PackSummary, consume: Callable[[Sequence[ArchivedChunk]], Awaitable[None]]
+        self, pack: PackSummary, consume: Callable[[ArchivedChunk], None]
     ) -> None:
-        """Pass each chunk of `pack` to `consume` once, in concurrent batches of bounded size."""
+        """Call `consume` once with each verified chunk of `pack`, on several threads."""
         chunk_count = ChunkLayout(pack.manifest).chunk_count
-        payload_limit = BATCH_PAYLOAD_BYTES * chunk_count // max(pack.payload_bytes, 1)
-        batch_size = max(1, min(payload_limit, BATCH_CONTENT_BYTES // pack.manifest.chunk_size))
-        first_indexes = iter(range(0, chunk_count, batch_size))
+        stream_count = min(get_thread_count(), 1 + pack.manifest.total_size // MIN_STREAM_BYTES)
+        bounds = [chunk_count * index // stream_count for index in range(stream_count + 1)]
+        with ThreadPoolExecutor(stream_count, thread_name_prefix="archive-read") as executor:
+            await run_all(
+                self._stream_chunks(pack, set(range(start, end)), consume, executor)
+                for start, end in pairwise(bounds)
+            )
 
-        async def stream_batches() -> None:
-            for first_index in first_indexes:
-                missing = set(range(first_index, min(first_index + batch_size, chunk_count)))
-                while missing:
-                    chunks = await self._read_some_chunks(pack, missing)
-                    missing.difference_update(chunk.index for chunk in chunks)
-                    await consume(chunks)
+    async def _stream_chunks(
+        self,
+        pack: PackSummary,
+        missing: set[int],
+        consume: Callable[[ArchivedChunk], None],
+        executor: Executor,
+    ) -> None:
+        """Ask each origin in turn for the chunks that are still missing."""
 
-        await run_all(stream_batches() for _ in range(CONCURRENT_BATCH_COUNT))
-
-    async def _read_some_chunks(self, pack: PackSummary, indexes: set[int]) -> list[ArchivedChunk]:
-        """Return at least one of the chunks, from the first origin that has a usable one."""
-        request = ReadChunks(pack.update_id, tuple(sorted(indexes)))
-        errors: dict[str, WeightcastError] = {}
-        for origin in sorted(self._origins, key=lambda origin: origin.connection is None):
-            try:
-                connection = origin.connection or await origin.wait_connected(HEDGE_DELAY_SECONDS)
-                batch = await connection.call(
-                    request, ChunkBatch, timeout_seconds=CHUNK_TIMEOUT_SECONDS
-                )
-            except WeightcastError as error:
-                errors[origin.address] = error
-                self._origins.remove(origin)
-                self._origins.append(origin)
-                continue
+        def consume_if_usable(chunk: ArchivedChunk) -> None:
             # Another origin may hold a delta where the one that described `pack` holds content.
-            chunks = {
-                chunk.index: chunk
-                for chunk in batch.chunks
-                if chunk.index in indexes
-                and (pack.base_update_id is not None or chunk.encoding is not Encoding.DELTA)
-            }
-            if chunks:
-                return list(chunks.values())
-            errors[origin.address] = ChecksumMismatchError("corrupt, or stored as a delta")
-        is_transient = any(
-            isinstance(error, ConnectionFailedError | OperationTimeoutError)
-            for error in errors.values()
-        )
-        raise (ConnectionFailedError if is_transient else ChecksumMismatchError)(
-            f"cannot read chunk_index={request.indexes[0]} of update_id={pack.update_id}: "
-            f"{_describe_errors(errors)}"
-        )
+            has_base = pack.base_update_id is not None
+            if chunk.index in missing and (has_base or chunk.encoding is not Encoding.DELTA):
+                consume(chunk)
+                missing.remove(chunk.index)
+
+        failed_round_count = 0
+        while missing:
+            missing_count = len(missing)
+            errors: dict[str, WeightcastError] = {}
+            for origin in sorted(self._origins, key=lambda origin: origin.connection is None):
+                request = StreamChunks(pack.update_id, tuple(missing))
+                try:
+                    connection = await origin.wait_connected(HEDGE_DELAY_SECONDS)
+                    ticket = await connection.call(
+                        request, BulkTicket, timeout_seconds=STREAM_OPEN_TIMEOUT_SECONDS
+                    )
+                    await receive_stream(
+                        origin.address, self._config, ticket, consume_if_usable, executor
+                    )
+                    errors[origin.address] = ChecksumMismatchError("corrupt, or stored as a delta")
+                except (*_TRANSIENT_ERRORS, VersionUnavailableError) as error:
+                    errors[origin.address] = error
+                    self._origins.remove(origin)
+                    self._origins.append(origin)
+                if not missing:
+                    return
+            failed_round_count = failed_round_count + 1 if len(missing) == missing_count else 0
+            is_transient = any(isinstance(error, _TRANSIENT_ERRORS) for error in errors.values())
+            if failed_round_count >= (MAX_FAILED_ROUND_COUNT if is_transient else 1):
+                raise (ConnectionFailedError if is_transient else ChecksumMismatchError)(
+                    f"cannot read chunk_index={min(missing)} of update_id={pack.update_id}: "
+                    f"{_describe_errors(errors)}"
+                )
+            await asyncio.sleep(failed_round_count * HEDGE_DELAY_SECONDS)

@@ -1,4 +1,4 @@
-"""Appends to a file with O_DIRECT, which skips the page cache and leaves little for the fsync."""
+"""File I/O with O_DIRECT: no copy, no page-cache allocation, and little left for an fsync."""
 
 import contextlib
 import errno
@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 from collections.abc import Callable
+from typing import Self
 
 from weightcast.config import KIB, MIB
 
@@ -20,6 +21,35 @@ def set_direct_io(descriptor: int, is_direct: bool) -> None:
     flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) & ~os.O_DIRECT
     with contextlib.suppress(OSError):
         fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | (os.O_DIRECT if is_direct else 0))
+
+
+class DirectReader:
+    """Reads into one reused buffer. The descriptor has O_DIRECT until the context ends."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+        self._buffer = memoryview(bytearray())
+
+    def __enter__(self) -> Self:
+        set_direct_io(self._descriptor, True)
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        set_direct_io(self._descriptor, False)
+
+    def read_range(self, offset: int, length: int) -> memoryview:
+        """The result is valid until the next call, and is short if the range is unreadable."""
+        lead_size = offset % BLOCK_SIZE
+        size = lead_size + length + -(offset + length) % BLOCK_SIZE
+        if size > len(self._buffer):
+            self._buffer = memoryview(mmap.mmap(-1, size + COPY_BUFFER_SIZE, mmap.MAP_PRIVATE))
+        for _ in range(2):
+            try:
+                read_size = os.preadv(self._descriptor, [self._buffer[:size]], offset - lead_size)
+                return self._buffer[lead_size : min(lead_size + length, read_size)]
+            except OSError:  # A bad sector, or O_DIRECT needs a larger alignment.
+                set_direct_io(self._descriptor, False)
+        return self._buffer[:0]
 
 
 class DirectAppender:

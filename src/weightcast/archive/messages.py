@@ -2,7 +2,6 @@
 
 from msgspec import Struct
 
-from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import Manifest
 
 
@@ -94,21 +93,11 @@ class PackChain(Struct, frozen=True):
     packs: tuple[PackSummary, ...]
 
 
-class ReadChunks(Struct, frozen=True):
+class StreamChunks(Struct, frozen=True):
+    """The reply is the BulkTicket of a socket that carries the intact chunks, in any order."""
+
     update_id: str
     indexes: tuple[int, ...]
-
-
-class ArchivedChunk(Struct, frozen=True, array_like=True):
-    index: int
-    encoding: Encoding
-    payload: memoryview
-
-
-class ChunkBatch(Struct, frozen=True):
-    """Omits the requested chunks that are corrupt on this origin or exceed the reply's size."""
-
-    chunks: tuple[ArchivedChunk, ...]
 
 
 class ReadArchiveState(Struct, frozen=True):

@@ -10,15 +10,16 @@ digest in the summary, and the summary in the footer. Every format version has t
 import os
 import struct
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
 
-from weightcast.archive.direct_file import BLOCK_SIZE
-from weightcast.archive.messages import ArchivedChunk, PackSummary
+from weightcast.archive.direct_file import BLOCK_SIZE, DirectReader
+from weightcast.archive.messages import PackSummary
+from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError, ConfigurationError
 from weightcast.format.digest import DIGEST_SIZE, compute_version_digest, hash_chunk
 from weightcast.format.encoding import Encoding
@@ -26,7 +27,8 @@ from weightcast.format.manifest import ChunkLayout
 
 PACK_FORMAT_VERSION = 1
 _MAGIC = b"WCASTPAK"
-_MAX_SUMMARY_BYTES = 1 << 25
+_MAX_SUMMARY_BYTES = 32 * MIB
+_MAX_RUN_BYTES = 2 * MIB  # Neighboring payloads are read together, up to this size.
 _RECORD_FIELDS = struct.Struct("<QIB32s")
 _RECORD_SIZE = _RECORD_FIELDS.size + 4
 _FOOTER_FIELDS = struct.Struct("<8sIQI")  # Magic, format version, records offset, summary size.
@@ -38,6 +40,13 @@ class ChunkRecord(NamedTuple):
     length: int
     encoding: int
     payload_digest: bytes  # `hash_chunk(payload)`: for a raw chunk, the content digest.
+
+
+class ArchivedChunk(msgspec.Struct, frozen=True):
+    index: int
+    encoding: Encoding
+    payload: memoryview  # Valid until the next chunk is read.
+    digest: bytes  # Of the payload.
 
 
 def _compute_crc(fields: bytes) -> bytes:
@@ -59,11 +68,29 @@ def encode_index(
     return b"".join((padding, table, chunk_digests, encoded_summary, footer, checksum))
 
 
+def _group_records(
+    records: Iterable[tuple[ChunkRecord, int]],
+) -> Iterator[list[tuple[ChunkRecord, int]]]:
+    """Split records that ascend by offset into runs with at most padding between their payloads."""
+    run: list[tuple[ChunkRecord, int]] = []
+    end = 0
+    for record, index in records:
+        is_adjacent = record.offset - end < BLOCK_SIZE
+        end = record.offset + record.length
+        if run and not (is_adjacent and end - run[0][0].offset <= _MAX_RUN_BYTES):
+            yield run
+            run = []
+        run.append((record, index))
+    if run:
+        yield run
+
+
 class PackFile:
     """An open pack. It stays readable if the store replaces or removes the file meanwhile."""
 
     def __init__(self, path: Path) -> None:
         """Raise ChecksumMismatchError if the footer or the summary is corrupt."""
+        self.corrupt_indexes: list[int] = []
         self._path = path
         self._descriptor = os.open(path, os.O_RDONLY)
         try:
@@ -90,36 +117,36 @@ class PackFile:
             raise ChecksumMismatchError(f"the chunk digest table of {self._path} is corrupt")
         return table
 
-    def read_chunks(
-        self, indexes: Iterable[int], max_bytes: int
-    ) -> tuple[list[ArchivedChunk], list[int]]:
-        """Return verified chunks until their size reaches `max_bytes`, and the corrupt indexes."""
-        chunks: list[ArchivedChunk] = []
-        corrupt_indexes: list[int] = []
-        for index in indexes:
-            if max_bytes <= 0:
-                break
-            if not 0 <= index < self.chunk_count:
-                continue
-            if (chunk := self._read_chunk(index)) is None:
-                corrupt_indexes.append(index)
-            else:
-                chunks.append(chunk)
-                max_bytes -= len(chunk.payload)
-        return chunks, corrupt_indexes
+    def read_chunks(self, indexes: Iterable[int]) -> Generator[ArchivedChunk, None, None]:
+        """Yield the intact chunks in file order; add the others to `corrupt_indexes`."""
+        records = sorted(self._read_records({i for i in indexes if 0 <= i < self.chunk_count}))
+        with DirectReader(self._descriptor) as reader:
+            for run in _group_records(records):
+                start = run[0][0].offset
+                content = reader.read_range(start, run[-1][0].offset + run[-1][0].length - start)
+                for record, index in run:
+                    payload = content[record.offset - start :][: record.length]
+                    if hash_chunk(payload) == record.payload_digest:
+                        yield ArchivedChunk(
+                            index, Encoding(record.encoding), payload, record.payload_digest
+                        )
+                    else:
+                        self.corrupt_indexes.append(index)
 
-    def _read_chunk(self, index: int) -> ArchivedChunk | None:
-        packed = os.pread(
-            self._descriptor, _RECORD_SIZE, self._records_offset + index * _RECORD_SIZE
+    def _read_records(self, indexes: set[int]) -> Iterator[tuple[ChunkRecord, int]]:
+        first_index, last_index = min(indexes, default=0), max(indexes, default=0)
+        table = os.pread(
+            self._descriptor,
+            (last_index - first_index + 1) * _RECORD_SIZE,
+            self._records_offset + first_index * _RECORD_SIZE,
         )
-        fields = packed[: _RECORD_FIELDS.size]
-        if _compute_crc(fields) != packed[_RECORD_FIELDS.size :]:
-            return None
-        record = ChunkRecord(*_RECORD_FIELDS.unpack(fields))
-        payload = memoryview(os.pread(self._descriptor, record.length, record.offset))
-        if hash_chunk(payload) != record.payload_digest:
-            return None
-        return ArchivedChunk(index, Encoding(record.encoding), payload)
+        for index in indexes:
+            offset = (index - first_index) * _RECORD_SIZE
+            fields = table[offset : offset + _RECORD_FIELDS.size]
+            if _compute_crc(fields) == table[offset + len(fields) : offset + _RECORD_SIZE]:
+                yield ChunkRecord(*_RECORD_FIELDS.unpack(fields)), index
+            else:
+                self.corrupt_indexes.append(index)
 
     def _read_footer(self) -> tuple[PackSummary, int]:
         corrupt = ChecksumMismatchError(f"the footer of {self._path} is corrupt or truncated")

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
 from pathlib import Path
+from typing import NamedTuple
 
 from weightcast.archive.direct_file import DirectAppender
 from weightcast.archive.messages import PackSummary
@@ -37,6 +38,13 @@ class _AbortedError(WeightcastError):
     pass
 
 
+class _QueuedChunk(NamedTuple):
+    chunk_index: int
+    encoding: Encoding
+    payload: bytes | memoryview  # A view of a mapped file, or a copy.
+    digest: bytes | None
+
+
 class PackWriter:
     """The pack appears at `path`, replacing any other, only once all of it is fsynced.
 
@@ -60,7 +68,7 @@ class PackWriter:
         self._on_finish = on_finish
         self._records: dict[int, ChunkRecord] = {}
         self._condition = threading.Condition()  # Guards the next four fields.
-        self._queue: deque[tuple[int, EncodedChunk, bytes | None]] = deque()
+        self._queue: deque[_QueuedChunk] = deque()
         self._queued_bytes = 0
         self._chunk_digests: bytes | None = None  # Set by `seal`.
         self._is_stopped = False
@@ -75,18 +83,18 @@ class PackWriter:
         """Queue a chunk of a mapped file, uncopied. It must not change until the writer ends."""
         with self._condition:
             if not self._is_stopped:
-                self._queue.append((index, EncodedChunk(Encoding.RAW, content), digest))
+                self._queue.append(_QueuedChunk(index, Encoding.RAW, content, digest))
                 self._condition.notify_all()
 
-    def add_chunk(self, index: int, chunk: EncodedChunk) -> None:
+    def add_chunk(self, index: int, chunk: EncodedChunk, digest: bytes | None = None) -> None:
         """Queue a copy of `chunk`. Blocks while MAX_QUEUED_BYTES of copies wait for the disk."""
-        chunk = EncodedChunk(chunk.encoding, bytes(chunk.payload))
+        payload = bytes(chunk.payload)
         with self._condition:
             while self._queued_bytes >= MAX_QUEUED_BYTES and not self._is_stopped:
                 self._condition.wait()
             if not self._is_stopped:
-                self._queue.append((index, chunk, None))
-                self._queued_bytes += len(chunk.payload)
+                self._queue.append(_QueuedChunk(index, chunk.encoding, payload, digest))
+                self._queued_bytes += len(payload)
                 self._condition.notify_all()
 
     async def seal(self, chunk_digests: bytes) -> PackSummary:
@@ -140,9 +148,11 @@ class PackWriter:
     def _write_pack(self, descriptor: int) -> PackSummary:
         file = DirectAppender(descriptor, self._reserve_space)
         while (item := self._take_chunk()) is not None:
-            index, (encoding, payload), digest = item
+            index, encoding, payload, digest = item
             view = memoryview(payload)
-            offset = file.append_copy(view) if digest is None else file.append_mapped(view)
+            offset = (
+                file.append_copy(view) if isinstance(payload, bytes) else file.append_mapped(view)
+            )
             self._records[index] = ChunkRecord(
                 offset, len(view), encoding, digest or hash_chunk(view)
             )
@@ -161,7 +171,7 @@ class PackWriter:
         file.flush()
         return summary
 
-    def _take_chunk(self) -> tuple[int, EncodedChunk, bytes | None] | None:
+    def _take_chunk(self) -> _QueuedChunk | None:
         """Return the next queued chunk, or None once the queue is empty and `seal` was called."""
         with self._condition:
             while not (self._queue or self._is_stopped or self._chunk_digests is not None):
@@ -170,9 +180,9 @@ class PackWriter:
                 raise _AbortedError(f"the upload of update_id={self._manifest.update_id} stopped")
             if not self._queue:
                 return None
-            _, chunk, digest = item = self._queue.popleft()
-            if digest is None:
-                self._queued_bytes -= len(chunk.payload)
+            item = self._queue.popleft()
+            if isinstance(item.payload, bytes):
+                self._queued_bytes -= len(item.payload)
                 self._condition.notify_all()
             return item
 

@@ -1,22 +1,24 @@
 """Rebuilds a version's content from a chain of packs."""
 
 import os
+import threading
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 
 from weightcast.archive.client import ArchiveClient
-from weightcast.archive.messages import ArchivedChunk, PackSummary
+from weightcast.archive.messages import PackSummary
+from weightcast.archive.pack import ArchivedChunk
 from weightcast.archive.threads import run_in_thread
 from weightcast.format.codec import decode_chunk
 from weightcast.format.digest import hash_chunk
-from weightcast.format.encoding import EncodedChunk
+from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import Manifest
 from weightcast.format.mapped_file import MappedFile
 from weightcast.format.parallel import get_thread_pool
 from weightcast.format.version_data import VersionData
 
-ProgressCallback = Callable[[int, int], None]  # Completed bytes, total bytes.
+ProgressCallback = Callable[[int, int], None]  # Completed and total bytes; called on any thread.
 
 
 def create_scratch_files(manifest: Manifest, directory: Path | None) -> list[MappedFile]:
@@ -60,15 +62,6 @@ def _skip_to_base(
     return packs, None
 
 
-def _decode_chunks(
-    chunks: Sequence[ArchivedChunk], target: VersionData, base: VersionData | None, is_final: bool
-) -> None:
-    for chunk in chunks:
-        decode_chunk(EncodedChunk(chunk.encoding, chunk.payload), target, chunk.index, base)
-        if is_final:
-            target.set_chunk_digest(chunk.index, hash_chunk(target.get_chunk(chunk.index)))
-
-
 async def rebuild_chain(
     client: ArchiveClient,
     packs: Sequence[PackSummary],
@@ -82,16 +75,19 @@ async def rebuild_chain(
     total_size = data.manifest.total_size
     payload_total = max(1, sum(pack.payload_bytes for pack in packs))
     payload_done = 0
+    progress_lock = threading.Lock()
 
-    async def apply_chunks(
-        target: VersionData, delta_base: VersionData | None, chunks: Sequence[ArchivedChunk]
-    ) -> None:
+    def apply_chunk(target: VersionData, base: VersionData | None, chunk: ArchivedChunk) -> None:
         nonlocal payload_done
-        decode = partial(_decode_chunks, chunks, target, delta_base, target is data)
-        await run_in_thread(get_thread_pool(), decode)
-        payload_done += sum(len(chunk.payload) for chunk in chunks)
+        decode_chunk(EncodedChunk(chunk.encoding, chunk.payload), target, chunk.index, base)
+        if target is data:
+            is_raw = chunk.encoding is Encoding.RAW  # Then the stream has hashed the content.
+            digest = chunk.digest if is_raw else hash_chunk(data.get_chunk(chunk.index))
+            data.set_chunk_digest(chunk.index, digest)
         if on_progress is not None:
-            on_progress(min(total_size, total_size * payload_done // payload_total), total_size)
+            with progress_lock:
+                payload_done = min(payload_total, payload_done + len(chunk.payload))
+                on_progress(total_size * payload_done // payload_total, total_size)
 
     scratch: list[Sequence[MappedFile]] = []
 
@@ -111,7 +107,7 @@ async def rebuild_chain(
                 target = VersionData(pack.manifest, scratch[-1])
             is_in_place = previous is not None and previous.files is target.files
             await client.stream_pack(
-                pack, partial(apply_chunks, target, target if is_in_place else previous)
+                pack, partial(apply_chunk, target, target if is_in_place else previous)
             )
             previous = target
             while scratch and scratch[0] is not target.files:

@@ -2,19 +2,19 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
 from functools import partial
+from itertools import pairwise
 
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import (
-    ArchivedChunk,
     ChunkDigestTable,
     PackSummary,
     ReadChunkDigests,
 )
-from weightcast.archive.pack_writer import PackWriter
+from weightcast.archive.pack import ArchivedChunk
 from weightcast.archive.store import ArchiveStore
 from weightcast.archive.threads import run_in_thread
+from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError, WeightcastError
 from weightcast.format.digest import compute_version_digest
 from weightcast.format.encoding import EncodedChunk
@@ -22,12 +22,7 @@ from weightcast.format.manifest import ChunkLayout
 from weightcast.format.version_data import VersionData
 
 PEER_TIMEOUT_SECONDS = 5.0
-SCRUB_BATCH_CHUNK_COUNT = 256
-
-
-def _add_chunks(writer: PackWriter, chunks: Sequence[ArchivedChunk]) -> None:
-    for chunk in chunks:
-        writer.add_chunk(chunk.index, EncodedChunk(chunk.encoding, chunk.payload))
+SCRUB_BATCH_BYTES = 32 * MIB
 
 
 async def copy_pack(store: ArchiveStore, client: ArchiveClient, pack: PackSummary) -> None:
@@ -41,11 +36,11 @@ async def copy_pack(store: ArchiveStore, client: ArchiveClient, pack: PackSummar
         return
     writer = store.create_writer(pack.manifest)
 
-    async def add_chunks(chunks: Sequence[ArchivedChunk]) -> None:
-        await run_in_thread(store.executor, partial(_add_chunks, writer, chunks))
+    def add_chunk(chunk: ArchivedChunk) -> None:
+        writer.add_chunk(chunk.index, EncodedChunk(chunk.encoding, chunk.payload), chunk.digest)
 
     try:
-        await client.stream_pack(pack, add_chunks)
+        await client.stream_pack(pack, add_chunk)
         await writer.seal(table.chunk_digests)
     finally:
         await writer.abort()
@@ -74,9 +69,7 @@ async def scrub_pack(store: ArchiveStore, update_id: str, bytes_per_second: floa
         pack = store.get_pack(update_id)
         await store.read_chunk_digests(update_id)
         chunk_count = ChunkLayout(pack.summary.manifest).chunk_count
-        index = 0
-        while index < chunk_count and not pack.is_corrupt and store.get_pack(update_id) is pack:
-            indexes = range(index, min(index + SCRUB_BATCH_CHUNK_COUNT, chunk_count))
-            chunks = await store.read_chunks(update_id, indexes)
-            index += len(chunks)
-            await asyncio.sleep(sum(len(chunk.payload) for chunk in chunks) / bytes_per_second)
+        batch_count = 1 + pack.size // SCRUB_BATCH_BYTES
+        for start, end in pairwise(chunk_count * i // batch_count for i in range(batch_count + 1)):
+            await store.read_chunks(update_id, range(start, end), lambda chunk: None)
+            await asyncio.sleep(pack.size / batch_count / bytes_per_second)

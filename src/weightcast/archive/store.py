@@ -1,25 +1,26 @@
 """One origin's directory of packs: the catalog, the byte limit and verified reads."""
 
+import contextlib
 import logging
 import shutil
 import threading
-from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable
+from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-from weightcast.archive.messages import ArchivedChunk, PackSummary
-from weightcast.archive.pack import PackFile
+from weightcast.archive.messages import PackSummary
+from weightcast.archive.pack import ArchivedChunk, PackFile
 from weightcast.archive.pack_writer import PARTIAL_SUFFIX, PackWriter, sync_directory
 from weightcast.archive.threads import run_in_thread
 from weightcast.config import MIB
 from weightcast.errors import (
     ChecksumMismatchError,
+    ConnectionFailedError,
     InsufficientSpaceError,
     VersionUnavailableError,
-    WeightcastError,
 )
 from weightcast.format.manifest import Manifest
 from weightcast.runtime import get_boot_seconds
@@ -28,7 +29,6 @@ logger = logging.getLogger(__name__)
 
 PACK_SUFFIX = ".pack"
 DISK_THREAD_COUNT = 8
-MAX_REPLY_BYTES = 8 * MIB
 MAX_FREE_SPACE_RESERVE_BYTES = 256 * MIB  # Left for the manifest log, which shares the disk.
 
 ResultT = TypeVar("ResultT")
@@ -130,24 +130,43 @@ class ArchiveStore:
             await run_in_thread(self.executor, partial(path.unlink, missing_ok=True))
 
     async def read_chunk_digests(self, update_id: str) -> bytes:
-        return await self._read_pack(update_id, PackFile.read_chunk_digests)
+        return await self._read_pack(update_id, PackFile.read_chunk_digests, self.executor, None)
 
-    async def read_chunks(self, update_id: str, indexes: Sequence[int]) -> list[ArchivedChunk]:
-        """Return the intact chunks among the first MAX_REPLY_BYTES of `indexes`."""
-        pack = self.get_pack(update_id)
-        chunks, corrupt_indexes = await self._read_pack(
-            update_id, lambda file: file.read_chunks(indexes, MAX_REPLY_BYTES)
-        )
-        if corrupt_indexes:
-            self._mark_corrupt(pack, f"chunk_index={corrupt_indexes[0]} fails its checksum")
-        return chunks
+    async def read_chunks(
+        self,
+        update_id: str,
+        indexes: Iterable[int],
+        consume: Callable[[ArchivedChunk], object],
+        *,
+        executor: Executor | None = None,
+        interrupt: Callable[[], object] | None = None,
+    ) -> None:
+        """Call `consume` on a thread with each intact chunk. A corrupt one marks the pack."""
+
+        def consume_chunks(file: PackFile) -> None:
+            with contextlib.closing(file.read_chunks(indexes)) as chunks:
+                for chunk in chunks:
+                    try:
+                        consume(chunk)
+                    except OSError as error:  # Not to be mistaken for an error of the disk.
+                        raise ConnectionFailedError(str(error)) from error
+            if file.corrupt_indexes:
+                raise ChecksumMismatchError(f"chunk_index={file.corrupt_indexes[0]} is corrupt")
+
+        await self._read_pack(update_id, consume_chunks, executor or self.executor, interrupt)
 
     async def close(self) -> None:
         """Remove partial packs. `executor` stays usable, since handlers may still be running."""
         for writer in list(self._writers):
             await writer.abort()
 
-    async def _read_pack(self, update_id: str, read: Callable[[PackFile], ResultT]) -> ResultT:
+    async def _read_pack(
+        self,
+        update_id: str,
+        read: Callable[[PackFile], ResultT],
+        executor: Executor,
+        interrupt: Callable[[], object] | None,
+    ) -> ResultT:
         pack = self.get_pack(update_id)
 
         def open_and_read() -> ResultT:
@@ -155,8 +174,8 @@ class ArchiveStore:
                 return read(file)
 
         try:
-            return await run_in_thread(self.executor, open_and_read)
-        except (OSError, WeightcastError) as error:
+            return await run_in_thread(executor, open_and_read, interrupt)
+        except (OSError, ChecksumMismatchError) as error:
             self.get_pack(update_id)  # Raises if the pack was dropped meanwhile.
             self._mark_corrupt(pack, str(error))
             raise ChecksumMismatchError(f"the pack of {update_id=} is corrupt: {error}") from error

@@ -23,14 +23,20 @@ async def wait_uninterrupted(futures: Iterable[asyncio.Future[Any]]) -> None:
         raise cancellation
 
 
-async def run_in_thread(executor: Executor, function: Callable[[], ResultT]) -> ResultT:
-    """Run `function`. Cancellation waits for it, so the caller may then reuse its buffers."""
+async def run_in_thread(
+    executor: Executor,
+    function: Callable[[], ResultT],
+    interrupt: Callable[[], object] | None = None,
+) -> ResultT:
+    """Run `function`. Cancellation calls `interrupt` and waits, so buffers can then be reused."""
     thread_future = executor.submit(function)
     future = asyncio.wrap_future(thread_future)
     try:
         return await asyncio.shield(future)
     except asyncio.CancelledError:
         thread_future.cancel()
+        if interrupt is not None:
+            interrupt()
         await wait_uninterrupted([future])
         raise
 

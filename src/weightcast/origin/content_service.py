@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 
 from weightcast.archive import messages
+from weightcast.archive.chunk_stream import ChunkStreamServer
 from weightcast.archive.reader import ArchiveReader
 from weightcast.archive.repair import scrub_pack, write_full_copy
 from weightcast.archive.retention import is_full_copy_due
@@ -72,6 +73,7 @@ class ContentService:
         self._receiver = UploadReceiver(
             server.router, self.node, log_service, self._store, self._residents, self._retention
         )
+        self._streams = ChunkStreamServer(server, self._store)
         self._head_changed = asyncio.Event()
         log_service.can_accept = self._can_accept
         log_service.add_chosen_callback(lambda entry: self._head_changed.set())
@@ -79,7 +81,6 @@ class ContentService:
         server.router.add(messages.ReadChunkDigests, self._read_chunk_digests)
         server.router.add(messages.ReadSchema, self._read_schema)
         server.router.add(messages.ReadChain, self._read_chain)
-        server.router.add(messages.ReadChunks, self._read_chunks)
         server.router.add(messages.ReadArchiveState, lambda connection, message: self.get_state())
 
     async def run(self) -> None:
@@ -243,9 +244,3 @@ class ContentService:
         if (chain := self._store.get_chain(message.update_id)) is None:
             raise VersionUnavailableError(f"a base of update_id={message.update_id} is missing")
         return messages.PackChain(tuple(pack.summary for pack in chain))
-
-    async def _read_chunks(
-        self, connection: Connection, message: messages.ReadChunks
-    ) -> messages.ChunkBatch:
-        chunks = await self._store.read_chunks(message.update_id, message.indexes)
-        return messages.ChunkBatch(tuple(chunks))
