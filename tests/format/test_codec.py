@@ -90,7 +90,7 @@ def test_any_length_and_density_round_trips(length, compress):
 def test_changes_that_the_sample_misses_round_trip():
     base = generate_bf16_words(MIB // 2)
     words = numpy.random.default_rng(1).integers(0, 1 << 16, len(base), numpy.uint16)
-    stride = (len(base) // 1024 - 1) | 1
+    stride = (len(base) // 480 - 1) | 1
     words[::stride] = base[::stride]
     transfer_file(words, base)
 

@@ -6,6 +6,7 @@ byte is not. A plane is stored as a 4-byte length, then a zstd frame or, if no l
 
 import struct
 import threading
+from bisect import bisect_left
 from typing import Any
 
 import numpy
@@ -15,8 +16,14 @@ from numpy.typing import NDArray
 from weightcast.errors import ChecksumMismatchError
 
 _LENGTH = struct.Struct("<I")
-_SAMPLE_SIZE = 4096
-_MAX_USEFUL_RATIO = 0.95
+# numpy keeps the GIL for up to 500 elements, and handing it over would cost more than a sample.
+SAMPLE_COUNT = 240
+# Entry i is the expected number of distinct values in a sample of bytes with i/16 bits of entropy.
+_DISTINCT_COUNTS = [
+    2 ** (index / 16) * (1 - (1 - 2 ** (-index / 16)) ** SAMPLE_COUNT) for index in range(128)
+]
+_MAX_USEFUL_RATIO = 0.92
+_MIN_SAMPLED_PLANE_LENGTH = 1 << 16
 # Weights have almost no repeated strings, so the match search is minimal and Huffman coding does
 # the work. Runs of one byte are still found.
 _PARAMETERS = zstandard.ZstdCompressionParameters(
@@ -73,10 +80,16 @@ def decode_planes(reader: PayloadReader, plane_count: int, output: NDArray[Any])
         numpy.bitwise_or(output, plane, out=output)
 
 
-def estimate_plane_ratio(values: NDArray[Any]) -> float:
-    """Return the expected encoded size of `values` as a fraction of their size, from a sample."""
-    sample = values[:: len(values) // _SAMPLE_SIZE | 1].copy()
-    return sum(map(len, encode_planes(sample, sample.itemsize))) / max(1, sample.nbytes)
+def sample_values(values: NDArray[Any]) -> NDArray[Any]:
+    """Return at most SAMPLE_COUNT evenly spaced values. An odd stride visits every alignment."""
+    return values[:: max(0, len(values) // SAMPLE_COUNT - 1) | 1][:SAMPLE_COUNT].copy()
+
+
+def estimate_plane_ratio(sample: NDArray[Any]) -> float:
+    """Return roughly the encoded size of values like `sample`, as a fraction of their size."""
+    content, width = sample.tobytes(), sample.itemsize
+    distinct_counts = (len(set(content[index::width])) for index in range(width))
+    return sum(bisect_left(_DISTINCT_COUNTS, count) for count in distinct_counts) / (128 * width)
 
 
 def _extract_plane(values: NDArray[Any], plane_index: int) -> memoryview:
@@ -85,10 +98,11 @@ def _extract_plane(values: NDArray[Any], plane_index: int) -> memoryview:
 
 
 def _is_compressible(plane: memoryview) -> bool:
-    if len(plane) <= 16 * _SAMPLE_SIZE:
-        return True
-    sample = numpy.frombuffer(plane, numpy.uint8)[:: len(plane) // _SAMPLE_SIZE | 1].tobytes()
-    return len(_contexts.compressor.compress(sample)) < _MAX_USEFUL_RATIO * len(sample)
+    return (
+        len(plane) < _MIN_SAMPLED_PLANE_LENGTH
+        or estimate_plane_ratio(sample_values(numpy.frombuffer(plane, numpy.uint8)))
+        < _MAX_USEFUL_RATIO
+    )
 
 
 def _read_plane(reader: PayloadReader, length: int) -> NDArray[numpy.uint8]:

@@ -12,13 +12,14 @@ from weightcast.format.byte_planes import (
     decode_planes,
     encode_planes,
     estimate_plane_ratio,
+    sample_values,
 )
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.format.version_data import VersionData
 
 # A smaller saving does not repay the time that every host spends on decoding.
-_MAX_USEFUL_RATIO = 0.9
+_MAX_USEFUL_RATIO = 0.92
 _MIN_COMPRESSED_LENGTH = 4 * KIB
 MIN_LENGTH_TO_RELEASE_GIL = 64 * KIB
 _VALUE_TYPES = {2: numpy.uint16, 4: numpy.uint32}
@@ -128,9 +129,9 @@ def _compress_chunk(content: memoryview, base_content: memoryview | None) -> Enc
         numpy.frombuffer(content, value_type, len(content) // width)
         for width, value_type in _VALUE_TYPES.items()
     ]
-    ratios = [estimate_plane_ratio(values) for values in value_arrays]
+    ratios = [estimate_plane_ratio(sample_values(values)) for values in value_arrays]
     # Two planes decode faster than four, so they win a near tie.
-    best_index = int(ratios[1] < ratios[0] - 0.02)
+    best_index = int(ratios[1] < ratios[0] - 0.04)
     values, ratio = value_arrays[best_index], min(ratios[best_index], _MAX_USEFUL_RATIO)
     if base_content is not None and delta.estimate_dense_ratio(content, base_content) < ratio:
         return EncodedChunk(Encoding.DELTA, delta.encode_dense_delta(content, base_content))

@@ -21,15 +21,17 @@ from weightcast.format.byte_planes import (
     decode_planes,
     encode_planes,
     estimate_plane_ratio,
+    sample_values,
 )
 
 Words = NDArray[numpy.uint16]
 
 # Above this fraction of changed words, listing them costs more time than it saves on a fast link.
 MAX_SPARSE_FRACTION = 0.25
-MAX_PATCH_COUNT = 4096
-_BLOCK_COUNT = 64
+MAX_PATCH_COUNT = 1024
+_BLOCK_COUNT = 30
 _SAMPLES_PER_BLOCK = 16
+_SAMPLE_COUNT = _BLOCK_COUNT * _SAMPLES_PER_BLOCK  # Small enough that numpy keeps the GIL.
 _MAX_LITERAL_FRACTION = 0.875
 _MAX_FRACTION_BESIDE_LITERALS = 0.1
 _HEADER = struct.Struct("<BBIII")  # Kind, planes per index gap, changed words, offset, length.
@@ -46,15 +48,14 @@ def encode_sparse_delta(content: memoryview, base_content: memoryview) -> bytes 
     """Return a delta, or None if a sample shows that most of the content has changed."""
     words, base_words = _split_words(content)[0], _split_words(base_content)[0]
     # An odd stride samples both halves of fp32 values.
-    stride = max(0, len(words) // (_BLOCK_COUNT * _SAMPLES_PER_BLOCK) - 1) | 1
-    is_changed = words[::stride] != base_words[::stride]
+    stride = max(0, len(words) // _SAMPLE_COUNT - 1) | 1
+    is_changed = words[::stride][:_SAMPLE_COUNT] != base_words[::stride][:_SAMPLE_COUNT]
     if numpy.count_nonzero(is_changed) <= MAX_SPARSE_FRACTION * len(is_changed):
         return _encode_sparse_patch(content, base_content, 0)
-    if len(is_changed) < _BLOCK_COUNT * _SAMPLES_PER_BLOCK:
+    if len(is_changed) < _SAMPLE_COUNT:
         return None
     # A replaced or added tensor may share the chunk with tensors that barely changed.
-    block_samples = is_changed[: len(is_changed) // _SAMPLES_PER_BLOCK * _SAMPLES_PER_BLOCK]
-    change_counts = block_samples.reshape(-1, _SAMPLES_PER_BLOCK).sum(axis=1).tolist()
+    change_counts = is_changed.reshape(-1, _SAMPLES_PER_BLOCK).sum(axis=1).tolist()
     are_literal = [count > _SAMPLES_PER_BLOCK // 2 for count in change_counts]
     sparse_counts = [count for count in change_counts if count <= _SAMPLES_PER_BLOCK // 2]
     if sum(are_literal) > _MAX_LITERAL_FRACTION * len(are_literal) or (
@@ -66,9 +67,8 @@ def encode_sparse_delta(content: memoryview, base_content: memoryview) -> bytes 
 
 def estimate_dense_ratio(content: memoryview, base_content: memoryview) -> float:
     """Return the expected size of a dense delta as a fraction of the content's, from a sample."""
-    stride = len(content) // 4 // 2048 | 1
     pairs, base_pairs = (
-        _split_words(buffer)[0].view(numpy.uint32)[::stride].copy().view(numpy.uint16)
+        sample_values(_split_words(buffer)[0].view(numpy.uint32)).view(numpy.uint16)
         for buffer in (content, base_content)
     )
     return estimate_plane_ratio(_subtract_pairs(pairs, base_pairs))

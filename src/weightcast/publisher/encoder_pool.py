@@ -44,7 +44,7 @@ class _Encoder:
             environment |= {"PYTHONPATH": os.pathsep.join(sys.path), "OPENBLAS_NUM_THREADS": "1"}
             self.process = subprocess.Popen(
                 [sys.executable, "-P", "-m", encoder_process.__name__],
-                stdin=child_socket,  # It exits when the publisher's end closes.
+                stdin=child_socket.fileno(),  # It exits when the publisher's end closes.
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,
                 env=environment,

@@ -18,6 +18,7 @@ from weightcast.publisher.session import PublishSession
 from weightcast.publisher.snapshot import Snapshot, open_source
 from weightcast.publisher.source import Source
 from weightcast.publisher.spool import Spool
+from weightcast.publisher.switch_interval import shorten_switch_interval
 
 PathLike = str | os.PathLike[str]
 Weights = PathLike | Mapping[str, Any] | Iterable[tuple[str, Any]]
@@ -196,7 +197,8 @@ class Publisher:
                 manifest = snapshot.local_manifest
                 self._preallocation = threading.Thread(target=self._preallocate, args=(manifest,))
                 self._preallocation.start()
-            return PublishedVersion.from_entry(self._session.publish(snapshot, request))
+            with shorten_switch_interval():
+                return PublishedVersion.from_entry(self._session.publish(snapshot, request))
         finally:
             self._publish_lock.release()
 
