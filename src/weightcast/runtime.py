@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import fcntl
-import logging
 import os
 import resource
 import signal
@@ -14,6 +13,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from weightcast.diagnostics import configure_logging
 from weightcast.errors import ConfigurationError
 
 ResultT = TypeVar("ResultT")
@@ -31,10 +31,7 @@ def raise_descriptor_limit() -> None:
 
 def run_service(serve: Callable[[asyncio.Event], Coroutine[Any, Any, ResultT]]) -> ResultT:
     """Run `serve(stop)` on a new event loop. SIGTERM and SIGINT set `stop`."""
-    logging.basicConfig(
-        level=os.environ.get("WEIGHTCAST_LOG_LEVEL", "INFO").upper(),
-        format="%(asctime)s %(levelname)s %(name)s %(message)s",
-    )
+    configure_logging()
     raise_descriptor_limit()
 
     async def run_with_signals() -> ResultT:
