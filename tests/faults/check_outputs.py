@@ -2,8 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from hashlib import sha256
 
 from tests.faults.check_log import ObservedLog, VersionObservations, Violation
@@ -12,7 +10,6 @@ from tests.faults.reference import WeightsBuilder, compute_tokens
 from tests.faults.timeline import FaultTimeline, overlaps
 
 MAX_VERSION_LAG = 3
-VERIFICATION_THREAD_COUNT = 4  # SHA-256 releases the GIL.
 REFUSAL_CODES = {"not_ready", "version_lag_exceeded", "lease_expired", "overloaded"}
 ABORT_CODES = {
     "version_evicted",
@@ -44,7 +41,6 @@ def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
             yield Violation("P2", f"{version=} was served but is not published", (records[0],))
             continue
         weights = memoryview(builder.build_elements(content)).cast("B")
-        outputs = []
         for record in records:
             if isinstance(record, Fetch):
                 if record.weights_sha256 != sha256(weights).hexdigest():
@@ -52,15 +48,12 @@ def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
             elif record.labels[0][1] != log.entries[version].digest:
                 yield Violation("P1", f"the digest is not that of {version=}", (record,))
             else:
-                outputs.append(record)
-        check_tokens = partial(_check_tokens, weights, history.setup.step_read_bytes)
-        with ThreadPoolExecutor(VERIFICATION_THREAD_COUNT) as executor:
-            yield from filter(None, executor.map(check_tokens, outputs))
+                yield from _check_tokens(weights, history.setup.step_read_bytes, record)
 
 
 def _check_tokens(
     weights: memoryview, step_read_bytes: int, completion: Completion
-) -> Violation | None:
+) -> Iterator[Violation]:
     actual = completion.resumed_token_ids + completion.token_ids
     expected = compute_tokens(
         weights, completion.prompt, completion.seed, len(actual), step_read_bytes
@@ -71,8 +64,7 @@ def _check_tokens(
             f"token {index=} is {actual[index]}, but version {completion.version} "
             f"gives {expected[index]}"
         )
-        return Violation("P1", message, (completion,))
-    return None
+        yield Violation("P1", message, (completion,))
 
 
 def observe_workers(history: History) -> dict[str, VersionObservations]:
