@@ -2,11 +2,15 @@
 
 import asyncio
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
 from weightcast.cli.options import AdvertiseOption, ListenOption, OriginsOption
+
+
+def _create_server_option(description: str, *names: str, **settings: Any) -> Any:
+    return typer.Option(*names, help=description, rich_help_panel="External engine", **settings)
 
 
 def run_worker(
@@ -14,7 +18,7 @@ def run_worker(
     agent_directory: Annotated[
         Path, typer.Option(metavar="DIRECTORY", help="The data directory of this host's agent.")
     ],
-    engine: Annotated[str, typer.Option(help="The inference engine.")] = "standin",
+    engine: Annotated[str, typer.Option(help="standin, transformers or external.")] = "standin",
     step_interval_seconds: Annotated[
         float, typer.Option(min=0, help="Stand-in engine: minimum time between a request's steps.")
     ] = 0.0,
@@ -27,12 +31,51 @@ def run_worker(
     drain_timeout_seconds: Annotated[
         float, typer.Option(min=0, help="How long requests may continue after SIGTERM.")
     ] = 10.0,
+    server_type: Annotated[str, _create_server_option("llama.cpp, vllm or sglang.")] = "",
+    server_command: Annotated[
+        str,
+        _create_server_option(
+            "Starts one server per version. Needs {directory}, {name}, and {port} or {socket}."
+        ),
+    ] = "",
+    server_url: Annotated[
+        str, _create_server_option("A running server on this host, to reload in place.")
+    ] = "",
+    server_adapters: Annotated[
+        bool, _create_server_option("Load versions as LoRA adapters instead.", "--server-adapters")
+    ] = False,
+    server_timeout_seconds: Annotated[
+        float, _create_server_option("A server without a reply or a token has failed.", min=0.1)
+    ] = 120.0,
+    max_loaded_versions: Annotated[
+        int | None, _create_server_option("Limits the server processes or adapters.", min=1)
+    ] = None,
+    load_timeout_seconds: Annotated[
+        float, _create_server_option("A longer load has failed and is retried.", min=0.1)
+    ] = 600.0,
+    reload_stagger_seconds: Annotated[
+        float, _create_server_option("Maximum random delay before a version is replaced.", min=0)
+    ] = 5.0,
+    reload_drain_seconds: Annotated[
+        float, _create_server_option("How long its requests may then take to end or move.", min=0)
+    ] = 10.0,
+    reload_group: Annotated[
+        str,
+        _create_server_option(
+            "Reload only for versions equal to INDEX modulo COUNT.", metavar="INDEX/COUNT"
+        ),
+    ] = "0/1",
+    # Off, a reload saves a reset and two checksum passes, but one that silently loads nothing is
+    # served. Turn it off only for a server without a usable checker (journal/external-engines.md).
+    check_weights: Annotated[
+        bool, _create_server_option("Verify each reload with the server's weight checker.")
+    ] = True,
     advertise: AdvertiseOption = None,
     origins: OriginsOption = None,  # Accepted like every server's; only the agent dials origins.
 ) -> None:
     """Serve HTTP inference on the versions that this host's agent holds."""
     from weightcast.config import load_config, select_advertised_address
-    from weightcast.engines.registry import EngineOptions, create_engine
+    from weightcast.engines.registry import EngineOptions, ServerOptions, create_engine
     from weightcast.runtime import run_service
     from weightcast.worker.executor import Executor
     from weightcast.worker.process import serve_worker
@@ -40,7 +83,21 @@ def run_worker(
     config = load_config(origins)
     address = select_advertised_address(listen, advertise)
     options = EngineOptions(
-        step_interval_seconds=step_interval_seconds, step_read_bytes=step_read_bytes
+        step_interval_seconds=step_interval_seconds,
+        step_read_bytes=step_read_bytes,
+        server=ServerOptions(
+            server_type=server_type,
+            command=server_command,
+            url=server_url,
+            loads_adapters=server_adapters,
+            max_loaded_versions=max_loaded_versions,
+            timeout_seconds=server_timeout_seconds,
+            load_timeout_seconds=load_timeout_seconds,
+            stagger_seconds=reload_stagger_seconds,
+            drain_seconds=reload_drain_seconds,
+            reload_group=reload_group,
+            checks_weights=check_weights,
+        ),
     )
 
     async def serve(stop: asyncio.Event) -> None:

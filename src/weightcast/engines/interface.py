@@ -91,6 +91,10 @@ class Engine(ABC):
     handoff_window_seconds: float = 5.0
     load_timeout_seconds: float = 600.0
 
+    def is_reload_due(self, loaded_version: int, current_version: int) -> bool:
+        """Return False to keep `loaded_version` at the limit, as a holder for its requests."""
+        return True
+
     @abstractmethod
     def open_model(self, pin: "VersionPin") -> Model:
         """Return quickly. The executor holds `pin` until `Model.close` has returned."""

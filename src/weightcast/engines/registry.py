@@ -13,7 +13,25 @@ from weightcast.errors import ConfigurationError
 ENGINE_MODULES = {
     "standin": "weightcast.engines.standin",
     "transformers": "weightcast.engines.transformers_engine",
+    "external": "weightcast.engines.external.engine",
 }
+
+
+@dataclass(frozen=True)
+class ServerOptions:
+    """The options of the external engine; `cli/worker.py` describes them."""
+
+    server_type: str = ""
+    command: str = ""
+    url: str = ""
+    loads_adapters: bool = False
+    max_loaded_versions: int | None = None
+    timeout_seconds: float = 120.0
+    load_timeout_seconds: float = 600.0
+    stagger_seconds: float = 5.0
+    drain_seconds: float = 10.0
+    reload_group: str = "0/1"
+    checks_weights: bool = True
 
 
 @dataclass(frozen=True)
@@ -22,6 +40,7 @@ class EngineOptions:
 
     step_interval_seconds: float = 0.0
     step_read_bytes: int = 65536
+    server: ServerOptions = ServerOptions()
 
 
 def _import_engine(name: object) -> ModuleType:

@@ -46,6 +46,7 @@ class VersionPin:
         self.version = version
         self.directory = path / layout.FILES_DIRECTORY
         self.request_count = 1  # How many requests the pin stands for; guides retention.
+        self._agent_directory = agent_directory
         self._record_path = path / layout.RECORD_FILE
         self._on_release = on_release
         self._orphan_eviction: Eviction | None = None
@@ -103,6 +104,10 @@ class VersionPin:
             return map_tensors(self.directory)
         finally:
             self.check()  # A revocation explains any failure, and invalidates any result.
+
+    def duplicate(self) -> "VersionPin":
+        """Return a pin on the same version that is released separately and is not reported."""
+        return VersionPin(self._agent_directory, self.version, lambda _: None)
 
     def release(self) -> None:
         with self._lock:

@@ -22,6 +22,13 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     completed_count: int = 0
     handoff_count: int = 0
     abort_counts: dict[str, int] = {}  # By error code; hand-offs are not included.
+    is_single_version: bool = False  # Its engine reloads in place.
+
+    def can_run_version(self, version: int) -> bool:
+        """Return whether in-flight work on `version`, if that is resident, can continue here."""
+        return not self.is_draining and (
+            not self.is_single_version or version == self.serving_version
+        )
 
 
 class HostState(msgspec.Struct, frozen=True, array_like=True):

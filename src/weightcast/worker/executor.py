@@ -138,6 +138,7 @@ class Executor:
             completed_count=self._counters.completed_count,
             handoff_count=self._counters.handoff_count,
             abort_counts=dict(self._counters.abort_counts),
+            is_single_version=self._engine.max_loaded_versions == 1,
         )
 
     def _check_not_draining(self) -> None:
@@ -172,6 +173,8 @@ class Executor:
         version = self._versions.get_current_version()  # Raises the host's own refusal.
         failure = self._failures.get(version)
         message = failure.message if failure else f"the engine is loading {version=}"
+        if serving is not None and not self._engine.is_reload_due(serving.version, version):
+            message = f"the engine keeps version={serving.version} for in-flight requests only"
         raise RequestRefusedError(message, "not_ready")
 
     def _select_pinned_version(self, version: int, digest: str | None) -> ServedVersion:
@@ -248,7 +251,7 @@ class Executor:
             if any(s.was_current and not (s.is_loaded or s.is_retiring) for s in self._served):
                 return
             if not self._has_engine_capacity():
-                self._unload_oldest_version(lease_version)
+                self._unload_oldest_version(version, lease_version)
                 return
             try:
                 served = self._open_version(version)
@@ -256,9 +259,11 @@ class Executor:
                 return  # It is being evicted, or has failed and is retried later.
         served.was_current = True
 
-    def _unload_oldest_version(self, lease_version: int) -> None:
+    def _unload_oldest_version(self, current_version: int, lease_version: int) -> None:
         now = get_boot_seconds()
         oldest = min(self._served, key=lambda served: served.version)
+        if not self._engine.is_reload_due(oldest.version, current_version):
+            return
         if self._handoff_start_boot_seconds is None and not oldest.is_retiring:
             delay_seconds = random.uniform(0.0, self._engine.max_handoff_delay_seconds)
             self._handoff_start_boot_seconds = now + delay_seconds

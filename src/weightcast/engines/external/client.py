@@ -1,0 +1,132 @@
+"""HTTP calls to one inference server."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from weightcast.config import MIB
+from weightcast.errors import WeightcastError
+
+ReplyT = TypeVar("ReplyT")
+
+MAX_EVENT_BYTES = 64 * MIB
+_MAX_ERROR_BYTES = 1000
+_KEEPALIVE_SECONDS = 2.0  # The servers close an idle connection after 5 s.
+
+
+class ServerError(WeightcastError):
+    """The server is unreachable, or its reply is an error or malformed."""
+
+    def __init__(self, message: str, status: int = 0) -> None:
+        super().__init__(message)
+        self.status = status  # 0 unless the server reported the error.
+
+
+class ServerClient:
+    """`socket_path` replaces the host and port of `url`."""
+
+    def __init__(
+        self, url: str, timeout_seconds: float, api_key: str = "", socket_path: str = ""
+    ) -> None:
+        self.timeout_seconds = timeout_seconds
+        self._url = url.rstrip("/")
+        self._socket_path = socket_path
+        self._headers = {"Content-Type": "application/json"}
+        if api_key:
+            self._headers["Authorization"] = f"Bearer {api_key}"
+        # By method. Health checks have their own connections, so that they never queue behind
+        # streams at a server with a bounded thread pool.
+        self._sessions: dict[str, aiohttp.ClientSession] = {}
+
+    async def get(self, path: str, reply_type: type[ReplyT]) -> ReplyT:
+        content = await self._call("GET", path, None, self.timeout_seconds)
+        with self._convert_errors(path):
+            return msgspec.json.decode(content, type=reply_type)
+
+    async def post(
+        self, path: str, body: object, reply_type: type[ReplyT], *, has_timeout: bool = True
+    ) -> ReplyT:
+        """Without `has_timeout`, the caller bounds the wait."""
+        content = await self._call("POST", path, body, self.timeout_seconds * has_timeout or None)
+        with self._convert_errors(path):
+            return msgspec.json.decode(content, type=reply_type)
+
+    async def run_command(self, path: str, body: object = None) -> None:
+        """Post and require a successful status. The caller bounds the wait."""
+        await self._call("POST", path, body, None)
+
+    async def stream_events(
+        self,
+        path: str,
+        body: object,
+        decoder: msgspec.json.Decoder[ReplyT],
+        on_response: Callable[[], Awaitable[None]],
+    ) -> AsyncGenerator[list[ReplyT], None]:
+        """Yield the server-sent events of each read, after `on_response` has returned."""
+        with self._convert_errors(path):
+            async with await self._send_request("POST", path, body) as response:
+                await on_response()
+                await self._check_status(path, response)
+                partial_line = b""
+                while data := await response.content.readany():
+                    *lines, partial_line = (partial_line + data).split(b"\n")
+                    if len(partial_line) > MAX_EVENT_BYTES:
+                        raise ServerError(f"{path}: an event exceeds {MAX_EVENT_BYTES} bytes")
+                    yield [decoder.decode(line[6:]) for line in lines if line[:7] == b"data: {"]
+
+    async def close(self) -> None:
+        while self._sessions:
+            await self._sessions.popitem()[1].close()
+
+    async def _call(
+        self, method: str, path: str, body: object, timeout_seconds: float | None
+    ) -> bytes:
+        with self._convert_errors(path):
+            async with (
+                asyncio.timeout(timeout_seconds),
+                await self._send_request(method, path, body) as response,
+            ):
+                await self._check_status(path, response)
+                return await response.read()
+
+    async def _send_request(self, method: str, path: str, body: object) -> aiohttp.ClientResponse:
+        if (session := self._sessions.get(method)) is None:
+            session = self._sessions[method] = self._create_session()
+        data = None if body is None else msgspec.json.encode(body)
+        return await session.request(method, self._url + path, data=data, allow_redirects=False)
+
+    def _create_session(self) -> aiohttp.ClientSession:
+        options: dict[str, Any] = {"limit": 0, "keepalive_timeout": _KEEPALIVE_SECONDS}
+        return aiohttp.ClientSession(
+            connector=(
+                aiohttp.UnixConnector(self._socket_path, **options)
+                if self._socket_path
+                else aiohttp.TCPConnector(**options)
+            ),
+            headers=self._headers,
+            skip_auto_headers=("Accept-Encoding",),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            timeout=aiohttp.ClientTimeout(total=None, sock_connect=self.timeout_seconds),
+        )
+
+    @staticmethod
+    async def _check_status(path: str, response: aiohttp.ClientResponse) -> None:
+        if response.status != 200:
+            text = (await response.content.read(_MAX_ERROR_BYTES)).decode(errors="replace")
+            raise ServerError(f"{path} returned status={response.status}: {text}", response.status)
+
+    @contextlib.contextmanager
+    def _convert_errors(self, path: str) -> Iterator[None]:
+        try:
+            yield
+        except TimeoutError as error:
+            message = f"{path} did not answer within timeout_seconds={self.timeout_seconds}"
+            raise ServerError(message) from error
+        except (aiohttp.ClientError, OSError) as error:
+            raise ServerError(f"{path} failed: {error or type(error).__name__}") from error
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise ServerError(f"{path} returned a malformed reply: {error}") from error

@@ -1,0 +1,74 @@
+"""The external engine: serves versions through a llama.cpp, vLLM or SGLang server."""
+
+import os
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+from weightcast.engines.external.adapter_mode import AdapterEngine
+from weightcast.engines.external.client import ServerClient
+from weightcast.engines.external.llama_cpp import LlamaCppApi
+from weightcast.engines.external.process_mode import ProcessEngine
+from weightcast.engines.external.server_api import ReloadableServerApi, ServerApi
+from weightcast.engines.external.sglang import SglangApi
+from weightcast.engines.external.vllm import VllmApi
+from weightcast.engines.interface import Engine, Recomputer
+from weightcast.engines.registry import EngineOptions, ServerOptions
+from weightcast.errors import ConfigurationError
+
+API_KEY_VARIABLE = "WEIGHTCAST_SERVER_API_KEY"
+_API_CLASSES: dict[str, type[ServerApi]] = {
+    "llama.cpp": LlamaCppApi,
+    "vllm": VllmApi,
+    "sglang": SglangApi,
+}
+
+
+def create_engine(options: EngineOptions) -> Engine:
+    server = options.server
+    if (api_class := _API_CLASSES.get(server.server_type)) is None:
+        raise ConfigurationError(
+            f"--server-type {server.server_type!r} is not one of {', '.join(_API_CLASSES)}"
+        )
+    if bool(server.command) == bool(server.url):
+        raise ConfigurationError("--engine external needs either --server-command or --server-url")
+    if server.loads_adapters and not server.url:
+        raise ConfigurationError("--server-adapters needs --server-url")
+    if server.reload_group != ServerOptions.reload_group and (
+        server.command or server.loads_adapters
+    ):
+        raise ConfigurationError("--reload-group applies only to a server that reloads in place")
+    engine = (
+        ProcessEngine(api_class, server) if server.command else _connect_engine(api_class, server)
+    )
+    engine.max_loaded_versions = engine.max_loaded_versions or server.max_loaded_versions
+    engine.load_timeout_seconds = server.load_timeout_seconds
+    engine.max_handoff_delay_seconds = server.stagger_seconds
+    engine.handoff_window_seconds = server.drain_seconds
+    return engine
+
+
+def _connect_engine(api_class: type[ServerApi], server: ServerOptions) -> Engine:
+    if not issubclass(api_class, ReloadableServerApi):
+        raise ConfigurationError(f"{server.server_type} cannot reload: use --server-command")
+    try:
+        parts = urlsplit(server.url)
+        is_valid = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
+    except ValueError:
+        is_valid = False
+    if not is_valid:
+        raise ConfigurationError(f"--server-url {server.url!r} is not http://HOST:PORT")
+    url = server.url.rstrip("/").removesuffix("/v1")
+    api = api_class(ServerClient(url, server.timeout_seconds, os.environ.get(API_KEY_VARIABLE, "")))
+    if server.loads_adapters:
+        return AdapterEngine(api, server.server_type)
+    from weightcast.engines.external.reload_mode import ReloadEngine  # Imports numpy.
+
+    return ReloadEngine(api, server)
+
+
+def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
+    raise ConfigurationError(
+        f"outputs of server_type={parameters.get('server_type')!r} depend on the server's batching "
+        "and cannot be reproduced exactly: fetch the version and compare logprobs on that server"
+    )

@@ -1,0 +1,165 @@
+"""One version on an external server: proxies its requests and checks that the server still has it.
+
+A server can restart on its initial checkpoint at any moment, and its responses do not say which
+weights produced them. So each load gives the server a name that is never used again, and no
+response is forwarded until the server has shown that name in a request made after the response
+began. The process that has the name held the address throughout, so the response is its own.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import secrets
+import time
+from abc import abstractmethod
+from collections.abc import Callable
+
+from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.output import OutputBuffer
+from weightcast.engines.external.request import ParsedRequest, derive_seed, parse_request
+from weightcast.engines.external.server_api import Completion, ServerApi
+from weightcast.engines.interface import GenerationRequest, GenerationSink, Model
+from weightcast.runtime import wait_for_event
+from weightcast.versions.pin import VersionPin
+
+logger = logging.getLogger(__name__)
+
+MONITOR_INTERVAL_SECONDS = 1.0
+_INVALID_REQUEST_STATUSES = (400, 413, 422)
+
+
+def create_load_name(version: int) -> str:
+    return f"weightcast-v{version}-{secrets.token_hex(8)}"
+
+
+class ExternalModel(Model):
+    """A subclass loads the version, and sets `api` by the time that `load_version` returns."""
+
+    api: ServerApi
+
+    def __init__(self, pin: VersionPin, server_type: str) -> None:
+        self.parameters = {"engine": "external", "server_type": server_type}
+        self.pin = pin
+        self.name = create_load_name(pin.version)
+        self.model_name: str | None = self.name  # The `model` field of its requests.
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._progress_seconds = 0.0
+        self._has_request_failed = asyncio.Event()
+        self._identity_lock = asyncio.Lock()
+        self._identity_check_count = self._passed_check_number = 0
+
+    @abstractmethod
+    async def load_version(self) -> None: ...
+
+    async def check_identity(self) -> None:
+        """Raise ServerError unless the server has `name`."""
+        if self.name not in (model_names := await self.api.list_models()):
+            raise ServerError(f"the server has {model_names=}, expected {self.name!r}")
+
+    async def load(self) -> None:
+        await self.load_version()
+        await self._run_probe()
+
+    def start(self, request: GenerationRequest, sink: GenerationSink) -> Callable[[], None]:
+        parsed = parse_request(request, self.api)
+        if not self._tasks:
+            self._progress_seconds = time.monotonic()
+        task = asyncio.create_task(self._run_request(request, parsed, sink))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+        def cancel_request() -> None:
+            task.cancel()  # Closes the connection, which makes the server abort the request.
+
+        return cancel_request
+
+    async def wait_for_failure(self) -> None:
+        timeout_seconds = self.api.client.timeout_seconds
+        while True:
+            if await wait_for_event(self._has_request_failed, MONITOR_INTERVAL_SECONDS):
+                self._has_request_failed.clear()
+                await self._probe_after_failure(timeout_seconds)
+            await self._confirm_identity()
+            if self._tasks and time.monotonic() - self._progress_seconds > timeout_seconds:
+                raise ServerError(f"no request got a token within {timeout_seconds=}")
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def _confirm_identity(self) -> None:
+        """Return after a check that began after this call. Concurrent calls share checks."""
+        required_check_number = self._identity_check_count + 1
+        async with self._identity_lock:
+            if self._passed_check_number < required_check_number:
+                self._identity_check_count += 1
+                await self.check_identity()
+                self._passed_check_number = self._identity_check_count
+
+    async def _run_probe(self) -> None:
+        """Require one token with its ID and logprob. JSON has no NaN, so that is finite."""
+        prompt_ids = await self.api.tokenize_text("Hello", add_special_tokens=True)
+        parameters = {"temperature": 0, "ignore_eos": True}
+        probe = Completion(self.model_name, prompt_ids, 1, 0, True, self.name, parameters)
+        stream = self.api.stream_completion(probe, self._confirm_identity)
+        deltas = [delta async for batch in stream for delta in batch]
+        if not any(delta.token_ids and delta.logprobs for delta in deltas):
+            raise ServerError(f"a probe request returned {deltas}, expected a token and a logprob")
+
+    async def _probe_after_failure(self, timeout_seconds: float) -> None:
+        """Tell a failed server from a failed request. A busy server may leave the probe queued."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                await self._run_probe()
+
+    async def _run_request(
+        self, request: GenerationRequest, parsed: ParsedRequest, sink: GenerationSink
+    ) -> None:
+        if request.token_ids and parsed.stateful_fields:
+            message = f"the server cannot continue an output that uses {parsed.stateful_fields}"
+            sink.abort("not_resumable", message)
+            return
+        try:
+            await self._proxy_request(request, parsed, sink)
+        except ServerError as error:
+            is_invalid = error.status in _INVALID_REQUEST_STATUSES
+            if not is_invalid:
+                self._has_request_failed.set()
+            code = "invalid_request" if is_invalid else "worker_lost"
+            sink.abort(code, f"the server of version={self.pin.version}: {error}")
+        except Exception as error:
+            logger.exception("proxying failed version=%d", self.pin.version)
+            sink.abort("internal_error", f"version={self.pin.version} failed: {error}")
+
+    async def _proxy_request(
+        self, request: GenerationRequest, parsed: ParsedRequest, sink: GenerationSink
+    ) -> None:
+        if parsed.chat is not None:
+            prompt_ids = await self.api.tokenize_chat(parsed.chat)
+        elif isinstance(request.prompt, str):
+            prompt_ids = await self.api.tokenize_text(request.prompt, parsed.add_special_tokens)
+        else:
+            prompt_ids = request.prompt
+        if not (max_tokens := request.max_tokens - len(request.token_ids)):
+            sink.finish("length", len(prompt_ids))
+            return
+        completion = Completion(
+            model_name=self.model_name,
+            prompt_ids=[*prompt_ids, *request.token_ids],
+            max_tokens=max_tokens,
+            seed=derive_seed(request.seed, len(request.token_ids)),
+            has_logprobs=parsed.has_logprobs,
+            cache_salt=hashlib.sha256(f"{self.name} {parsed.cache_salt}".encode()).hexdigest(),
+            parameters=parsed.parameters,
+        )
+        output = OutputBuffer(sink, parsed, max_tokens)
+        stream = self.api.stream_completion(completion, self._confirm_identity)
+        async with contextlib.aclosing(stream):
+            async for deltas in stream:
+                self._progress_seconds = time.monotonic()
+                output.add_deltas(deltas)
+                if output.has_stop_text:
+                    break
+        output.finish(len(prompt_ids))

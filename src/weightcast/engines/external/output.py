@@ -1,0 +1,76 @@
+"""Forwards a server's tokens only up to points from which another server can continue.
+
+A continuation gets the forwarded token IDs as part of its prompt and reports only new text. So a
+token is held while its text is incomplete, or may be the start of a stop string. For the same
+reason stop strings are matched here: a server would report a token and withhold its text.
+"""
+
+from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.request import ParsedRequest
+from weightcast.engines.external.server_api import Delta
+from weightcast.engines.interface import GenerationSink
+
+_FINISH_REASONS = ("length", "stop")
+
+
+class OutputBuffer:
+    def __init__(self, sink: GenerationSink, request: ParsedRequest, max_tokens: int) -> None:
+        self.has_stop_text = False
+        self._sink = sink
+        self._request = request
+        self._stop_prefixes = tuple(
+            stop[:length] for stop in request.stop_texts for length in range(1, len(stop))
+        )
+        self._remaining_count = max_tokens
+        self._finish_reason: str | None = None
+        self._token_ids: list[int] = []
+        self._logprobs: list[float] = []
+        self._text = ""
+
+    def add_deltas(self, deltas: list[Delta]) -> None:
+        """Forward what is final. The last tokens wait for `finish`, so that they travel with it."""
+        final_count = final_length = 0
+        for delta in deltas:
+            self._append_delta(delta)
+            if self._request.stop_texts and self._apply_stop_texts():
+                return
+            if delta.text and not (self._finish_reason or self._text.endswith(self._stop_prefixes)):
+                final_count, final_length = len(self._token_ids), len(self._text)
+        if final_count:
+            self._forward_tokens(final_count, final_length)
+
+    def finish(self, prompt_token_count: int) -> None:
+        if self._finish_reason is None:
+            raise ServerError("the stream ended without a finish_reason")
+        if self._token_ids or self._text:
+            self._forward_tokens(len(self._token_ids), len(self._text))
+        self._sink.finish(self._finish_reason, prompt_token_count)
+
+    def _append_delta(self, delta: Delta) -> None:
+        if (finish_reason := delta.finish_reason) is not None:
+            if finish_reason not in _FINISH_REASONS:  # vLLM and SGLang abort with status 200.
+                raise ServerError(f"the server ended the request with {finish_reason=}")
+            self._finish_reason = finish_reason
+        self._token_ids += delta.token_ids
+        self._text += delta.text
+        self._remaining_count -= len(delta.token_ids)
+        if self._remaining_count < 0:
+            raise ServerError("the server produced more than max_tokens tokens")
+        if self._request.has_logprobs:
+            self._logprobs += delta.logprobs or ()
+            if len(self._logprobs) != len(self._token_ids):
+                raise ServerError("the server did not report one logprob per token")
+
+    def _apply_stop_texts(self) -> bool:
+        stop_texts, text = self._request.stop_texts, self._text
+        if matches := [(text.index(stop), len(stop)) for stop in stop_texts if stop in text]:
+            index, length = min(matches)
+            self._text = text[: index + length * self._request.includes_stop_text]
+            self._finish_reason, self.has_stop_text = "stop", True
+        return self.has_stop_text
+
+    def _forward_tokens(self, token_count: int, text_length: int) -> None:
+        token_ids, self._token_ids = self._token_ids[:token_count], self._token_ids[token_count:]
+        logprobs, self._logprobs = self._logprobs[:token_count], self._logprobs[token_count:]
+        text, self._text = self._text[:text_length], self._text[text_length:]
+        self._sink.add_tokens(token_ids, text, logprobs or None)

@@ -1,0 +1,135 @@
+"""Process mode: one server process per loaded version, started from a command template."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import secrets
+import shlex
+import shutil
+import socket
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from weightcast.engines.external.client import ServerClient, ServerError
+from weightcast.engines.external.model import ExternalModel
+from weightcast.engines.external.server_api import ServerApi
+from weightcast.engines.interface import Engine, Model
+from weightcast.engines.registry import ServerOptions
+from weightcast.errors import ConfigurationError
+from weightcast.versions.pin import VersionPin
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_SECONDS = 0.02
+_TERMINATION_TIMEOUT_SECONDS = 3.0
+# Leads the server's process group. Its input ends when the worker closes it or dies, so no server
+# outlives its worker and keeps an accelerator.
+_WATCHDOG_SCRIPT = 'trap "" HUP INT TERM; read -r line; rm -rf -- "$0"; kill -s KILL 0'
+
+
+def parse_command_template(template: str) -> list[str]:
+    try:
+        arguments = shlex.split(template)
+    except ValueError as error:
+        raise ConfigurationError(f"cannot parse --server-command {template!r}: {error}") from error
+    has_one_address = ("{port}" in template) != ("{socket}" in template)
+    if not (has_one_address and "{directory}" in template and "{name}" in template):
+        raise ConfigurationError(
+            f"--server-command {template!r} needs {{directory}}, {{name}} as the served model "
+            "name, and either {port} or {socket}"
+        )
+    if shutil.which(arguments[0]) is None:
+        raise ConfigurationError(f"--server-command starts with {arguments[0]!r}: no such program")
+    return arguments
+
+
+def _find_free_port() -> int:
+    """Another process can take it first. The load then fails its identity check and is retried."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+async def _wait_for_exit(process: subprocess.Popen[bytes]) -> None:
+    deadline = time.monotonic() + _TERMINATION_TIMEOUT_SECONDS
+    while process.poll() is None and time.monotonic() < deadline:
+        await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+
+class ProcessEngine(Engine):
+    has_slow_load = True
+
+    def __init__(self, api_class: type[ServerApi], options: ServerOptions) -> None:
+        self.api_class = api_class
+        self.options = options
+        self.command_template = parse_command_template(options.command)
+
+    def open_model(self, pin: VersionPin) -> Model:
+        return _ProcessModel(self, pin)
+
+
+class _ProcessModel(ExternalModel):
+    def __init__(self, engine: ProcessEngine, pin: VersionPin) -> None:
+        super().__init__(pin, engine.options.server_type)
+        self._engine = engine
+        self._watchdog: subprocess.Popen[bytes] | None = None
+        self._server: subprocess.Popen[bytes] | None = None
+
+    async def load_version(self) -> None:
+        server = self._start_server()
+        while (exit_status := server.poll()) is None:
+            with contextlib.suppress(ServerError):
+                await self.check_identity()
+                return
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        raise ServerError(f"the server ended with {exit_status=}; see its output in this log")
+
+    async def close(self) -> None:
+        try:
+            await super().close()
+            if self._server is not None:
+                await self.api.client.close()
+                self._server.terminate()
+                await _wait_for_exit(self._server)
+        finally:
+            if self._watchdog is not None and self._watchdog.stdin is not None:
+                self._watchdog.stdin.close()
+        for process in filter(None, (self._watchdog, self._server)):
+            await _wait_for_exit(process)
+
+    def _start_server(self) -> subprocess.Popen[bytes]:
+        options = self._engine.options
+        private_directory = tempfile.mkdtemp(prefix="weightcast-server-")
+        self._watchdog = subprocess.Popen(
+            ["/bin/sh", "-c", _WATCHDOG_SCRIPT, private_directory],
+            stdin=subprocess.PIPE,
+            process_group=0,
+        )
+        port = _find_free_port() if "{port}" in options.command else 0
+        socket_path = "" if port else str(Path(private_directory, "server.sock"))
+        values = {
+            "{name}": self.name,
+            "{port}": str(port),
+            "{socket}": socket_path,
+            "{directory}": str(self.pin.directory),
+        }
+        command = self._engine.command_template
+        for placeholder, value in values.items():
+            command = [argument.replace(placeholder, value) for argument in command]
+        # The key keeps other local users off the port. Both servers read it from these variables.
+        api_key = secrets.token_hex(16)
+        environment = {k: v for k, v in os.environ.items() if not k.startswith("WEIGHTCAST_")}
+        environment |= {"LLAMA_API_KEY": api_key, "VLLM_API_KEY": api_key}
+        url = f"http://127.0.0.1:{port}" if port else "http://localhost"
+        client = ServerClient(url, options.timeout_seconds, api_key, socket_path)
+        self.api = self._engine.api_class(client)
+        logger.info("starting a server version=%d command=%r", self.pin.version, command)
+        try:
+            self._server = subprocess.Popen(
+                command, env=environment, stdin=subprocess.DEVNULL, process_group=self._watchdog.pid
+            )
+        except OSError as error:
+            raise ServerError(f"cannot start {command[0]!r}: {error}") from error
+        return self._server

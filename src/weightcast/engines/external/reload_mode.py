@@ -1,0 +1,135 @@
+"""Reload mode: one running server whose weights are overwritten in place.
+
+The executor has ended every request on the previous version before a reload begins.
+"""
+
+import asyncio
+import contextlib
+import re
+
+from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.model import ExternalModel, create_load_name
+from weightcast.engines.external.server_api import ReloadableServerApi
+from weightcast.engines.external.verification import ExpectedWeights
+from weightcast.engines.interface import Engine, Model
+from weightcast.engines.registry import ServerOptions
+from weightcast.errors import ConfigurationError, InvalidWeightsError, RequestRefusedError
+from weightcast.versions.pin import VersionPin
+
+# The label records the configuration that the server has run, so a new worker knows it too.
+_LABEL_PATTERN = re.compile(r"weightcast-v\d+-\w+-configuration-(\w+)")
+
+
+def _format_label(name: str, configuration_digest: str) -> str:
+    return f"{name}-configuration-{configuration_digest}"
+
+
+def parse_reload_group(text: str) -> tuple[int, int]:
+    match = re.fullmatch(r"(\d{1,9})/(\d{1,9})", text)
+    if match is None or not int(match[1]) < int(match[2]):
+        raise ConfigurationError(f"--reload-group {text!r} is not INDEX/COUNT with INDEX < COUNT")
+    return int(match[1]), int(match[2])
+
+
+class ReloadEngine(Engine):
+    has_slow_load = True
+
+    def __init__(self, api: ReloadableServerApi, options: ServerOptions) -> None:
+        self.api = api
+        self.options = options
+        self.max_loaded_versions = 1
+        self._group_index, self._group_count = parse_reload_group(options.reload_group)
+        self._reload_task: asyncio.Task[str] | None = None
+        # SGLang answers a failed reload by reading the previous directory again.
+        self._rollback_pin: VersionPin | None = None
+
+    def is_reload_due(self, loaded_version: int, current_version: int) -> bool:
+        group_version = current_version - (current_version - self._group_index) % self._group_count
+        return loaded_version < group_version or loaded_version > current_version
+
+    def open_model(self, pin: VersionPin) -> Model:
+        return _ReloadedModel(self, pin)
+
+    async def reload_version(self, pin: VersionPin, name: str) -> str:
+        """Return the server's new label once it verifiably has the weights of `pin`.
+
+        A cancellation leaves the reload running, and the next call waits for the server to finish
+        it or to close the connection. Otherwise it could overwrite weights that were verified.
+        """
+        if self._reload_task is not None:
+            await asyncio.wait([self._reload_task])
+        self._reload_task = asyncio.create_task(self._run_reload(pin, name))
+        self._reload_task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        label = await asyncio.shield(self._reload_task)
+        self._release_rollback_pin()
+        with contextlib.suppress(RequestRefusedError):  # The host is already evicting it.
+            self._rollback_pin = pin.duplicate()
+        return label
+
+    async def close(self) -> None:
+        if self._reload_task is not None:
+            self._reload_task.cancel()
+            await asyncio.wait([self._reload_task])
+        self._release_rollback_pin()
+        await self.api.client.close()
+
+    def _release_rollback_pin(self) -> None:
+        if self._rollback_pin is not None:
+            self._rollback_pin.release()
+            self._rollback_pin = None
+
+    async def _run_reload(self, pin: VersionPin, name: str) -> str:
+        match = _LABEL_PATTERN.fullmatch(await self.api.read_label())
+        expected = await asyncio.to_thread(ExpectedWeights, pin.directory)
+        pin.check()
+        if match is not None and match[1] != expected.configuration_digest:
+            raise InvalidWeightsError(
+                "the version changes the configuration, the tokenizer or the set of tensors, "
+                "which a reload cannot apply: restart the server on a copy of this version"
+            )
+        # The label precedes the weights: a restart at any later point then removes it.
+        label = _format_label(name, expected.configuration_digest)
+        await self.api.write_label(label)
+        try:
+            await self._replace_weights(pin, expected)
+        except ServerError:
+            if match is None:  # A version that never ran must not fix the configuration.
+                with contextlib.suppress(ServerError):
+                    await self.api.write_label(create_load_name(0))
+            raise
+        return label
+
+    async def _replace_weights(self, pin: VersionPin, expected: ExpectedWeights) -> None:
+        api = self.api
+        await api.pause_generation()
+        if self.options.checks_weights:
+            await api.reset_weights()
+            reset_checksums = await api.read_checksums()
+            await api.reload_weights(pin.directory)
+            checksums = await api.read_checksums()
+            expected.check_overwritten(reset_checksums, checksums)
+            names = set(expected.reference_digests)
+            expected.check_content(await api.read_sha256_digests(checksums, names))
+        else:
+            await api.reload_weights(pin.directory)
+        await api.clear_prefix_cache()
+        await api.resume_generation()
+
+
+class _ReloadedModel(ExternalModel):
+    def __init__(self, engine: ReloadEngine, pin: VersionPin) -> None:
+        super().__init__(pin, engine.options.server_type)
+        self.api = engine.api
+        self.model_name = None
+        self._engine = engine
+        self._label = ""
+
+    async def load_version(self) -> None:
+        self._label = await self._engine.reload_version(self.pin, self.name)
+
+    async def check_identity(self) -> None:
+        if (label := await self._engine.api.read_label()) != self._label:
+            raise ServerError(
+                f"the server has weight_version={label!r}, expected {self._label!r}: "
+                "it has restarted, or another worker controls it"
+            )
