@@ -2,10 +2,11 @@
 
 Start one process per machine, each with the same options and its own rank:
 
-    python benchmarks/peers.py --hosts node0,node1,node2 --rank 1 --method libtorrent
+    python benchmarks/peers.py --hosts host-a,host-b,host-c --rank 1 --method libtorrent
 
 Rank 0 prints one JSON line per method. The timing favors the peers: it leaves out hashing at the
-source, memory allocation, durability and inference load. Every host's copy is checked afterwards.
+source, connecting, memory allocation, durability and inference load.
+Every host's copy is checked afterwards.
 """
 
 import argparse
@@ -26,6 +27,14 @@ from typing import Any, NamedTuple
 
 KIB, MIB = 1 << 10, 1 << 20
 TIMEOUT_SECONDS = 600
+CONNECT_SECONDS = 2
+DEFAULT_METHODS = (
+    "libtorrent",
+    "libtorrent:peer_count=1,seed_peer_count=1",  # A chain: the fastest on equal links.
+    "gloo-broadcast",
+    "gloo-scatter-gather",
+    "gloo-chain",
+)
 
 LIBTORRENT_SETTINGS = {
     "enable_dht": False,
@@ -153,23 +162,28 @@ def prepare_libtorrent(
     )
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
         path = Path(directory, "weights")
-        if content is not None:
-            path.write_bytes(content)
+        path.write_bytes(content or bytes(size))  # Receivers overwrite pages that exist.
         parameters = libtorrent.load_torrent_buffer(libtorrent.bencode({b"info": info}))
         parameters.save_path = directory
         flags = libtorrent.torrent_flags
         parameters.flags &= ~(flags.auto_managed | flags.paused)
-        parameters.storage_mode = libtorrent.storage_mode_t.storage_mode_allocate
         handle = session.add_torrent(parameters)
         wait_until(lambda: handle.status(0).state.name == ("downloading" if rank else "seeding"))
-        # A random graph with a ring, so that it is connected; only a few hosts dial the seed.
+        # A random graph with a path through all ranks, so that it is connected.
         receivers = range(1, len(hosts))
         peers = {*random.Random(rank).sample(receivers, min(peer_count - 1, len(receivers)))}
-        peers |= {rank % len(receivers) + 1, *([0] if rank <= seed_peer_count else [])}
+        peers |= {rank - 1, *([0] if rank <= seed_peer_count else [])}
+        if rank:
+            handle.set_flags(flags.upload_mode)  # Connects without requesting any piece.
+        coordinator.gather_values("listening")
+        coordinator.broadcast_value("connect")
+        for peer in peers - {rank} if rank else ():
+            handle.connect_peer((hosts[peer], port))
+        time.sleep(CONNECT_SECONDS)
+        assert not rank or handle.status(0).total_done == 0, "the transfer began too early"
 
         def transfer() -> None:
-            for peer in peers - {rank} if rank else ():
-                handle.connect_peer((hosts[peer], port))
+            handle.unset_flags(flags.upload_mode)
             wait_until(lambda: handle.status(0).is_seeding)
 
         yield Round(transfer, path.read_bytes)
@@ -221,7 +235,7 @@ def chain_buckets(distributed: Any, buckets: list[Any]) -> None:
 
 # Name -> the algorithm and its default `bucket_kib`.
 GLOO_ALGORITHMS = {
-    "gloo-broadcast": (broadcast_buckets, 4096),
+    "gloo-broadcast": (broadcast_buckets, 1024),
     "gloo-scatter-gather": (scatter_and_gather_buckets, 32768),
     "gloo-chain": (chain_buckets, 256),
 }
@@ -284,7 +298,7 @@ def main() -> None:
     options.next_port = options.port + 1
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     coordinator = Coordinator(options.rank, options.hosts, options.port)
-    for method in options.method or map(parse_method, ("libtorrent", *GLOO_ALGORITHMS)):
+    for method in options.method or map(parse_method, DEFAULT_METHODS):
         seconds = [time_round(options, method, coordinator) for _ in range(options.round_count)]
         if options.rank == 0:
             result = {"method": method.text, "median_seconds": statistics.median(seconds)}

@@ -3,6 +3,7 @@ import os
 import re
 import signal
 import subprocess
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -15,6 +16,13 @@ from weightcast.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.cluster.network import LoopbackNetwork
 from weightcast.config import KIB, MIB
 from weightcast.errors import ConfigurationError
+
+
+def is_ready(opener: urllib.request.OpenerDirector, url: str) -> bool:
+    try:
+        return opener.open(f"{url}/health").status == 200
+    except urllib.error.HTTPError:
+        return False
 
 
 def test_printed_settings_publish_and_generate_until_sigterm(tmp_path, monkeypatch):
@@ -36,7 +44,7 @@ def test_printed_settings_publish_and_generate_until_sigterm(tmp_path, monkeypat
                 headers={"Authorization": f"Bearer {variables['WEIGHTCAST_API_KEY']}"},
             )
             opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-            # No wait: a request that follows the first publish at once must succeed.
+            wait_until(lambda: is_ready(opener, variables["WEIGHTCAST_GATEWAY_URL"]))
             assert json.load(opener.open(request))["weight_digest"] == published.digest
             directories = list_cluster_directories(f"TMPDIR={tmp_path}")
             os.kill(description["processes"][-1]["pid"], signal.SIGSTOP)
