@@ -100,7 +100,12 @@ class LocalCluster:
     def environment(self) -> dict[str, str]:
         """The complete environment of a client process that holds every secret."""
         inherited = {k: v for k, v in os.environ.items() if not k.startswith("WEIGHTCAST_")}
-        return inherited | self.variables | dict(self.spec.environment)
+        return {
+            "WEIGHTCAST_LOG_FORMAT": "text",
+            **inherited,
+            **self.variables,
+            **self.spec.environment,
+        }
 
     def get_agent_workers(self, agent: ServerProcess) -> list[ServerProcess]:
         return [worker for worker in self.workers if worker.name.startswith(f"{agent.name}-")]
