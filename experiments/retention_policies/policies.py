@@ -17,8 +17,8 @@ POLICIES = ("planned", "abort-oldest", "least-pinned")
 def disable_planner() -> None:
     from weightcast.fleet.planner import PlanningResult, RetentionPlanner
 
-    def update_plans(self, waiting_counts, *, is_roster_complete=True):
-        return PlanningResult([], frozenset(waiting_counts))
+    def update_plans(self, awaited_versions, **options):
+        return PlanningResult([], frozenset(awaited_versions))
 
     RetentionPlanner.update_plans = update_plans
 
@@ -26,7 +26,7 @@ def disable_planner() -> None:
 def replace_eviction_order(policy: str) -> None:
     from weightcast.fleet import eviction
 
-    def rank_eviction_candidates(state, plan):
+    def rank_eviction_candidates(state, plan, is_urgent=False):
         residents = [r for r in state.versions if r.version < state.current_version]
         if policy == "abort-oldest":
             cost = eviction.EvictionCost.ABORT

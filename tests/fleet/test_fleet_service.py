@@ -9,7 +9,13 @@ from tests.support.fleet import SimulatedHost
 from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.retention import RetentionController
 from weightcast.errors import ConnectionFailedError
-from weightcast.fleet.messages import ReadRoster, RosterUpdate
+from weightcast.fleet.messages import (
+    ReadRoster,
+    RosterUpdate,
+    SessionRecord,
+    SessionRecords,
+    WriteSession,
+)
 from weightcast.fleet.sessions import SessionClient
 from weightcast.fleet.view import FleetView
 from weightcast.transport.persistent import OriginConnections
@@ -138,6 +144,14 @@ async def test_sessions_survive_a_restart_of_all_origins_at_once(fleet):
     assert await fleet.sessions.get_session(deleted_session.session_id) is None
 
 
+async def test_deletion_reaches_an_origin_that_missed_it(fleet):
+    session = await fleet.sessions.create_session(3)
+    await wait_until_async(lambda: fleet.count_holders(3))
+    tombstone = WriteSession(SessionRecord(session.session_id, 0, "", 0))
+    await fleet.origins[2].call(tombstone, SessionRecords, timeout_seconds=60)
+    await wait_until_async(lambda: not fleet.count_holders(3))
+
+
 async def test_session_is_never_reported_expired_without_a_majority(fleet):
     session = await fleet.sessions.create_session(9)
     for origin in fleet.cluster.origins[:2]:
@@ -150,6 +164,8 @@ async def test_planner_answers_that_no_host_can_hold_a_version(fleet):
     for version in range(1, 5):
         await fleet.sessions.create_session(version)
     await wait_until_async(lambda: all(map(fleet.count_holders, range(1, 5))))
+    for agent in fleet.agents:
+        agent.host.set_pin_count(min(agent.host.pin_counts), 1)
 
     async def is_refused():
         return not await fleet.view.request_version(5)

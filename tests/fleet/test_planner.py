@@ -19,6 +19,7 @@ class PlannedHost:
         self.evicting_versions = set()
         self.failed_reload_versions = ()
         self.is_draining = False
+        self.is_single_version = False
         self.is_follower = True
         self.plan = RetentionPlan()
 
@@ -30,7 +31,14 @@ class PlannedHost:
                 ResidentVersion(version, pin_count, version in self.evicting_versions)
                 for version, pin_count in sorted(self.pin_counts.items())
             ),
-            workers=(WorkerState(self.address, is_draining=self.is_draining),),
+            workers=(
+                WorkerState(
+                    self.address,
+                    is_draining=self.is_draining,
+                    serving_version=max(self.pin_counts),
+                    is_single_version=self.is_single_version,
+                ),
+            ),
         )
 
     def build_report(self):
@@ -44,20 +52,20 @@ class Fleet:
         self.hosts = [PlannedHost(f"h{i}:1", p, slot_count) for i, p in enumerate(pin_counts)]
         self.planner = RetentionPlanner()
 
-    def plan(self, waiting_counts=None, **options):
+    def plan(self, awaited_versions=(), **options):
         for host in self.hosts:
             self.planner.update_host(
                 host.build_report(), is_follower=host.is_follower, adopts_plan=False
             )
-        return self.planner.update_plans(waiting_counts or {}, **options)
+        return self.planner.update_plans(awaited_versions, **options)
 
     def deliver(self, *hosts):
         for host in hosts or self.hosts:
             host.plan = self.planner.get_plan(host.address)
 
-    def converge(self, waiting_counts=None, **options):
+    def converge(self, awaited_versions=(), **options):
         for _ in range(10):
-            result = self.plan(waiting_counts, **options)
+            result = self.plan(awaited_versions, **options)
             self.deliver()
             if not result.changed_addresses:
                 return result
@@ -120,67 +128,85 @@ def test_retainers_follow_pins_and_a_large_fleet_keeps_two_copies():
 
 def test_idle_session_keeps_a_version_that_nothing_pins():
     fleet = Fleet({1: 0, 2: 8}, {1: 0, 2: 8})
-    fleet.converge({1: 1})
+    fleet.converge(session_counts={1: 1})
     assert fleet.count_retainers() == {1: 1, 2: 1}
     fleet.converge()
     assert fleet.count_retainers() == {2: 2}
 
 
+def test_waiting_request_outranks_an_idle_session_only_when_no_other_slot_is_left():
+    fleet = Fleet({1: 0, 9: 5}, {9: 5})
+    sessions = {"session_counts": {1: 40}}
+    fleet.converge([2], **sessions)
+    assert fleet.get_retained() == [(1,), (2,)]
+    assert not fleet.converge([2, 3], **sessions).unplaceable_versions
+    assert fleet.get_retained() == [(3,), (2,)]
+
+
+def test_host_whose_engine_reloads_in_place_retains_nothing():
+    fleet = Fleet({1: 0, 2: 5}, {2: 5})
+    fleet.hosts[0].is_single_version = True
+    fleet.converge([1])
+    assert [host.plan.reload_versions for host in fleet.hosts] == [(), (1,)]
+    fleet.hosts[1].is_single_version = True
+    assert fleet.converge([1]).unplaceable_versions == {1}
+
+
 def test_exactly_one_host_reloads_a_version_that_has_no_holder():
     fleet = Fleet(*[{5: 10}] * 20)
     fleet.converge()
-    result = fleet.converge({2: 300})
+    result = fleet.converge([2])
     assert [host.plan.reload_versions for host in fleet.hosts].count((2,)) == 1
     assert not result.unplaceable_versions
 
 
 def test_lost_or_draining_retainer_is_replaced():
     fleet = Fleet({1: 9, 5: 1}, {5: 1}, {5: 1})
-    fleet.converge({1: 1})
+    fleet.converge([1])
     fleet.planner.remove_host(fleet.hosts.pop(0).address)
-    fleet.converge({1: 1})
+    fleet.converge([1])
     (successor,) = (host for host in fleet.hosts if host.plan.retained_versions == (1,))
     successor.is_draining = True
-    fleet.converge({1: 1})
+    fleet.converge([1])
     assert (successor.plan.retained_versions, fleet.count_retainers()[1]) == ((), 1)
 
 
 def test_failed_reloads_move_to_other_hosts_and_then_give_up():
     fleet = Fleet(*[{5: 0}] * 6)
     for _ in range(3):
-        assert not fleet.converge({2: 1}).unplaceable_versions
+        assert not fleet.converge([2]).unplaceable_versions
         (host,) = (host for host in fleet.hosts if host.plan.retained_versions == (2,))
         assert not host.failed_reload_versions
         host.failed_reload_versions = (2,)
-    assert fleet.converge({2: 1}).unplaceable_versions == {2}
+    assert fleet.converge([2]).unplaceable_versions == {2}
 
 
 @pytest.mark.parametrize("host_count", [1, 2, 3, 4])
 @pytest.mark.parametrize("slot_count", [2, 3, 4])
 def test_fleet_places_as_many_old_versions_as_it_has_spare_slots(host_count, slot_count):
     fleet = Fleet(*[{20: 3}] * host_count, slot_count=slot_count)
-    result = fleet.converge(dict.fromkeys(range(1, 11), 1))
+    result = fleet.converge(range(1, 11))
     assert 10 - len(result.unplaceable_versions) == host_count * (slot_count - 2)
 
 
 def test_reload_is_given_up_when_pins_that_cannot_move_occupy_the_slot():
     fleet = Fleet({5: 3})
-    fleet.converge({1: 1})
+    fleet.converge([1])
     fleet.hosts[0].pin_counts[6] = 0  # Activated before the reload has started.
-    assert fleet.converge({1: 1}).unplaceable_versions == {1}
+    assert fleet.converge([1]).unplaceable_versions == {1}
     assert fleet.get_retained() == [(5,)]
 
 
 def test_restarted_planner_keeps_the_plan_while_its_roster_is_incomplete():
     fleet = Fleet({1: 0, 3: 5}, {2: 4, 3: 5}, {3: 5})
-    fleet.converge({1: 1})
+    fleet.converge([1])
     expected = fleet.get_retained()
     fleet.planner = RetentionPlanner()
     absent_host = fleet.hosts.pop(1)
-    result = fleet.converge({2: 1}, is_roster_complete=False)  # The session is not copied yet.
+    result = fleet.converge([2], is_roster_complete=False)  # The session is not copied yet.
     fleet.hosts.insert(1, absent_host)
     assert (fleet.get_retained(), result.unplaceable_versions) == (expected, set())
-    fleet.converge({1: 1})
+    fleet.converge([1])
     assert fleet.get_retained() == expected
 
 
@@ -208,7 +234,7 @@ def test_early_evictions_keep_a_holder_whatever_the_message_order(seed):
         elif action == 1 and reports[host]:
             report = reports[host].popleft()
             fleet.planner.update_host(report, is_follower=True, adopts_plan=False)
-            fleet.planner.update_plans({})
+            fleet.planner.update_plans(())
         elif action == 2:
             plans[host].append(fleet.planner.get_plan(host.address))
         elif action == 3 and plans[host]:

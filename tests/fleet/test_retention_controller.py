@@ -47,6 +47,13 @@ async def test_committed_version_takes_the_cheapest_slot(
     assert list(host.evicted_pin_counts) == [expected_version]
 
 
+async def test_restarted_agent_without_a_current_version_frees_a_slot(start_controller):
+    host, controller = start_controller({1: 5, 2: 1, 3: 5}, RetentionPlan())
+    host.current_version = 0
+    await controller.free_slot()
+    assert host.evicted_pin_counts == {2: 1}
+
+
 async def test_version_without_a_retainer_is_not_evicted_early(start_controller):
     host, controller = start_controller({1: 4, 2: 4, 3: 4}, RetentionPlan(1, (1,)))
     for _ in range(10):

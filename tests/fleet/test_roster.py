@@ -3,7 +3,7 @@ import itertools
 import pytest
 
 from weightcast.errors import LimitExceededError, ProtocolError
-from weightcast.fleet.messages import HostReport, RosterSummary, SessionRecord
+from weightcast.fleet.messages import ChangeCursor, HostReport, RosterSummary, SessionRecord
 from weightcast.fleet.origin_selection import select_origin
 from weightcast.fleet.roster import MAX_REMOVED_COUNT, Roster
 from weightcast.fleet.session_store import SessionStore
@@ -89,6 +89,22 @@ def test_session_expires_by_its_age_at_creation_and_frees_its_entry():
     store.expire_sessions(max_age_seconds=60, now_seconds=1010)
     assert (store.get_record("a", 1010), store.open_counts) == (None, {})
     store.merge_record(SessionRecord("b", 7, "", 0), now_seconds=1010)
+
+
+def test_follower_gets_every_live_change_while_the_change_log_is_trimmed():
+    store, follower, cursor = SessionStore(), SessionStore(), ChangeCursor()
+    for now_seconds in range(300):
+        for index in range(100):
+            store.merge_record(SessionRecord(f"{now_seconds}-{index}", 7, "", 0), now_seconds)
+        store.merge_record(SessionRecord(f"{now_seconds - 3}-0", 0, "", 3), now_seconds)
+        store.expire_sessions(20, now_seconds)
+        changes = store.read_changes(cursor, now_seconds)
+        cursor = changes.cursor
+        for record in changes.records:
+            follower.merge_record(record, now_seconds)
+        follower.expire_sessions(20, now_seconds)
+        assert follower.open_counts == store.open_counts
+    assert not store.read_changes(ChangeCursor(), 300).has_more  # 30,300 changes fit in one page.
 
 
 @pytest.mark.parametrize(

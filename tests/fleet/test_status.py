@@ -10,7 +10,7 @@ from tests.support.cluster import wait_until_async
 from tests.support.http_api import open_http_api
 from weightcast.cli.status_display import render_status
 from weightcast.cluster.local import WEIGHTCAST_COMMAND
-from weightcast.fleet.messages import HostReport, RosterCursor, RosterSummary, RosterUpdate
+from weightcast.fleet.messages import ChangeCursor, HostReport, RosterSummary, RosterUpdate
 from weightcast.fleet.status import summarize_fleet
 from weightcast.log.entry import ClusterSettings
 from weightcast.versions.state import HostState, ResidentVersion, WorkerState
@@ -29,7 +29,7 @@ def test_two_thousand_workers_fit_on_one_screen_with_the_laggard_first():
     reports = [create_report(index, 20) for index in range(999)]
     reports.append(create_report(999, 15, "version_lag_exceeded", zone="[/red]\x1b[2J"))
     settings, summary = ClusterSettings("id", 60, 900), RosterSummary(1000, True)
-    update = RosterUpdate(RosterCursor(), True, reports, [], summary, 20, settings, {20: 4})
+    update = RosterUpdate(ChangeCursor(), True, reports, [], summary, 20, settings, {20: 4})
     output = io.StringIO()
     Console(file=output, width=100).print(render_status(summarize_fleet(update, [])))
     text = output.getvalue()

@@ -82,14 +82,14 @@ class RetentionController:
     async def free_slot(self) -> None:
         """Free a slot for a committed version now, at the least cost to requests.
 
-        Returns without one only if no version is older than the current one.
+        Returns without one only if the current version is the only resident one.
         """
         while not self._host.has_free_slot:
             state = self._host.get_state()
             versions = {resident.version for resident in state.versions}
             if finishing := [t for t, v in self._evicted_versions.items() if v not in versions]:
                 await asyncio.wait(finishing)  # The version is gone and its slot is about to be.
-            elif candidates := rank_eviction_candidates(state, self._plan):
+            elif candidates := rank_eviction_candidates(state, self._plan, is_urgent=True):
                 cost, resident = candidates[0]
                 self.urgent_eviction_counts[cost.name.lower()] += 1
                 logger.log(

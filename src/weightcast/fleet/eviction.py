@@ -31,13 +31,18 @@ def estimate_eviction_cost(resident: ResidentVersion, plan: RetentionPlan) -> Ev
 
 
 def rank_eviction_candidates(
-    state: HostState, plan: RetentionPlan
+    state: HostState, plan: RetentionPlan, *, is_urgent: bool = False
 ) -> list[tuple[EvictionCost, ResidentVersion]]:
-    """Return the versions older than the current one, the cheapest to evict first."""
+    """Return the versions older than the current one, the cheapest to evict first.
+
+    A restarted agent has no current version until it holds the head, which may need the slot of any
+    version that it adopted. So if `is_urgent`, only the current version is excluded.
+    """
     candidates = [
         (estimate_eviction_cost(resident, plan), resident)
         for resident in state.versions
         if resident.version < state.current_version
+        or (is_urgent and resident.version != state.current_version)
     ]
     return sorted(candidates, key=lambda c: (c[0], not c[1].is_evicting, c[1].pin_count))
 

@@ -51,20 +51,20 @@ class ReadRosterSummary(msgspec.Struct, frozen=True):
     pass
 
 
-class RosterCursor(msgspec.Struct, frozen=True, array_like=True):
-    roster_id: str = ""  # Differs between origins, and after a restart.
+class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):
+    log_id: str = ""  # Differs between origins, and after a restart.
     sequence: int = 0
 
 
 class ReadRoster(msgspec.Struct, frozen=True):
     """Returns the changes after `cursor`, waiting up to `wait_seconds` for the first one."""
 
-    cursor: RosterCursor = RosterCursor()
+    cursor: ChangeCursor = ChangeCursor()
     wait_seconds: float = 0.0
 
 
 class RosterUpdate(msgspec.Struct, frozen=True):
-    cursor: RosterCursor
+    cursor: ChangeCursor
     is_snapshot: bool  # Then `reports` lists every host, and `removed_addresses` recent losses.
     reports: list[HostReport]
     removed_addresses: list[str]
@@ -99,8 +99,16 @@ class ReadSession(msgspec.Struct, frozen=True):
     session_id: str
 
 
-class ReadSessionShard(msgspec.Struct, frozen=True):
-    shard_index: int
+class ReadSessionChanges(msgspec.Struct, frozen=True):
+    """One origin follows another's changes, so a write that it missed reaches it."""
+
+    cursor: ChangeCursor
+
+
+class SessionChanges(msgspec.Struct, frozen=True):
+    records: list[SessionRecord]
+    cursor: ChangeCursor
+    has_more: bool
 
 
 class SessionRecords(msgspec.Struct, frozen=True):

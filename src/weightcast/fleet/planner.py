@@ -9,13 +9,14 @@ what to evict at the moment that it activates.
 2. A retainer gives a version up only while another host has acknowledged retaining it, so two hosts
    never hand a version to each other and both evict it.
 3. A version in demand that no host holds is reloaded from the archive by one host.
+4. When slots run out, requests outrank idle sessions, whose version can be reloaded later.
 
 All state comes from heartbeats: a planner that has just started continues from the plans that the
 hosts echo. A wrong or missing plan costs a reload or an explicit abort, never a wrong output.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from weightcast.fleet.messages import HostReport, RetentionPlan
@@ -27,7 +28,7 @@ MAX_FAILED_RELOAD_COUNT = 3  # Hosts that may fail to reload a version before it
 
 class PlanningResult(NamedTuple):
     changed_addresses: list[str]
-    unplaceable_versions: frozenset[int]  # In demand, held by no host, and with no slot available.
+    unplaceable_versions: frozenset[int]  # Requests need them, but no host has a slot for them.
 
 
 class _Host:
@@ -42,9 +43,17 @@ class _Host:
         state = report.state
         self.report = report
         self.is_follower = is_follower
-        self.pin_counts = {v.version: v.pin_count for v in state.versions if not v.is_evicting}
-        self.can_serve = any(not worker.is_draining for worker in state.workers)
-        self.slot_count = max(state.max_resident_versions - RESERVED_SLOT_COUNT, 0) * self.can_serve
+        workers = [worker for worker in state.workers if not worker.is_draining]
+        self.can_serve = bool(workers)
+        can_retain = any(not worker.is_single_version for worker in workers)
+        self.slot_count = max(state.max_resident_versions - RESERVED_SLOT_COUNT, 0) * can_retain
+        # Of the versions on which a request can resume here.
+        self.pin_counts = {
+            resident.version: resident.pin_count
+            for resident in state.versions
+            if not resident.is_evicting
+            and (can_retain or any(w.can_run_version(resident.version) for w in workers))
+        }
         if adopts_plan or not is_follower:
             self.plan = report.plan
             self.retained_versions = set(report.plan.retained_versions)
@@ -78,14 +87,20 @@ class RetentionPlanner:
         return self._hosts[address].plan
 
     def update_plans(
-        self, waiting_counts: Mapping[int, int], *, is_roster_complete: bool = True
+        self,
+        awaited_versions: Collection[int],
+        *,
+        session_counts: Mapping[int, int] | None = None,
+        is_roster_complete: bool = True,
     ) -> PlanningResult:
-        """Replan in O(N log N). `waiting_counts` is demand that no host sees, such as sessions.
+        """Replan in O(N log N). A request is waiting for a holder of each awaited version.
 
         While the roster is incomplete, a version may be pinned or held on a host that is not in it
         yet: nothing is then dropped for lack of demand, reloaded or declared unplaceable.
         """
-        planning_round = _PlanningRound(self._hosts.values(), waiting_counts, is_roster_complete)
+        planning_round = _PlanningRound(
+            self._hosts.values(), awaited_versions, session_counts or {}, is_roster_complete
+        )
         unplaceable_versions = planning_round.assign_retainers()
         confirmed_versions = {v for v, count in planning_round.confirmed_counts.items() if count}
         changed_addresses = []
@@ -107,7 +122,11 @@ class RetentionPlanner:
 
 class _PlanningRound:
     def __init__(
-        self, hosts: Iterable[_Host], waiting_counts: Mapping[int, int], is_roster_complete: bool
+        self,
+        hosts: Iterable[_Host],
+        awaited_versions: Collection[int],
+        session_counts: Mapping[int, int],
+        is_roster_complete: bool,
     ) -> None:
         self._hosts = list(hosts)
         self._is_roster_complete = is_roster_complete
@@ -115,19 +134,23 @@ class _PlanningRound:
         self._retainer_counts: Counter[int] = Counter()
         self.confirmed_counts: Counter[int] = Counter()
         self._failure_counts: Counter[int] = Counter()
-        demand = defaultdict(int, waiting_counts)
+        demand = defaultdict(int, dict.fromkeys(awaited_versions, 1))
         for host in self._hosts:
             for version in host.report.failed_reload_versions:
                 self._failure_counts[version] += 1
             for resident in host.report.state.versions:
                 demand[resident.version] += resident.pin_count
-                if host.can_serve and not resident.is_evicting:
-                    self._holders[resident.version].append(host)
+            for version in host.pin_counts:
+                self._holders[version].append(host)
             if not is_roster_complete:
                 for version in host.retained_versions:
                     demand[version] += 1
+        self._active_versions = {version for version, count in demand.items() if count}
+        for version, session_count in session_counts.items():
+            demand[version] += session_count
         self._demand = {version: count for version, count in demand.items() if count > 0}
         self._serving_count = sum(host.can_serve for host in self._hosts)
+        self._reloading_host_count = sum(host.slot_count > 0 for host in self._hosts)
         self._slot_count = sum(host.slot_count for host in self._hosts)
         self._newest_version = max((h.report.state.current_version for h in self._hosts), default=0)
         for host in self._hosts:
@@ -144,11 +167,13 @@ class _PlanningRound:
         )
         for version in held_versions:
             self._fill_quota(version, self._holders[version], 1)
-            if not self._retainer_counts[version]:
-                self._displace_reload(version)
+            self._displace_retained_version(version, self._holders[version])
         for version in lost_versions:
             if self._is_roster_complete and not self._has_reload_failed(version):
                 self._fill_quota(version, (h for h in self._hosts if h.can_reload(version)), 1)
+                self._displace_retained_version(
+                    version, (h for h in self._hosts if h.can_reload(version))
+                )
         for version in held_versions:
             self._fill_quota(version, self._holders[version], self._quotas[version])
         for host in self._hosts:
@@ -217,26 +242,27 @@ class _PlanningRound:
             if (is_kept_elsewhere and (is_first_copy or is_surplus)) or (
                 is_first_copy and is_newest
             ):
-                host.retained_versions.remove(version)
-                host.confirmed_versions.discard(version)
-                self._retainer_counts[version] -= 1
-                self.confirmed_counts[version] -= is_confirmed
+                self._unassign(host, version)
                 return True
         return False
 
-    def _displace_reload(self, version: int) -> None:
-        """A host never evicts pins that cannot move for a reload, which would then wait forever."""
-        for host in self._holders[version]:
-            missing_versions = host.retained_versions - host.pin_counts.keys()
-            if (
-                host.is_follower
-                and missing_versions
-                and version < host.report.state.current_version
-            ):
-                host.retained_versions.remove(max(missing_versions))
-                self._retainer_counts[max(missing_versions)] -= 1
-                self._assign(host, version)
-                return
+    def _displace_retained_version(self, version: int, hosts: Iterable[_Host]) -> None:
+        """If requests need `version` and no slot is left, take the last copy of another version.
+
+        That is one which only idle sessions need, or a reload on a holder of `version`: a host does
+        not evict pins that cannot move, so that reload would wait forever.
+        """
+        if not self._lacks_retainer(version):
+            return
+        for host in hosts:
+            if not (host.is_follower and version < host.report.state.current_version):
+                continue
+            for other in host.retained_versions:
+                is_blocked_reload = other not in host.pin_counts and version in host.pin_counts
+                if is_blocked_reload or other not in self._active_versions:
+                    self._unassign(host, other)
+                    self._assign(host, version)
+                    return
 
     def _fill_spare_slots(self, host: _Host) -> None:
         for version in sorted(host.pin_counts, key=host.pin_counts.__getitem__, reverse=True):
@@ -248,8 +274,17 @@ class _PlanningRound:
         host.retained_versions.add(version)
         self._retainer_counts[version] += 1
 
+    def _unassign(self, host: _Host, version: int) -> None:
+        self._retainer_counts[version] -= 1
+        self.confirmed_counts[version] -= version in host.confirmed_versions
+        host.retained_versions.remove(version)
+        host.confirmed_versions.discard(version)
+
+    def _lacks_retainer(self, version: int) -> bool:
+        return version in self._active_versions and not self._retainer_counts[version]
+
     def _is_unplaceable(self, version: int) -> bool:
-        if self._retainer_counts[version] or not self._is_roster_complete:
+        if not (self._lacks_retainer(version) and self._is_roster_complete):
             return False
         retained_count = sum(
             count > 0 and v < self._newest_version for v, count in self._retainer_counts.items()
@@ -258,4 +293,6 @@ class _PlanningRound:
         return self._serving_count > 0 and (is_full or self._has_reload_failed(version))
 
     def _has_reload_failed(self, version: int) -> bool:
-        return self._failure_counts[version] >= min(MAX_FAILED_RELOAD_COUNT, self._serving_count)
+        return self._failure_counts[version] >= min(
+            MAX_FAILED_RELOAD_COUNT, self._reloading_host_count
+        )

@@ -4,7 +4,7 @@ import itertools
 import secrets
 from collections import OrderedDict
 
-from weightcast.fleet.messages import HostReport, RosterCursor
+from weightcast.fleet.messages import ChangeCursor, HostReport
 from weightcast.fleet.timing import compute_silence_timeout
 
 MAX_REMOVED_COUNT = 4096  # A reader that has missed more removals gets a snapshot.
@@ -13,7 +13,7 @@ MAX_REMOVED_COUNT = 4096  # A reader that has missed more removals gets a snapsh
 class Roster:
     def __init__(self) -> None:
         self.reports: dict[str, HostReport] = {}
-        self._roster_id = secrets.token_hex(8)
+        self._log_id = secrets.token_hex(8)
         self._sequence = 0
         self._min_readable_sequence = 0
         # Each is ordered by its values, so a reader or a sweep touches only what it returns.
@@ -26,8 +26,8 @@ class Roster:
         self._peak_seconds = 0.0
 
     @property
-    def cursor(self) -> RosterCursor:
-        return RosterCursor(self._roster_id, self._sequence)
+    def cursor(self) -> ChangeCursor:
+        return ChangeCursor(self._log_id, self._sequence)
 
     def record_report(self, report: HostReport, now_seconds: float) -> bool:
         """Return whether `report` differs from the host's last one."""
@@ -60,9 +60,9 @@ class Roster:
         )
         return [address for address, _ in silent_items]
 
-    def read_changes(self, cursor: RosterCursor) -> tuple[bool, list[HostReport], list[str]]:
+    def read_changes(self, cursor: ChangeCursor) -> tuple[bool, list[HostReport], list[str]]:
         """Return whether this is a snapshot, the changed reports, and the removed addresses."""
-        if cursor.roster_id != self._roster_id or cursor.sequence < self._min_readable_sequence:
+        if cursor.log_id != self._log_id or cursor.sequence < self._min_readable_sequence:
             return True, list(self.reports.values()), list(self._removal_sequences)
         changed_addresses = _list_keys_after(self._change_sequences, cursor.sequence)
         removed_addresses = _list_keys_after(self._removal_sequences, cursor.sequence)

@@ -27,7 +27,12 @@ class SessionClient:
     async def create_session(self, version: int, digest: str = "") -> SessionRecord:
         """Pin `version` for `max_pin_seconds`. `digest` is stored for the caller, unchecked."""
         record = SessionRecord(secrets.token_hex(16), version, digest, age_seconds=0.0)
-        await self._call_majority(WriteSession(record), lambda _: True)
+        try:
+            await self._call_majority(WriteSession(record), lambda _: True)
+        except BaseException:  # No caller will learn the ID, so nothing else would delete it.
+            for origin in self._origins:
+                origin.send(WriteSession(SessionRecord(record.session_id, 0, "", 0.0)))
+            raise
         return record
 
     async def get_session(self, session_id: str) -> SessionRecord | None:

@@ -17,6 +17,7 @@ from weightcast.fleet.messages import (
 from weightcast.fleet.origin_selection import select_origin
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
+from weightcast.versions.state import HostState
 
 SNAPSHOT_TIMEOUT_SECONDS = 10.0
 
@@ -95,7 +96,7 @@ def summarize_totals(reports: list[HostReport], head_version: int) -> FleetTotal
         admitting_host_count=len(states) - refusing_counts.total(),
         worker_count=len(workers),
         draining_worker_count=sum(worker.is_draining for worker in workers),
-        max_lag=max([0, *(head_version - state.current_version for state in states)]),
+        max_lag=max([0, *(_compute_lag(state, head_version) for state in states)]),
         active_count=sum(worker.active_count for worker in workers),
         capacity=sum(worker.capacity for worker in workers),
         resident_bytes=sum(state.resident_bytes for state in states),
@@ -139,13 +140,21 @@ def summarize_fleet(update: RosterUpdate, origins: list[OriginStatus]) -> FleetS
     )
 
 
+def _compute_lag(state: HostState, head_version: int) -> int:
+    """A worker whose engine is still loading trails its host."""
+    serving_versions = [
+        worker.serving_version for worker in state.workers if worker.serving_version
+    ]
+    return head_version - min([state.current_version, *serving_versions])
+
+
 def _summarize_host(report: HostReport, head_version: int) -> HostStatus:
     state = report.state
     return HostStatus(
         address=report.address,
         zone=report.zone,
         current_version=state.current_version,
-        lag=head_version - state.current_version,
+        lag=_compute_lag(state, head_version),
         is_admitting=state.is_admitting,
         refusal_code=state.refusal_code,
         max_resident_versions=state.max_resident_versions,

@@ -7,11 +7,11 @@ from collections.abc import Callable
 
 from weightcast.errors import WeightcastError
 from weightcast.fleet.messages import (
+    ChangeCursor,
     HostReport,
     ReadRoster,
     ReadRosterSummary,
     RequestVersion,
-    RosterCursor,
     RosterSummary,
     RosterUpdate,
     VersionPlacement,
@@ -44,7 +44,7 @@ class FleetView:
         self._summaries: list[RosterSummary | None] = [None] * len(origins)
         self._selected_index: int | None = None
         self._selection_events = [asyncio.Event() for _ in origins]
-        self._cursor = RosterCursor()
+        self._cursor = ChangeCursor()
         # Hosts that were missing from the last snapshot may still be connecting to its origin.
         self._unconfirmed_addresses: set[str] = set()
         self._confirmation_deadline = 0.0

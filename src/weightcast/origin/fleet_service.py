@@ -230,10 +230,10 @@ class FleetService:
             self._is_planning_due.clear()
             start_seconds = time.thread_time()
             if any(link.selection_id for link in self._links.values()):
-                waiting_counts = Counter(self.sessions.get_open_counts())
-                waiting_counts.update(self._request_deadlines.keys())
                 result = self._planner.update_plans(
-                    waiting_counts, is_roster_complete=self._has_roster_settled
+                    self._request_deadlines,
+                    session_counts=self.sessions.get_open_counts(),
+                    is_roster_complete=self._has_roster_settled,
                 )
                 self._unplaceable_start_times = {
                     version: self._unplaceable_start_times.get(version, self._clock_seconds)

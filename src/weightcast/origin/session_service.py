@@ -1,4 +1,4 @@
-"""Stores an origin's sessions, and copies the other origins' after any reconnection."""
+"""Stores an origin's sessions, and follows the other origins' changes."""
 
 import asyncio
 import logging
@@ -6,26 +6,28 @@ import math
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
-from weightcast.errors import WeightcastError
+from weightcast.errors import NotReadyError, WeightcastError
 from weightcast.fleet.messages import (
+    ChangeCursor,
     ReadSession,
-    ReadSessionShard,
+    ReadSessionChanges,
+    SessionChanges,
     SessionRecord,
     SessionRecords,
     WriteSession,
 )
 from weightcast.fleet.session_file import SessionFile
-from weightcast.fleet.session_store import SHARD_COUNT, SessionStore
+from weightcast.fleet.session_store import SessionStore
 from weightcast.log.entry import ClusterSettings
-from weightcast.runtime import get_boot_seconds
+from weightcast.runtime import get_boot_seconds, wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import PersistentConnection
 from weightcast.transport.router import Role, Router
 
 logger = logging.getLogger(__name__)
 
-COPY_TIMEOUT_SECONDS = 10.0
-COPY_RETRY_DELAY_SECONDS = 1.0
+COPY_TIMEOUT_SECONDS = 2.0
+COPY_INTERVAL_SECONDS = 0.5
 
 
 class SessionService:
@@ -46,10 +48,11 @@ class SessionService:
             self._store.merge_record(record, get_boot_seconds())
         self._unsaved_records: list[SessionRecord] = []
         self._is_save_due = asyncio.Event()
+        self._has_copied = asyncio.Event()
         self._save_result = asyncio.Future[WeightcastError | None]()  # Of `_unsaved_records`.
         router.add(WriteSession, self._write_session)
         router.add(ReadSession, self._read_session)
-        router.add(ReadSessionShard, self._read_shard, Role.PUBLISH)
+        router.add(ReadSessionChanges, self._read_changes, Role.PUBLISH)
 
     def get_open_counts(self) -> Mapping[int, int]:
         """Return the number of open sessions by version."""
@@ -65,8 +68,13 @@ class SessionService:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._save_forever())
-            for origin in self._other_origins:
-                tasks.create_task(self._copy_after_each_connect(origin))
+            origins = self._other_origins
+            cursors = await asyncio.gather(
+                *(self._copy_changes(o, ChangeCursor()) for o in origins)
+            )
+            self._has_copied.set()
+            for origin, cursor in zip(origins, cursors, strict=True):
+                tasks.create_task(self._copy_forever(origin, cursor))
 
     async def _write_session(self, _: Connection, message: WriteSession) -> SessionRecords:
         self._merge_records([message.record])
@@ -74,16 +82,23 @@ class SessionService:
             raise type(error)(str(error))
         return SessionRecords([])
 
-    def _read_session(self, _: Connection, message: ReadSession) -> SessionRecords:
+    async def _read_session(self, _: Connection, message: ReadSession) -> SessionRecords:
+        # With an old or empty disk, this origin may lack a deletion that it acknowledged.
+        has_copied = self._has_copied
+        if not (
+            has_copied.is_set() or await wait_for_event(has_copied, 1.5 * COPY_TIMEOUT_SECONDS)
+        ):
+            raise NotReadyError("the origin is copying sessions from the other origins")
         self.expire_sessions()
         record = self._store.get_record(message.session_id, get_boot_seconds())
         return SessionRecords([] if record is None else [record])
 
-    def _read_shard(self, _: Connection, message: ReadSessionShard) -> SessionRecords:
-        return SessionRecords(self._store.list_shard(message.shard_index, get_boot_seconds()))
+    def _read_changes(self, _: Connection, message: ReadSessionChanges) -> SessionChanges:
+        self.expire_sessions()
+        return self._store.read_changes(message.cursor, get_boot_seconds())
 
     def _merge_records(self, records: list[SessionRecord]) -> list[SessionRecord]:
-        """Return the records that were news."""
+        """Return the records that changed the store."""
         version_count, now_seconds = len(self._store.open_counts), get_boot_seconds()
         new_records = [r for r in records if self._store.merge_record(r, now_seconds)]
         if len(self._store.open_counts) != version_count:
@@ -109,22 +124,24 @@ class SessionService:
             except WeightcastError as error:
                 result.set_result(error)
 
-    async def _copy_after_each_connect(self, origin: PersistentConnection) -> None:
-        is_copy_due = asyncio.Event()
-        origin.add_connect_callback(lambda _: is_copy_due.set())
-        while await is_copy_due.wait():
-            is_copy_due.clear()
-            try:
-                for shard_index in range(SHARD_COUNT):
-                    reply = await origin.call(
-                        ReadSessionShard(shard_index),
-                        SessionRecords,
-                        timeout_seconds=COPY_TIMEOUT_SECONDS,
-                    )
-                    if new_records := self._merge_records(reply.records):
-                        self._queue_save(new_records)
-            except WeightcastError as error:
-                logger.info("cannot copy sessions: origin=%s error=%r", origin.address, str(error))
-                await asyncio.sleep(COPY_RETRY_DELAY_SECONDS)
-                if origin.connection is not None:
-                    is_copy_due.set()
+    async def _copy_forever(self, origin: PersistentConnection, cursor: ChangeCursor) -> None:
+        while True:
+            await asyncio.sleep(COPY_INTERVAL_SECONDS)
+            cursor = await self._copy_changes(origin, cursor)
+
+    async def _copy_changes(
+        self, origin: PersistentConnection, cursor: ChangeCursor
+    ) -> ChangeCursor:
+        """Merge the changes after `cursor`, as far as `origin` answers; return the new cursor."""
+        has_more = True
+        try:
+            while has_more:
+                changes = await origin.call(
+                    ReadSessionChanges(cursor), SessionChanges, timeout_seconds=COPY_TIMEOUT_SECONDS
+                )
+                if new_records := self._merge_records(changes.records):
+                    self._queue_save(new_records)
+                cursor, has_more = changes.cursor, changes.has_more
+        except WeightcastError as error:
+            logger.debug("cannot copy sessions: origin=%s error=%r", origin.address, str(error))
+        return cursor
