@@ -6,6 +6,7 @@ python benchmarks/archive.py --size-mib 256 --delta-count 31
 import argparse
 import json
 import os
+import re
 import shutil
 import statistics
 import tempfile
@@ -43,7 +44,8 @@ def run_command(cluster: LocalCluster, *arguments: str | Path) -> None:
 def publish_versions(size_mib: int, delta_count: int) -> None:
     generator = numpy.random.default_rng(0)
     words = generator.integers(0, 1 << 64, size_mib << 17, numpy.uint64).view(numpy.uint16)
-    dense_samples, sparse_samples = [], []
+    dense_samples: list[float] = []
+    sparse_samples: list[float] = []
     with weightcast.Publisher() as publisher:
         for index in range(REPEAT_COUNT + delta_count):
             if index < REPEAT_COUNT:
@@ -56,6 +58,15 @@ def publish_versions(size_mib: int, delta_count: int) -> None:
             (dense_samples if index < REPEAT_COUNT else sparse_samples).append(seconds)
     print_samples("publish, dense", dense_samples)
     print_samples("publish, 1% changed", sparse_samples)
+
+
+def print_seal_times(cluster: LocalCluster) -> None:
+    """Print what FinishUpload waits for: the time from the last chunk until the pack is durable."""
+    pattern = r"payload_bytes=(\d+) version_bytes=(\d+) seal_seconds=([\d.]+)"
+    rows = re.findall(pattern, "\n".join(origin.read_log() for origin in cluster.origins))
+    for label, is_dense in (("dense", True), ("1% changed", False)):
+        samples = [float(row[2]) for row in rows if (2 * int(row[0]) > int(row[1])) == is_dense]
+        print_samples(f"last chunk to durable, {label}", samples)
 
 
 def time_fetch(cluster: LocalCluster, label: str, version: int, directory: Path) -> None:
@@ -123,6 +134,7 @@ def main() -> None:
     ):
         os.environ.update(cluster.variables)
         publish_versions(arguments.size_mib, arguments.delta_count)
+        print_seal_times(cluster)
         directory = Path(name) / "version"
         samples = [measure_seconds(lambda: run_command(cluster, "versions")) for _ in range(3)]
         print_samples("start-up (weightcast versions)", samples)

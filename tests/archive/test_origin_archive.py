@@ -124,8 +124,7 @@ class Archive:
 
 
 @pytest.fixture
-def start_archive(start_cluster, tmp_path, monkeypatch) -> Iterator[Any]:
-    monkeypatch.setattr("weightcast.publisher.pipeline.IS_ENCODING_ENABLED", True, raising=False)
+def start_archive(start_cluster, tmp_path) -> Iterator[Any]:
     with ExitStack() as stack:
 
         def start(limit_bytes: int | None = None, max_pin_seconds: float = 900) -> Archive:

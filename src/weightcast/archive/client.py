@@ -24,7 +24,6 @@ from weightcast.errors import (
 )
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import ChunkLayout
-from weightcast.format.parallel import get_thread_count
 from weightcast.transport.bulk import BulkTicket
 from weightcast.transport.connection import ReplyT
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
@@ -32,6 +31,7 @@ from weightcast.transport.persistent import OriginConnections, PersistentConnect
 HEDGE_DELAY_SECONDS = 0.25
 STREAM_OPEN_TIMEOUT_SECONDS = 5.0
 MIN_STREAM_BYTES = 32 * MIB
+MAX_STREAMS_PER_PACK = 4  # Eight were slower: page faults and the GIL; see journal/archive.md.
 MAX_FAILED_ROUND_COUNT = 4
 _TRANSIENT_ERRORS = (ConnectionFailedError, NotReadyError, OperationTimeoutError)
 
@@ -101,7 +101,7 @@ class ArchiveClient:
     ) -> None:
         """Call `consume` once with each verified chunk of `pack`, on several threads."""
         chunk_count = ChunkLayout(pack.manifest).chunk_count
-        stream_count = min(get_thread_count(), 1 + pack.manifest.total_size // MIN_STREAM_BYTES)
+        stream_count = min(MAX_STREAMS_PER_PACK, 1 + pack.manifest.total_size // MIN_STREAM_BYTES)
         bounds = [chunk_count * index // stream_count for index in range(stream_count + 1)]
         with ThreadPoolExecutor(stream_count, thread_name_prefix="archive-read") as executor:
             await run_all(

@@ -168,16 +168,18 @@ class UploadReceiver:
                 on_chunk = partial(_store_chunk, upload, writer, stores_deltas)
                 download = self._node.start_download(data, base.data if base else None, on_chunk)
                 await download.wait_complete()
+                complete_seconds = get_boot_seconds()
                 seal = asyncio.create_task(writer.seal(bytes(data.chunk_digests)))
                 seal.add_done_callback(lambda task: task.cancelled() or task.exception())
                 digest = await run_in_thread(self._store.executor, data.compute_digest)
                 upload.resident.mark_complete(digest)
                 summary = await seal
                 logger.info(
-                    "stored upload: update_id=%s payload_bytes=%d version_bytes=%d",
+                    "stored upload: update_id=%s payload_bytes=%d version_bytes=%d seal_seconds=%.4f",
                     data.update_id,
                     summary.payload_bytes,
                     data.manifest.total_size,
+                    get_boot_seconds() - complete_seconds,
                 )
             except WeightcastError as error:
                 # After a write error the version is still served from memory.
