@@ -143,6 +143,15 @@ def test_waiting_request_outranks_an_idle_session_only_when_no_other_slot_is_lef
     assert fleet.get_retained() == [(3,), (2,)]
 
 
+def test_idle_session_keeps_its_slot_while_the_previous_version_drains():
+    fleet = Fleet({1: 0, 8: 5})
+    fleet.converge(session_counts={1: 1})
+    host = fleet.hosts[0]
+    host.pin_counts[9] = 5
+    fleet.converge(session_counts={1: 1})
+    assert select_early_evictions(host.get_state(), host.plan) == []
+
+
 def test_host_whose_engine_reloads_in_place_retains_nothing():
     fleet = Fleet({1: 0, 2: 5}, {2: 5})
     fleet.hosts[0].is_single_version = True

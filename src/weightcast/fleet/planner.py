@@ -249,17 +249,18 @@ class _PlanningRound:
     def _displace_retained_version(self, version: int, hosts: Iterable[_Host]) -> None:
         """If requests need `version` and no slot is left, take the last copy of another version.
 
-        That is one which only idle sessions need, or a reload on a holder of `version`: a host does
-        not evict pins that cannot move, so that reload would wait forever.
+        A holder of `version` gives up a reload: it does not evict pins that cannot move, so the
+        reload would wait forever. Another host gives up a version that only idle sessions need.
         """
         if not self._lacks_retainer(version):
             return
         for host in hosts:
             if not (host.is_follower and version < host.report.state.current_version):
                 continue
+            is_holder = version in host.pin_counts
+            protected_versions = host.pin_counts if is_holder else self._active_versions
             for other in host.retained_versions:
-                is_blocked_reload = other not in host.pin_counts and version in host.pin_counts
-                if is_blocked_reload or other not in self._active_versions:
+                if other not in protected_versions:
                     self._unassign(host, other)
                     self._assign(host, version)
                     return
