@@ -32,8 +32,18 @@ HEDGE_DELAY_SECONDS = 0.25
 STREAM_OPEN_TIMEOUT_SECONDS = 5.0
 MIN_STREAM_BYTES = 32 * MIB
 MAX_STREAMS_PER_PACK = 4  # Eight were slower: page faults and the GIL; see journal/archive.md.
+MIN_SPARSE_RATIO = 8
 MAX_FAILED_ROUND_COUNT = 4
 _TRANSIENT_ERRORS = (ConnectionFailedError, NotReadyError, OperationTimeoutError)
+
+
+def _choose_stream_count(pack: PackSummary) -> int:
+    manifest = pack.manifest
+    stream_count = min(MAX_STREAMS_PER_PACK, 1 + manifest.total_size // MIN_STREAM_BYTES)
+    if pack.payload_bytes * MIN_SPARSE_RATIO < manifest.total_size:
+        # A sparse delta applies in short numpy calls, so threads mostly wait for the GIL.
+        return min(stream_count, 1 + manifest.chunk_size // (4 * MIB))
+    return stream_count
 
 
 def _describe_errors(errors: dict[str, WeightcastError]) -> str:
@@ -101,7 +111,7 @@ class ArchiveClient:
     ) -> None:
         """Call `consume` once with each verified chunk of `pack`, on several threads."""
         chunk_count = ChunkLayout(pack.manifest).chunk_count
-        stream_count = min(MAX_STREAMS_PER_PACK, 1 + pack.manifest.total_size // MIN_STREAM_BYTES)
+        stream_count = _choose_stream_count(pack)
         bounds = [chunk_count * index // stream_count for index in range(stream_count + 1)]
         with ThreadPoolExecutor(stream_count, thread_name_prefix="archive-read") as executor:
             await run_all(

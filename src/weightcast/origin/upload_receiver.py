@@ -175,7 +175,8 @@ class UploadReceiver:
                 upload.resident.mark_complete(digest)
                 summary = await seal
                 logger.info(
-                    "stored upload: update_id=%s payload_bytes=%d version_bytes=%d seal_seconds=%.4f",
+                    "stored upload: update_id=%s payload_bytes=%d version_bytes=%d "
+                    "seal_seconds=%.4f",
                     data.update_id,
                     summary.payload_bytes,
                     data.manifest.total_size,
