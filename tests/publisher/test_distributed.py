@@ -43,6 +43,7 @@ def test_ranks_upload_their_parts_and_agree_on_every_outcome(fetch_version, tmp_
         assert "'bad' has type list" in malformed["outcome"]
         assert renamed["outcome"].startswith("SchemaChangeError")
         assert 0.2 * total_size < first["uploaded_bytes"] < 0.8 * total_size
+        assert second["uploaded_bytes"] < 0.05 * total_size
 
     expected, actual = {}, {}
     for path in tmp_path.glob("expected*"):

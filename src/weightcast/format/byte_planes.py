@@ -22,6 +22,7 @@ SAMPLE_COUNT = 240
 _DISTINCT_COUNTS = [
     2 ** (index / 16) * (1 - (1 - 2 ** (-index / 16)) ** SAMPLE_COUNT) for index in range(128)
 ]
+_ALL_BYTES = bytes(range(256))
 _MAX_USEFUL_RATIO = 0.92
 _MIN_SAMPLED_PLANE_LENGTH = 1 << 16
 # Weights have almost no repeated strings, so the match search is minimal and Huffman coding does
@@ -74,10 +75,12 @@ def decode_planes(reader: PayloadReader, plane_count: int, output: NDArray[Any])
     """Fill `output` with the values that `encode_planes` encoded."""
     planes = [_read_plane(reader, len(output)) for _ in range(plane_count)]
     # Widening and shifting are vectorized; strided byte stores are not.
-    numpy.copyto(output, planes.pop())
+    high_part = planes.pop()
+    if not planes:
+        numpy.copyto(output, high_part)
     for plane in reversed(planes):
-        numpy.left_shift(output, 8, out=output)
-        numpy.bitwise_or(output, plane, out=output)
+        numpy.left_shift(high_part, 8, out=output, dtype=output.dtype)
+        high_part = numpy.bitwise_or(output, plane, out=output)
 
 
 def sample_values(values: NDArray[Any]) -> NDArray[Any]:
@@ -88,7 +91,8 @@ def sample_values(values: NDArray[Any]) -> NDArray[Any]:
 def estimate_plane_ratio(sample: NDArray[Any]) -> float:
     """Return roughly the encoded size of values like `sample`, as a fraction of their size."""
     content, width = sample.tobytes(), sample.itemsize
-    distinct_counts = (len(set(content[index::width])) for index in range(width))
+    absent_values = (_ALL_BYTES.translate(None, content[index::width]) for index in range(width))
+    distinct_counts = (len(_ALL_BYTES) - len(values) for values in absent_values)
     return sum(bisect_left(_DISTINCT_COUNTS, count) for count in distinct_counts) / (128 * width)
 
 

@@ -35,6 +35,9 @@ class LinkMeter:
         with self._lock:
             self._added_bytes += length
 
+    def get_backlog_size(self) -> int:
+        return self._added_bytes - (self._get_uploaded_bytes() - self._initial_bytes)
+
     def get_sent_fraction(self) -> float:
         sent_bytes = self._get_uploaded_bytes() - self._initial_bytes
         return min(1.0, sent_bytes / max(1, self._added_bytes))

@@ -2,10 +2,12 @@
 
 import threading
 import time
+from enum import Enum, auto
 
 from weightcast.config import MIB
 from weightcast.format.codec import encode_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
+from weightcast.format.manifest import MIN_CHUNK_SIZE
 from weightcast.format.parallel import MAX_CODING_THREAD_COUNT, run_in_parallel
 from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_meter import LinkMeter
@@ -23,12 +25,17 @@ _MAX_ENCODED_BACKLOG_SIZE = 32 * MIB  # Below the size of the broadcast's payloa
 _POLL_INTERVAL_SECONDS = 0.002
 
 
+class _Action(Enum):
+    SEND = auto()  # The link is about to idle.
+    COMPRESS = auto()
+    WAIT = auto()
+
+
 class UploadPipeline:
     """Two passes, both of which add chunks to `upload` as they go.
 
-    The first runs at memory speed and yields every digest and the sparse deltas. The second follows
-    the link: each deferred chunk is sent raw if the link would otherwise idle, and compressed if
-    the link is slow.
+    The first never waits for the link, so every digest is known early. It defers the chunks that
+    the link is not ready for, and the second adds those as the backlog drains.
     """
 
     def __init__(
@@ -50,6 +57,8 @@ class UploadPipeline:
         has_large_chunks = manifest.chunk_size >= SPARSE_CHUNK_SIZE
         uses_processes = is_in_memory and has_large_chunks and manifest.base_extents is None
         self._encoders = encoders if uses_processes else None
+        # On small chunks, further threads spend more time on the GIL than they save.
+        self._thread_count = min(MAX_CODING_THREAD_COUNT, manifest.chunk_size // MIN_CHUNK_SIZE)
         self._indexes = snapshot.list_chunks()
         self._deferred_indexes: list[int] = []
         self._added_indexes: list[int] = []
@@ -60,26 +69,51 @@ class UploadPipeline:
         return added_fraction * self._link_meter.get_sent_fraction()
 
     def load_chunks(self) -> None:
-        thread_count = self._encoders.count_ready_processes() if self._encoders else 0
-        run_in_parallel(self._load_chunk, self._indexes, max(thread_count, MAX_CODING_THREAD_COUNT))
+        process_count = self._encoders.count_ready_processes() if self._encoders else 0
+        run_in_parallel(self._load_chunk, self._indexes, max(process_count, self._thread_count))
 
     def add_deferred_chunks(self) -> None:
-        run_in_parallel(self._add_deferred_chunk, sorted(self._deferred_indexes))
+        run_in_parallel(
+            self._add_deferred_chunk, sorted(self._deferred_indexes), self._thread_count
+        )
 
     def _load_chunk(self, index: int) -> None:
         self._upload.raise_if_failed(self._request)
         self._snapshot.copy_chunk(index)
-        link = self._link_meter.read_state()
-        is_short = self._is_backlog_short(link.backlog_size, link.rate)
-        if is_short or (self._base is not None and link.backlog_size < _MAX_ENCODED_BACKLOG_SIZE):
-            chunk = self._hash_and_encode_chunk(index)
-            if is_short or chunk.encoding is not Encoding.RAW:
-                self._add_chunk(index, chunk)
-                return
-        else:
+        action = self._choose_action()
+        if action is _Action.WAIT and (self._base is None or self._is_backlog_full()):
             self._snapshot.hash_chunk(index)
             self._snapshot.unmap_range(self._snapshot.data.layout.locate_chunk(index))
-        self._deferred_indexes.append(index)
+            self._deferred_indexes.append(index)
+            return
+        chunk = self._hash_and_encode_chunk(index)
+        if chunk.encoding is not Encoding.RAW or action is _Action.SEND:
+            self._add_chunk(index, chunk)
+        elif action is _Action.COMPRESS:
+            self._add_chunk(index, self._encode_chunk(index, compress=True))
+        else:
+            self._deferred_indexes.append(index)
+
+    def _add_deferred_chunk(self, index: int) -> None:
+        with self._wait_lock:  # One thread polls; the others wait here without using the GIL.
+            while True:
+                self._upload.raise_if_failed(self._request)
+                if (action := self._choose_action()) is not _Action.WAIT:
+                    break
+                time.sleep(_POLL_INTERVAL_SECONDS)
+        self._add_chunk(index, self._encode_chunk(index, compress=action is _Action.COMPRESS))
+
+    def _choose_action(self) -> _Action:
+        """Decide what to do with a chunk that has no sparse delta."""
+        backlog_size, rate, is_rate_stable = self._link_meter.read_state()
+        chunk_size = self._snapshot.data.manifest.chunk_size
+        if backlog_size < max(_MIN_BACKLOG_SIZE, chunk_size, rate * _MIN_BACKLOG_SECONDS):
+            return _Action.SEND
+        is_slow = is_rate_stable and rate < MAX_COMPRESSED_LINK_RATE
+        return _Action.COMPRESS if is_slow and not self._is_backlog_full() else _Action.WAIT
+
+    def _is_backlog_full(self) -> bool:
+        return self._link_meter.get_backlog_size() >= _MAX_ENCODED_BACKLOG_SIZE
 
     def _hash_and_encode_chunk(self, index: int) -> EncodedChunk:
         if self._encoders is not None and self._base is not None:
@@ -88,27 +122,6 @@ class UploadPipeline:
                 return chunk
         self._snapshot.hash_chunk(index)
         return self._encode_chunk(index, compress=False)
-
-    def _add_deferred_chunk(self, index: int) -> None:
-        with self._wait_lock:  # One thread polls; the others wait here without using the GIL.
-            compress = self._wait_for_link()
-        self._add_chunk(index, self._encode_chunk(index, compress=compress))
-
-    def _wait_for_link(self) -> bool:
-        """Wait until another chunk is needed; return whether there is time to compress it."""
-        while True:
-            self._upload.raise_if_failed(self._request)
-            link = self._link_meter.read_state()
-            if self._is_backlog_short(link.backlog_size, link.rate):
-                return False
-            is_slow = link.is_rate_stable and link.rate < MAX_COMPRESSED_LINK_RATE
-            if is_slow and link.backlog_size < _MAX_ENCODED_BACKLOG_SIZE:
-                return True
-            time.sleep(_POLL_INTERVAL_SECONDS)
-
-    def _is_backlog_short(self, backlog_size: int, rate: float) -> bool:
-        chunk_size = self._snapshot.data.manifest.chunk_size
-        return backlog_size < max(_MIN_BACKLOG_SIZE, chunk_size, rate * _MIN_BACKLOG_SECONDS)
 
     def _encode_chunk(self, index: int, *, compress: bool) -> EncodedChunk:
         data, base = self._snapshot.data, self._base
