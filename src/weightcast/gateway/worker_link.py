@@ -17,6 +17,7 @@ from weightcast.errors import (
     GenerationError,
     InvalidRequestError,
     ProtocolError,
+    ProtocolVersionError,
     RequestAbortedError,
     RequestRefusedError,
 )
@@ -295,7 +296,11 @@ class LinkPool:
                 raise AuthenticationError(
                     "it has another WEIGHTCAST_FLEET_TOKEN or WEIGHTCAST_API_KEY"
                 ) from error
+            if error.headers and (peer_version := error.headers.get(link.PROTOCOL_HEADER)):
+                raise ProtocolVersionError(
+                    f"it uses link protocol_version={peer_version} and refuses "
+                    f"protocol_version={link.PROTOCOL_VERSION}; run the same release on both"
+                ) from error
             raise ProtocolError(
-                f"it answered link protocol version {link.PROTOCOL_VERSION} with status "
-                f"{error.status}; it may run another release"
+                f"it answered with status {error.status}; is it a worker?"
             ) from error

@@ -213,9 +213,7 @@ class LinkServer:
             raise InvalidRequestError("the link credentials are wrong", code="invalid_api_key")
         peer_version = request.headers.get(link.PROTOCOL_HEADER)
         if peer_version != link.PROTOCOL_VERSION:
-            raise InvalidRequestError(
-                f"link protocol version {peer_version}, expected {link.PROTOCOL_VERSION}"
-            )
+            return web.Response(status=426, headers={link.PROTOCOL_HEADER: link.PROTOCOL_VERSION})
         socket = web.WebSocketResponse(
             max_msg_size=link.MAX_FRAME_BYTES,
             receive_timeout=GATEWAY_TIMEOUT_SECONDS,
