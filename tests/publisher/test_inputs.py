@@ -122,7 +122,8 @@ def test_generator_that_refills_or_frees_its_buffer_has_no_aliases(bypasses_writ
             yield f"refilled{index}", buffer
             yield f"freed{index}", torch.ones(1000)
 
-    loaded, _ = load_torch_tensors(generate_tensors())
+    iterable = type("Iterable", (), {"__iter__": lambda _: generate_tensors()})()
+    loaded, _ = load_torch_tensors(iterable)
     assert len(loaded) == 10
     assert [float(loaded[f"refilled{index}"].mean()) for index in range(5)] == [0, 1, 2, 3, 4]
 

@@ -1,6 +1,7 @@
 """Publisher against real origins."""
 
 import asyncio
+import itertools
 import json
 import os
 import socket
@@ -18,6 +19,7 @@ from tests.support.cluster import wait_until
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast import Publisher
 from weightcast.log.client import LogClient
+from weightcast.publisher.link_meter import LinkMeter, LinkState
 
 
 def make_weights(value):
@@ -190,7 +192,22 @@ def test_works_inside_a_running_event_loop_and_frees_its_descriptors(cluster):
     asyncio.run(publish_versions())
     descriptor_count = len(os.listdir("/proc/self/fd"))
     assert [asyncio.run(publish_versions()).version for _ in range(3)] == [4, 6, 8]
+    assert Publisher().publish(make_weights(3)).version == 9  # Never closed.
     wait_until(lambda: len(os.listdir("/proc/self/fd")) <= descriptor_count, timeout_seconds=10)
+
+
+def test_interrupt_during_a_stalled_upload_publishes_nothing(cluster, monkeypatch):
+    def read_stalled_state(_):
+        if threading.current_thread() is threading.main_thread() and next(call_counter) == 50:
+            raise KeyboardInterrupt
+        return LinkState(1 << 40, 0.0, False)
+
+    call_counter = itertools.count()
+    with Publisher() as publisher:
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(LinkMeter, "read_state", read_stalled_state)
+            publisher.publish(make_weights(1))
+        assert publisher.publish(make_weights(2)).version == 1
 
 
 GENERATOR_SCRIPT = """

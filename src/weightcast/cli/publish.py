@@ -56,6 +56,7 @@ def run_publish(
     origins: OriginsOption = None,
 ) -> None:
     """Publish a file or directory as the next version, taking over from any older publisher."""
+    from weightcast.diagnostics import configure_logging
     from weightcast.publisher.publisher import Publisher
     from weightcast.publisher.request import PublishedVersion
     from weightcast.publisher.watch import Checkpoint, CheckpointQueue, watch_checkpoints
@@ -81,6 +82,7 @@ def run_publish(
     with Publisher(origins, preallocate=watch) as publisher:
         results: Iterable[PublishedVersion]
         if watch:
+            configure_logging()
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
             results = watch_checkpoints(CheckpointQueue(path, marker), publish_checkpoint)
         else:

@@ -1,7 +1,6 @@
 """Copies, hashes and encodes chunks on several cores while the origins pull the finished ones."""
 
 import threading
-import time
 from enum import Enum, auto
 
 from weightcast.config import MIB
@@ -59,9 +58,12 @@ class UploadPipeline:
         self._encoders = encoders if uses_processes else None
         # On small chunks, further threads spend more time on the GIL than they save.
         self._thread_count = min(MAX_CODING_THREAD_COUNT, manifest.chunk_size // MIN_CHUNK_SIZE)
+        if snapshot.is_spooled:  # Each thread maps a chunk and its base.
+            self._thread_count = min(self._thread_count, 2)
         self._indexes = snapshot.list_chunks()
         self._deferred_indexes: list[int] = []
         self._added_indexes: list[int] = []
+        self._is_stopped = threading.Event()
         self._wait_lock = threading.Lock()
 
     def get_uploaded_fraction(self) -> float:
@@ -73,9 +75,11 @@ class UploadPipeline:
         run_in_parallel(self._load_chunk, self._indexes, max(process_count, self._thread_count))
 
     def add_deferred_chunks(self) -> None:
-        run_in_parallel(
-            self._add_deferred_chunk, sorted(self._deferred_indexes), self._thread_count
-        )
+        indexes = sorted(self._deferred_indexes)
+        try:
+            run_in_parallel(self._add_deferred_chunk, indexes, self._thread_count)
+        finally:
+            self._is_stopped.set()
 
     def _load_chunk(self, index: int) -> None:
         self._upload.raise_if_failed(self._request)
@@ -95,13 +99,17 @@ class UploadPipeline:
             self._deferred_indexes.append(index)
 
     def _add_deferred_chunk(self, index: int) -> None:
-        with self._wait_lock:  # One thread polls; the others wait here without using the GIL.
-            while True:
+        try:
+            with self._wait_lock:  # One thread polls; the others wait here without the GIL.
                 self._upload.raise_if_failed(self._request)
-                if (action := self._choose_action()) is not _Action.WAIT:
-                    break
-                time.sleep(_POLL_INTERVAL_SECONDS)
-        self._add_chunk(index, self._encode_chunk(index, compress=action is _Action.COMPRESS))
+                while (action := self._choose_action()) is _Action.WAIT:
+                    if self._is_stopped.wait(_POLL_INTERVAL_SECONDS):
+                        return
+                    self._upload.raise_if_failed(self._request)
+            self._add_chunk(index, self._encode_chunk(index, compress=action is _Action.COMPRESS))
+        except BaseException:
+            self._is_stopped.set()  # After Ctrl-C, no other thread may wait for a stalled link.
+            raise
 
     def _choose_action(self) -> _Action:
         """Decide what to do with a chunk that has no sparse delta."""

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import threading
+import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, Self
@@ -60,6 +61,12 @@ class Publisher:
         self._publish_lock = threading.Lock()  # Held from the snapshot until the outcome.
         self._should_preallocate = preallocate
         self._preallocation: threading.Thread | None = None
+        self._resources = contextlib.ExitStack()
+        for resource in (self._spool, self._spool_pool, self._memory_pool, self._session):
+            self._resources.callback(resource.close)
+        # Frees an unclosed Publisher. The garbage collector may run on its own loop's thread.
+        self._finalizer = weakref.finalize(self, _close_in_background, self._resources, os.getpid())
+        self._finalizer.atexit = False
         self._process_id = os.getpid()
         self._is_closed = False
 
@@ -133,10 +140,8 @@ class Publisher:
                 return
             self._is_closed = True
             self._wait_for_preallocation()
-            self._session.close()
-            self._memory_pool.close()
-            self._spool_pool.close()
-            self._spool.close()
+            self._finalizer.detach()
+            self._resources.close()
 
     def __enter__(self) -> Self:
         return self
@@ -211,3 +216,9 @@ class Publisher:
     def _wait_for_preallocation(self) -> None:
         if self._preallocation is not None:
             self._preallocation.join()
+
+
+def _close_in_background(resources: contextlib.ExitStack, owner_process_id: int) -> None:
+    if os.getpid() == owner_process_id:
+        with contextlib.suppress(RuntimeError):  # The interpreter is exiting.
+            threading.Thread(target=resources.close, daemon=True).start()

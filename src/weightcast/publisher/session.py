@@ -8,7 +8,7 @@ import msgspec
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.errors import PublishOutcomeUnknownError, RankFailedError
-from weightcast.format.manifest import Manifest
+from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.format.parallel import get_thread_count
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.encoder_pool import EncoderPool
@@ -173,10 +173,14 @@ class PublishSession:
         base = self._get_base(snapshot, head.update_id if head else None)
         if base is None:
             return manifest
+
+        def read_sample(byte_range: ChunkRange, destination: memoryview) -> None:
+            snapshot.read_range(byte_range, destination)
+            snapshot.unmap_range()  # Reading one byte of a file may map megabytes of it.
+            base.unmap_range()
+
         manifest = plan_delta_upload(manifest, snapshot.headers, base.get_base())
-        return choose_chunk_size(
-            manifest, snapshot.list_chunks(), snapshot.read_range, base.get_base()
-        )
+        return choose_chunk_size(manifest, snapshot.list_chunks(), read_sample, base.get_base())
 
     async def _begin_upload(
         self, snapshot: Snapshot, request: PublishRequest, epoch: int

@@ -5,7 +5,7 @@ files, so nothing that the caller does later can make bytes and digest disagree.
 """
 
 import os
-from collections.abc import Iterator
+from collections.abc import Collection
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -29,8 +29,9 @@ from weightcast.publisher.validation import check_model_layout
 
 def open_source(weights: Any, extra_files: Any, input_files: InputFiles, spool: Spool) -> Source:
     """Validate the input. Only an iterator's tensors are read now, since it yields them once."""
-    is_spooled = isinstance(weights, Iterator)
-    if is_path := isinstance(weights, str | os.PathLike):
+    is_path = isinstance(weights, str | os.PathLike)
+    is_spooled = not (is_path or isinstance(weights, Collection))
+    if is_path:
         if weights == "":
             raise InvalidWeightsError("the path of the weights is empty")
         files = input_files.open_path(Path(weights))
@@ -52,7 +53,7 @@ class Snapshot:
     def __init__(self, source: Source, input_files: InputFiles, pool: FilePool) -> None:
         self.headers = source.headers
         self.is_spooled = source.is_spooled
-        self.pool = pool
+        self._pool = pool
         self._source: Source | None = source
         self._input_files = input_files
         self.local_file_indexes = [
@@ -139,7 +140,7 @@ class Snapshot:
     def release(self) -> None:
         self._input_files.close()
         self._source = None
-        self.pool.release(self.data)
+        self._pool.release(self.data)
 
     def _get_range(self, byte_range: ChunkRange) -> memoryview:
         file_index, offset, length = byte_range
