@@ -161,6 +161,13 @@ def test_host_whose_engine_reloads_in_place_retains_nothing():
     assert fleet.converge([1]).unplaceable_versions == {1}
 
 
+def test_version_that_an_in_place_engine_has_loaded_is_not_evicted_early():
+    worker = WorkerState("worker:1", serving_version=1, is_single_version=True)
+    versions = (ResidentVersion(1), ResidentVersion(2), ResidentVersion(3))
+    state = HostState(3, max_resident_versions=3, versions=versions, workers=(worker,))
+    assert select_early_evictions(state, RetentionPlan()) == [2]
+
+
 def test_exactly_one_host_reloads_a_version_that_has_no_holder():
     fleet = Fleet(*[{5: 10}] * 20)
     fleet.converge()

@@ -20,10 +20,17 @@ class EvictionCost(IntEnum):
     RETAINED_ABORT = 4  # The same, and other hosts rely on this copy.
 
 
-def estimate_eviction_cost(resident: ResidentVersion, plan: RetentionPlan) -> EvictionCost:
+def estimate_eviction_cost(
+    resident: ResidentVersion, state: HostState, plan: RetentionPlan
+) -> EvictionCost:
+    # An engine that reloads in place uses its version between requests too, and moves on by itself.
+    is_used = resident.pin_count > 0 or any(
+        worker.is_single_version and worker.serving_version == resident.version
+        for worker in state.workers
+    )
     if resident.version in plan.retained_versions and not resident.is_evicting:
-        return EvictionCost.RETAINED_ABORT if resident.pin_count else EvictionCost.RELOAD
-    if not resident.pin_count:
+        return EvictionCost.RETAINED_ABORT if is_used else EvictionCost.RELOAD
+    if not is_used:
         return EvictionCost.NONE
     if resident.is_evicting or resident.version in plan.released_versions:
         return EvictionCost.HANDOFF
@@ -39,7 +46,7 @@ def rank_eviction_candidates(
     version that it adopted. So if `is_urgent`, only the current version is excluded.
     """
     candidates = [
-        (estimate_eviction_cost(resident, plan), resident)
+        (estimate_eviction_cost(resident, state, plan), resident)
         for resident in state.versions
         if resident.version < state.current_version
         or (is_urgent and resident.version != state.current_version)
