@@ -100,6 +100,8 @@ class Campaign:
     def _list_server_faults(self, process: ServerProcess) -> list[FaultFactory]:
         injector = self._injector
         faults = [partial(f, process) for f in (injector.kill, injector.pause, injector.terminate)]
+        if self._has_privileges:
+            faults.append(partial(injector.kill_silently, process.host))
         if self._has_privileges and process.data_directory is not None:
             faults.append(partial(injector.fill_disk, process))
         return faults + self._list_network_faults(process.host)
@@ -115,6 +117,7 @@ class Campaign:
             partial(injector.kill, *processes),
             partial(injector.kill, *processes, disk="empty"),
             partial(injector.kill, *processes, disk="old"),
+            partial(injector.kill, *processes, disk="corrupt"),
             partial(injector.kill, agent, disk="empty"),
             partial(injector.kill, agent, disk="old"),
         ]
@@ -127,7 +130,10 @@ class Campaign:
                 partial(self._injector.kill, origin, disk="old"),
             ]
             if origin is self._cluster.origins[0]:  # Corruption can stay undetected for long.
-                faults += 6 * [partial(self._injector.corrupt_archive, origin)]
+                faults += 4 * [
+                    partial(self._injector.corrupt_archive, origin),
+                    partial(self._injector.kill, origin, disk="corrupt"),
+                ]
         return faults
 
     def _list_learner_faults(self) -> list[FaultFactory]:

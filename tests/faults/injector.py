@@ -20,7 +20,7 @@ from weightcast.cluster.network import NetworkHost
 from weightcast.cluster.process import ServerProcess
 
 Direction = Literal["both", "inbound", "outbound"]
-DiskState = Literal["intact", "empty", "old"]
+DiskState = Literal["intact", "empty", "old", "corrupt"]
 
 
 def list_files(directory: Path) -> list[Path]:
@@ -75,6 +75,19 @@ class Injector:
             for process in processes:
                 if disk != "intact" and process.data_directory is not None:
                     self._replace_disk(process, disk)
+            self._restart_exited(processes)
+
+    @contextmanager
+    def kill_silently(self, host: NetworkHost) -> Iterator[None]:
+        """As in a power loss, no FIN or RST reaches the peers: they keep half-open connections."""
+        processes = self._find_processes(host)
+        rule = f"ip daddr {self._format_peer_set(host)} tcp flags & (fin | rst) != 0 drop"
+        with self.record_fault("silent_kill", processes):
+            with self._filter_packets(host, {"output": rule}):
+                for process in processes:
+                    process.kill()
+                yield
+                subprocess.run(host.wrap_command(["ss", "--kill", "--tcp"]), capture_output=True)
             self._restart_exited(processes)
 
     @contextmanager
@@ -193,6 +206,10 @@ class Injector:
 
     def _replace_disk(self, process: ServerProcess, disk: DiskState) -> None:
         directory = process.data_directory
+        if disk == "corrupt":
+            for path in filter(Path.is_file, list_files(directory)):
+                flip_bytes(path, self._generator, self._generator.choice([0, 1, 30]))
+            return
         subprocess.run(["find", directory, "-mindepth", "1", "-delete"], check=True)
         if disk == "old":
             copy_directory = self._get_copy_directory(process)

@@ -48,6 +48,7 @@ def run_learner(model_bytes: int) -> None:
                 published = publisher.publish(
                     tensors,
                     metadata={"request_id": request["request_id"], **request["metadata"]},
+                    allow_schema_change=True,
                     request_id=request["request_id"],
                     timeout_seconds=request["timeout_seconds"],
                 )

@@ -42,11 +42,17 @@ class WeightsBuilder:
             indexes = generator.integers(0, self._element_count, changed_count)
             self._elements[indexes] ^= generator.integers(1, 4, changed_count, np.uint16)
         self._content = content
-        return self._elements
+        return self._elements[self._count_omitted_elements(content) :]
+
+    def _count_omitted_elements(self, content: Content) -> int:
+        """Some contents have a shorter first tensor, which resizes files and shifts offsets."""
+        is_reshaped = content.dense_seed % 8 == 7 or content.sparse_count % 4 == 3
+        return self._element_count * TENSOR_SHARES[0] // 200 if is_reshaped else 0
 
     def build_tensors(self, content: Content) -> dict[str, np.ndarray]:
         """Return uneven float16 tensors, in descending order of name."""
         bounds = np.cumsum(TENSOR_SHARES[:-1]) * self._element_count // 100
+        bounds -= self._count_omitted_elements(content)
         parts = np.split(self.build_elements(content).view(np.float16), bounds)
         return {f"layer_{index}.weight": parts[index] for index in reversed(range(len(parts)))}
 

@@ -71,3 +71,14 @@ def test_corrupt_packets_change_no_output(start_scenario: StartScenario):
             harness.recorder.training.attempt_publish(is_dense, timeout_seconds=3)
     assert injector.corrupted_packet_count > 0
     harness.assert_promises_kept()
+
+
+def test_peers_recover_from_half_open_connections(start_scenario: StartScenario):
+    harness = start_scenario(seed=15, link_mbit=LINK_MBIT)
+    cluster = harness.cluster
+    for process in (cluster.agents[0], *cluster.origins, cluster.gateways[0]):
+        with harness.injector.kill_silently(process.host):
+            pass
+        harness.wait_for_archives()
+        harness.advance_fleet()
+    harness.assert_promises_kept()

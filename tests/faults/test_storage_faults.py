@@ -4,6 +4,7 @@ import pytest
 
 from tests.faults.harness import MIB, Harness, StartScenario
 from tests.faults.injector import DiskState
+from tests.faults.recorder import wait_until
 
 
 def fetch_every_version(harness: Harness, last_version: int) -> None:
@@ -12,7 +13,7 @@ def fetch_every_version(harness: Harness, last_version: int) -> None:
         assert fetch.weights_sha256 is not None, fetch
 
 
-@pytest.mark.parametrize("disk", ["old", "empty"])
+@pytest.mark.parametrize("disk", ["old", "empty", "corrupt"])
 def test_origin_that_lost_a_publish_does_not_outvote_it(
     start_scenario: StartScenario, disk: DiskState
 ):
@@ -89,4 +90,30 @@ def test_full_disks(start_scenario: StartScenario):
     with injector.fill_disk(*cluster.origins[1:]):
         publish = recorder.training.attempt_publish(is_dense=True, timeout_seconds=10)
         assert publish.error == "InsufficientSpaceError", publish
+    harness.assert_promises_kept()
+
+
+def test_restart_with_corrupt_directories(start_scenario: StartScenario):
+    harness = start_scenario(seed=26, agent_count=3)
+    cluster = harness.cluster
+    for _ in range(3):
+        version = harness.advance_fleet()
+        with harness.injector.kill(
+            cluster.origins[0], *cluster.agents, *cluster.workers, disk="corrupt"
+        ):
+            pass
+        for worker in cluster.workers:
+            wait_until(lambda w=worker: harness.run_request(w, 50).labels, "the worker served")
+    fetch_every_version(harness, version)
+    harness.assert_promises_kept()
+
+
+def test_restart_on_full_disks(start_scenario: StartScenario):
+    harness = start_scenario(seed=27, agent_count=3, disk_bytes=256 * MIB)
+    origin, agent = harness.cluster.origins[0], harness.cluster.agents[0]
+    with harness.injector.fill_disk(origin, agent):
+        origin.restart()
+        agent.restart()
+        harness.advance_fleet(5, agent)
+    harness.wait_for_archives()
     harness.assert_promises_kept()
