@@ -3,25 +3,28 @@
 import asyncio
 import json
 import os
+import signal
 import subprocess
+import threading
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 import safetensors.numpy
+import trustme
 
 import weightcast
-from tests.support.cluster import wait_until, wait_until_async
+from tests.support.cluster import find_marked_processes, wait_until, wait_until_async
 from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
 from weightcast.archive import messages
 from weightcast.archive.fetch import fetch_version
 from weightcast.archive.pack import PackFile
 from weightcast.archive.retention import FULL_COPY_INTERVAL
 from weightcast.broadcast.node import BroadcastNode, NodeKind
-from weightcast.cluster.local import LocalCluster
+from weightcast.cluster.local import WEIGHTCAST_COMMAND, LocalCluster
 from weightcast.cluster.process import ServerProcess
 from weightcast.config import MIB
 from weightcast.engines.standin import StandinWeights, compute_tokens
@@ -42,6 +45,24 @@ from weightcast.transport.router import Role, Router
 
 ELEMENT_COUNT = MIB  # 2 MiB of weights.
 Weights = dict[str, np.ndarray]
+
+
+def create_record(version: int, token_ids: list[int], max_tokens: int = 16) -> str:
+    response = {
+        "weight_version": version,
+        "engine_parameters": {"engine": "standin", "step_read_bytes": 65536},
+        "choices": [{"token_ids": token_ids, "finish_reason": "length"}],
+    }
+    request = {"prompt": "", "max_tokens": max_tokens}
+    return json.dumps({"request": request, "response": response}) + "\n"
+
+
+def has_open_file(process: ServerProcess, path: Path) -> bool:
+    for link in Path(f"/proc/{process.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if link.readlink() == path:
+                return True
+    return False
 
 
 class Archive:
@@ -127,8 +148,9 @@ class Archive:
 def start_archive(start_cluster, tmp_path) -> Iterator[Any]:
     with ExitStack() as stack:
 
-        def start(limit_bytes: int | None = None, max_pin_seconds: float = 900) -> Archive:
+        def start(limit_bytes: int | None = None, max_pin_seconds: float = 900, **spec) -> Archive:
             cluster = start_cluster(
+                **spec,
                 agent_count=0,
                 gateway_count=0,
                 origin_arguments=["--archive-limit-bytes", str(limit_bytes)] if limit_bytes else [],
@@ -168,6 +190,67 @@ def test_fetch_writes_the_published_files_and_nothing_else(start_archive, tmp_pa
     assert not (tmp_path / "absent").exists()
 
 
+def test_fetch_and_refill_work_over_tls(start_archive, tmp_path):
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    certificate = authority.issue_cert("127.0.78.1")
+    certificate.private_key_and_cert_chain_pem.write_to_path(tmp_path / "server.pem")
+    tls = weightcast.TlsConfig(str(tmp_path / "ca.pem"), str(tmp_path / "server.pem"))
+    archive = start_archive(tls=tls, ip_address="127.0.78.1")
+    archive.publish_dense()
+    archive.publish_sparse()
+
+    archive.origins[0].restart(erase_data=True)
+
+    archive.wait_for_packs()
+    archive.assert_fetchable()
+
+
+def test_fetch_continues_when_its_origin_dies_in_mid_stream(start_archive, tmp_path):
+    archive = start_archive()
+    archive.publish({"w": np.random.default_rng(0).integers(0, 256, 96 * MIB, np.uint8)})
+    archive.wait_for_packs()
+    pack_paths = {origin: archive.get_pack_path(origin, 1) for origin in archive.origins}
+    has_killed = threading.Event()
+
+    def kill_sending_origin(completed_bytes: int, total_bytes: int) -> None:
+        for origin, pack_path in pack_paths.items():
+            if not has_killed.is_set() and has_open_file(origin, pack_path):
+                origin.kill()
+                has_killed.set()
+
+    output_directory = tmp_path / "output"
+    config = archive.cluster.config
+    asyncio.run(fetch_version(config, 1, output_directory, on_progress=kill_sending_origin))
+
+    assert has_killed.is_set()
+    actual = safetensors.numpy.load_file(output_directory / "model.safetensors")
+    assert np.array_equal(actual["w"], archive.weights[1]["w"])
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_interrupted_audit_leaves_no_file_or_process(start_archive, tmp_path, signal_number):
+    archive = start_archive()
+    archive.publish_dense()
+    record = create_record(1, [1], max_tokens=1 << 20)
+    (tmp_path / "records.jsonl").write_text(record * 50)
+    (tmp_path / "scratch").mkdir()
+    options = ["--scratch-directory", tmp_path / "scratch", "--process-count", "1"]
+    with subprocess.Popen(
+        [*WEIGHTCAST_COMMAND, "audit", tmp_path / "records.jsonl", *options],
+        env=archive.cluster.environment | {"AUDIT_MARKER": str(tmp_path)},
+        stderr=subprocess.PIPE,
+    ) as audit:
+        wait_until(lambda: list(tmp_path.glob("scratch/*/model.safetensors")))
+
+        audit.send_signal(signal_number)
+
+        assert b"Traceback" not in audit.communicate(timeout=60)[1]
+    assert audit.returncode == 128 + signal_number
+    assert list(tmp_path.glob("scratch/*")) == []
+    assert find_marked_processes(f"AUDIT_MARKER={tmp_path}") == {}
+
+
 def test_rollback_is_a_new_version_with_the_old_digest(start_archive):
     archive = start_archive()
     first = {"w": generate_bf16_words(ELEMENT_COUNT)}
@@ -193,12 +276,7 @@ def test_delta_chain_across_layout_changes_is_rebuilt_and_audited(start_archive,
     for version in archive.weights:
         archive.assert_fetchable(version)
         token_ids = compute_tokens(StandinWeights.from_directory(archive.fetch(version)), "", 0, 16)
-        response = {
-            "weight_version": version,
-            "engine_parameters": {"engine": "standin", "step_read_bytes": 65536},
-            "choices": [{"token_ids": token_ids, "finish_reason": "length"}],
-        }
-        records.append(json.dumps({"request": {"prompt": ""}, "response": response}) + "\n")
+        records.append(create_record(version, token_ids))
     (tmp_path / "records.jsonl").write_text("".join(records))
 
     assert max(archive.read_chain_length(origin, 8) for origin in archive.origins) == 8
@@ -244,13 +322,8 @@ def test_old_versions_are_dropped_at_the_limit_and_audit_exits_with_status_3(
             )
         )
     wait_until(lambda: {archive.read_state(o).first_kept_version for o in archive.origins} == {5})
-    response = {
-        "weight_version": 4,
-        "engine_parameters": {"engine": "standin", "step_read_bytes": 65536},
-        "choices": [{"token_ids": [1], "finish_reason": "length"}],
-    }
     path = tmp_path / "records.jsonl"
-    path.write_text(json.dumps({"request": {"prompt": ""}, "response": response}))
+    path.write_text(create_record(4, [1]))
 
     archive.origins[0].restart(erase_data=True)
     archive.wait_for_packs(*range(5, 11))

@@ -141,6 +141,18 @@ async def test_write_beyond_the_limit_fails_and_returns_its_space(tmp_path):
     assert (store.used_bytes, list(store.directory.iterdir())) == (0, [])
 
 
+async def test_default_limit_grows_when_a_full_disk_is_freed(tmp_path, monkeypatch):
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: (160 * MIB, 160 * MIB, 0))
+    store = open_store(tmp_path)
+    with pytest.raises(InsufficientSpaceError, match="file system is full"):
+        await write_full_copy(store, create_random_version(MIB))
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: (160 * MIB, 0, 160 * MIB))
+
+    await store.measure_capacity()
+
+    assert store.available_bytes == 80 * MIB
+
+
 async def test_failed_fsync_leaves_no_pack(tmp_path, monkeypatch):
     def fail_fsync(descriptor: int) -> None:
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))

@@ -48,7 +48,7 @@ class ArchiveStore:
     def __init__(
         self, directory: Path, limit_bytes: int | None, on_corruption: Callable[[], None]
     ) -> None:
-        """Read the catalog; blocks. The default limit is half of the space that is available."""
+        """Read the catalog; blocks. The default limit is half of the space available to it."""
         self.directory = directory
         self.packs: dict[str, StoredPack] = {}
         self.executor = ThreadPoolExecutor(DISK_THREAD_COUNT, thread_name_prefix="archive")
@@ -60,10 +60,9 @@ class ArchiveStore:
         sync_directory(directory)  # A predecessor may have died between its rename and its fsync.
         sync_directory(directory.parent)
         self.used_bytes = sum(pack.size for pack in self.packs.values())  # Includes partial packs.
-        usage = shutil.disk_usage(directory)
-        self._reserve_bytes = min(MAX_FREE_SPACE_RESERVE_BYTES, usage.total // 16)
-        self._capacity_bytes = self.used_bytes + usage.free - self._reserve_bytes
-        self.limit_bytes = limit_bytes or (self.used_bytes + usage.free) // 2
+        self._has_default_limit = limit_bytes is None
+        self.limit_bytes = limit_bytes or self.used_bytes
+        self._update_capacity(*shutil.disk_usage(directory))
 
     @property
     def available_bytes(self) -> int:
@@ -72,7 +71,13 @@ class ArchiveStore:
     async def measure_capacity(self) -> None:
         """Update `available_bytes` for what other programs have written to the file system."""
         usage = await run_in_thread(self.executor, partial(shutil.disk_usage, self.directory))
-        self._capacity_bytes = self.used_bytes + usage.free - self._reserve_bytes
+        self._update_capacity(*usage)
+
+    def _update_capacity(self, total_bytes: int, _used_bytes: int, free_bytes: int) -> None:
+        reserve_bytes = min(MAX_FREE_SPACE_RESERVE_BYTES, total_bytes // 16)
+        self._capacity_bytes = self.used_bytes + free_bytes - reserve_bytes
+        if self._has_default_limit:  # It only grows: the disk may be full for a short time.
+            self.limit_bytes = max(self.limit_bytes, (self.used_bytes + free_bytes) // 2)
 
     def get_chain(self, update_id: str) -> list[StoredPack] | None:
         """Return the packs that rebuild `update_id`, oldest first, or None if one is missing."""

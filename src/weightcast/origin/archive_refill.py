@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 SCAN_INTERVAL_SECONDS = 1.0
 PEER_STATE_TIMEOUT_SECONDS = 1.0
 MIN_RETRY_DELAY_SECONDS = 0.5
-MAX_RETRY_DELAY_SECONDS = 30.0
+MAX_RETRY_DELAY_SECONDS = 10.0
 
 
 class ArchiveRefill:
@@ -45,8 +45,13 @@ class ArchiveRefill:
         self._store = store
         self._retention = retention
         self._first_peer_version = 1  # Every peer has dropped the earlier versions.
+        self._complete_version = 0  # No kept version up to this one is missing.
         self._unavailable_update_ids: set[str] = set()  # No peer had them at the last attempt.
         self._retries: dict[str, tuple[float, float]] = {}  # Boot time of the next one, and delay.
+
+    def handle_corruption(self) -> None:
+        self._complete_version = 0
+        self.wakeup.set()
 
     def has_failed(self, update_id: str) -> bool:
         return update_id in self._retries
@@ -71,16 +76,15 @@ class ArchiveRefill:
             self._retention.horizon.first_protected_version,
             max(self._retention.first_kept_version, self._first_peer_version),
         )
-        checked_update_ids: set[str] = set()
-        for version in range(get_version(self._log.head), first_version - 1, -1):
+        head_version = get_version(self._log.head)
+        is_complete = True
+        for version in range(head_version, max(first_version - 1, self._complete_version), -1):
             committed = self._log.get_entry(version)
-            if committed is None or committed.update_id in checked_update_ids:
-                continue
-            if self._store.is_rebuildable(committed.update_id):
-                chain = self._store.get_chain(committed.update_id) or ()
-                checked_update_ids.update(pack.summary.update_id for pack in chain)
-            else:
+            if committed is not None and not self._store.is_rebuildable(committed.update_id):
+                is_complete = False
                 yield committed
+        if is_complete:
+            self._complete_version = head_version
 
     async def run(self) -> None:
         while True:
@@ -123,12 +127,12 @@ class ArchiveRefill:
         self._unavailable_update_ids.discard(entry.update_id)
         try:
             await self._refill(entry)
-            logger.info("refilled version: version=%d", entry.version)
         except WeightcastError as error:
             logger.warning("cannot refill: version=%d error=%r", entry.version, str(error))
             if isinstance(error, VersionUnavailableError):
                 self._unavailable_update_ids.add(entry.update_id)
         if self._store.is_rebuildable(entry.update_id):
+            logger.info("refilled version: version=%d", entry.version)
             self._retries.pop(entry.update_id, None)
             return
         _, delay_seconds = self._retries.get(entry.update_id, (0.0, 0.0))

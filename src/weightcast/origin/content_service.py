@@ -63,7 +63,7 @@ class ContentService:
         self._store = ArchiveStore(
             data_directory / ARCHIVE_DIRECTORY_NAME,
             archive_limit_bytes,
-            on_corruption=lambda: self._refill.wakeup.set(),
+            on_corruption=lambda: self._refill.handle_corruption(),
         )
         self._residents = ResidentVersions(self.node, self._store.executor)
         self._retention = ArchiveRetention(log_service, self._store, self._residents.versions.keys)
