@@ -6,6 +6,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Literal
 
+from weightcast.config import MAX_VERSION_LAG
 from weightcast.fleet.messages import HostReport
 from weightcast.versions.state import WorkerState
 
@@ -46,15 +47,17 @@ class WorkerRecord:
         self.serving_version = state.serving_version
         if self.own_count == 0:  # Otherwise its link carries fresher counts.
             self.other_count = state.active_count
+        # The host's lease does not cover a slow engine that is further behind.
+        min_serving_version = max(1, report.state.current_version - (MAX_VERSION_LAG - 1))
         if not report.state.is_admitting:
             self.refusal_code = report.state.refusal_code or "not_ready"
-        elif state.is_draining or not state.serving_version:
+        elif state.is_draining or state.serving_version < min_serving_version:
             self.refusal_code = "not_ready"
         else:
             self.refusal_code = ""
         keys: list[_IndexKey] = [] if self.refusal_code else [_ADMITTING]
         for resident in report.state.versions:
-            if not (resident.is_evicting or state.is_draining):
+            if not resident.is_evicting and state.can_run_version(resident.version):
                 keys.append(("holds", resident.version))
                 if resident.version in (state.serving_version, *report.plan.retained_versions):
                     keys.append(("retains", resident.version))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from typing import Any, TypeVar
 
@@ -15,6 +16,7 @@ ReplyT = TypeVar("ReplyT")
 
 MAX_EVENT_BYTES = 64 * MIB
 _MAX_ERROR_BYTES = 1000
+_STALE_CONNECTION_RETRY_COUNT = 3
 _KEEPALIVE_SECONDS = 2.0  # The servers close an idle connection after 5 s.
 
 
@@ -56,8 +58,8 @@ class ServerClient:
             return msgspec.json.decode(content, type=reply_type)
 
     async def run_command(self, path: str, body: object = None) -> None:
-        """Post and require a successful status. The caller bounds the wait."""
-        await self._call("POST", path, body, None)
+        """Post at most once and require a successful status. The caller bounds the wait."""
+        await self._call("POST", path, body, None, is_repeatable=False)
 
     async def stream_events(
         self,
@@ -83,21 +85,35 @@ class ServerClient:
             await self._sessions.popitem()[1].close()
 
     async def _call(
-        self, method: str, path: str, body: object, timeout_seconds: float | None
+        self,
+        method: str,
+        path: str,
+        body: object,
+        timeout_seconds: float | None,
+        is_repeatable: bool = True,
     ) -> bytes:
         with self._convert_errors(path):
             async with (
                 asyncio.timeout(timeout_seconds),
-                await self._send_request(method, path, body) as response,
+                await self._send_request(method, path, body, is_repeatable) as response,
             ):
                 await self._check_status(path, response)
                 return await response.read()
 
-    async def _send_request(self, method: str, path: str, body: object) -> aiohttp.ClientResponse:
+    async def _send_request(
+        self, method: str, path: str, body: object, is_repeatable: bool = True
+    ) -> aiohttp.ClientResponse:
         if (session := self._sessions.get(method)) is None:
             session = self._sessions[method] = self._create_session()
         data = None if body is None else msgspec.json.encode(body)
-        return await session.request(method, self._url + path, data=data, allow_redirects=False)
+        send = functools.partial(
+            session.request, method, self._url + path, data=data, allow_redirects=False
+        )
+        # llama.cpp closes a connection after a stream, without notice.
+        for _ in range(_STALE_CONNECTION_RETRY_COUNT if is_repeatable else 0):
+            with contextlib.suppress(aiohttp.ServerDisconnectedError, aiohttp.ClientOSError):
+                return await send()
+        return await send()
 
     def _create_session(self) -> aiohttp.ClientSession:
         options: dict[str, Any] = {"limit": 0, "keepalive_timeout": _KEEPALIVE_SECONDS}

@@ -118,8 +118,9 @@ class LlamaCppApi(ServerApi):
             delta = await self._recover_tokens(completion, streamed, token_count)
             await confirm_identity()
             token_ids = streamed.token_ids + delta.token_ids
-            if len(token_ids) == token_count < completion.max_tokens:
-                delta.finish_reason = None if delta.finish_reason == "length" else "stop"
+            is_cut_short = len(token_ids) == token_count < completion.max_tokens
+            if is_cut_short and delta.finish_reason == "length":
+                delta.finish_reason = None
             yield [delta]
             if delta.finish_reason:
                 return
@@ -142,15 +143,10 @@ class LlamaCppApi(ServerApi):
         text = reply.content[len(streamed.text) :]
         delta = Delta(reply.tokens[start_index:], text, None, reply.finish_reason)
         if completion.has_logprobs:
-            delta.logprobs = []
-            reported = reply.completion_probabilities[start_index:]
-            for index, token_id in enumerate(delta.token_ids, start_index):
-                if len(reported) == len(reply.tokens) - index:  # No later token is omitted.
-                    logprob = reported.pop(0).logprob
-                else:
-                    prompt_ids = completion.prompt_ids + reply.tokens[:index]
-                    logprob = await self._read_logprob(prompt_ids, token_id)
-                delta.logprobs.append(logprob)
+            delta.logprobs = [
+                await self._read_logprob(completion.prompt_ids + reply.tokens[:index], token_id)
+                for index, token_id in enumerate(delta.token_ids, start_index)
+            ]
         return delta
 
     async def _read_logprob(self, prompt_ids: list[int], token_id: int) -> float:

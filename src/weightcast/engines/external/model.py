@@ -126,6 +126,7 @@ class ExternalModel(Model):
         except ServerError as error:
             is_invalid = error.status in _INVALID_REQUEST_STATUSES
             if not is_invalid:
+                logger.warning("request failed: version=%d error=%r", self.pin.version, str(error))
                 self._has_request_failed.set()
             code = "invalid_request" if is_invalid else "worker_lost"
             sink.abort(code, f"the server of version={self.pin.version}: {error}")

@@ -1,0 +1,119 @@
+"""Whole clusters whose workers each reload their own mock server in place."""
+
+import asyncio
+import contextlib
+import json
+
+import pytest
+
+import weightcast
+from tests.support.cluster import wait_until_async
+from tests.support.http_api import HttpApi, get_token_ids, open_http_api
+from tests.support.mock_server import MockServer, compute_output, create_weights, encode_files
+
+SERVING_VERSION = "weightcast_worker_serving_version"
+
+
+class MockFleet:
+    def __init__(self, api: HttpApi, publisher, servers: list[MockServer], directory) -> None:
+        self.api, self.servers = api, servers
+        self._publisher, self._directory = publisher, directory
+
+    async def publish_version(self, version: int, expected_versions: list[int]) -> None:
+        """Wait until each worker serves its entry of `expected_versions`."""
+        for name, content in encode_files(create_weights(version)).items():
+            (self._directory / name).write_bytes(content)
+        await asyncio.to_thread(self._publisher.publish, self._directory)
+        for worker, expected in zip(self.api.cluster.workers, expected_versions, strict=True):
+            await self.api.wait_for_metric(SERVING_VERSION, expected, worker)
+
+    async def create_session(self) -> str:
+        async def request_session() -> str | None:
+            return (await self.api.call("POST", "/v1/sessions"))[1].get("session_id")
+
+        return await wait_until_async(request_session)
+
+
+@pytest.fixture
+async def start_fleet(start_cluster, tmp_path):
+    async with contextlib.AsyncExitStack() as stack:
+
+        async def start(*reload_groups: str, server_type: str = "vllm") -> MockFleet:
+            cluster = await asyncio.to_thread(start_cluster, origin_count=1, agent_count=0)
+            servers = []
+            for group in reload_groups:
+                servers.append(server := MockServer(server_type, create_weights(0)))
+                await server.start()
+                stack.push_async_callback(server.close)
+                cluster.add_agent()
+                worker = cluster.workers[-1]
+                worker.command += [
+                    *("--engine", "external", "--server-type", server.server_type),
+                    *("--server-url", server.url, "--reload-group", group),
+                    *("--reload-stagger-seconds", "0.3", "--reload-drain-seconds", "0.2"),
+                ]
+                worker.restart()
+            await asyncio.to_thread(cluster.wait_until_listening, cluster.workers)
+            api = await stack.enter_async_context(open_http_api(cluster))
+            return MockFleet(api, stack.enter_context(weightcast.Publisher()), servers, tmp_path)
+
+        yield start
+
+
+async def test_b26_token_ids_and_extensions_pass_through_three_turns(start_fleet):
+    fleet = await start_fleet("0/1", "1/8", server_type="sglang")
+    await fleet.publish_version(1, [1, 1])
+    session_id = await fleet.create_session()
+    prompt = [97, 98, 99]  # The tokenizer would merge the first two.
+    extensions = {"top_k": 5, "vllm_xargs": {"nested": [1, "two"]}}
+    for next_version in (2, 3, 4):
+        await fleet.publish_version(next_version, [next_version, 1])
+        await asyncio.sleep(1.0)  # The three idle gaps exceed the retirement of an unused version.
+        status, response = await fleet.api.complete(
+            session_id=session_id, prompt=prompt, max_tokens=8, logprobs=1, **extensions
+        )
+        assert (status, response.get("weight_version")) == (200, 1), response
+        choice = response["choices"][0]
+        expected = compute_output(create_weights(1), prompt, 8)
+        assert (choice["token_ids"], choice["logprobs"]["token_logprobs"]) == expected
+        sent_body = fleet.servers[1].completion_bodies[-1]
+        assert sent_body | extensions | {"prompt": prompt} == sent_body
+        prompt = [*prompt, *choice["token_ids"], 97, 98]
+
+
+async def test_long_requests_finish_on_the_holder_while_the_fleet_moves_on(start_fleet):
+    fleet = await start_fleet("0/1", "0/1", "1/8")
+    await fleet.publish_version(1, [1, 1, 1])
+    await fleet.api.wait_for_metric("weightcast_gateway_admitting_workers", 3)
+    for server in fleet.servers:
+        server.step_interval_seconds = 0.05
+    streams = [await fleet.api.open_stream(prompt=[index], max_tokens=4000) for index in range(12)]
+    for version in range(2, 7):
+        await fleet.publish_version(version, [version, version, 1])
+
+    async def read_max_lag() -> int:
+        result = await asyncio.to_thread(fleet.api.cluster.run_command, "status", "--json")
+        return json.loads(result.stdout)["totals"]["max_lag"]
+
+    assert await read_max_lag() == 5
+    for server in fleet.servers:
+        server.step_interval_seconds = 0.0
+    assert (await fleet.api.complete(prompt="new"))[1]["weight_version"] == 6
+    for index, stream in enumerate(streams):
+        events = await stream.read()
+        assert {event.get("weight_version") for event in events} == {1}, events[-1]
+        assert get_token_ids(events) == compute_output(create_weights(1), [index], 4000)[0]
+    assert await fleet.api.read_metric("weightcast_gateway_resumes_total") > 0
+
+
+async def test_request_without_a_holder_is_aborted_with_a_reason(start_fleet):
+    fleet = await start_fleet("0/1")
+    await fleet.publish_version(1, [1])
+    await fleet.api.wait_for_metric("weightcast_gateway_admitting_workers", 1)
+    fleet.servers[0].step_interval_seconds = 0.01
+    stream = await fleet.api.open_stream(prompt=[1], max_tokens=1 << 20)
+    await fleet.publish_version(2, [2])
+    events = await asyncio.wait_for(stream.read(), 60)
+    assert events[-1]["error"]["code"] == "version_unavailable" and not stream.has_done_marker
+    token_ids = get_token_ids(events)
+    assert token_ids == compute_output(create_weights(1), [1], len(token_ids))[0]

@@ -1,0 +1,187 @@
+"""Process mode against a real llama-server, which must be on PATH or named by $LLAMA_SERVER."""
+
+import asyncio
+import os
+import signal
+from pathlib import Path
+
+import aiohttp
+import pytest
+
+import weightcast
+from tests.support.cluster import find_marked_processes, wait_until_async
+from tests.support.external_engine import complete_request, run_external_executor, start_request
+from tests.support.host import install_version, open_host, wait_for_serving_version, wait_until
+from tests.support.http_api import get_token_ids, open_http_api
+from tests.support.tiny_gguf import find_llama_server, write_tiny_gguf
+
+LLAMA_SERVER = find_llama_server()
+ARGUMENTS = "--threads 1 --parallel 2 --ctx-size 8192 --log-disable"
+COMMAND = f"{LLAMA_SERVER} -m {{directory}}/model.gguf --alias {{name}} {ARGUMENTS}"
+SOCKET_COMMAND = f"{COMMAND} --host {{socket}}"
+PROMPT = [1, *(260 + index % 80 for index in range(299))]
+
+pytestmark = pytest.mark.skipif(LLAMA_SERVER is None, reason="llama-server is not installed")
+
+
+async def compute_reference(directory: Path, prompt: list[int], token_count: int, **fields):
+    """Return the reply of a freshly started server, without weightcast."""
+    socket_path = f"/tmp/reference-{os.getpid()}.sock"
+    process = await asyncio.create_subprocess_exec(
+        LLAMA_SERVER, "-m", directory / "model.gguf", "--host", socket_path, *ARGUMENTS.split()
+    )
+    body = {"prompt": prompt, "n_predict": token_count, "temperature": 0, "n_probs": 1} | fields
+    try:
+        async with aiohttp.ClientSession(connector=aiohttp.UnixConnector(socket_path)) as session:
+
+            async def request_completion():
+                try:
+                    url = "http://localhost/completion"
+                    async with session.post(url, json=body | {"return_tokens": True}) as response:
+                        return response.status != 503 and await response.json()
+                except aiohttp.ClientConnectionError:
+                    return None
+
+            return await wait_until_async(request_completion)
+    finally:
+        process.kill()
+        await process.wait()
+        Path(socket_path).unlink(missing_ok=True)
+
+
+def get_logprobs(reply) -> list[float]:
+    return [position["logprob"] for position in reply["completion_probabilities"]]
+
+
+async def install_model(host, executor, version: int, directory: Path) -> None:
+    await install_version(host, version, {"model.gguf": (directory / "model.gguf").read_bytes()})
+    await wait_for_serving_version(executor, version)
+
+
+@pytest.fixture
+def list_servers(tmp_path, monkeypatch):
+    monkeypatch.setenv("TEST_MARKER", str(tmp_path))
+
+    def list_servers() -> list[int]:
+        processes = find_marked_processes(f"TEST_MARKER={tmp_path}")
+        return [pid for pid, command in processes.items() if command[0] == LLAMA_SERVER]
+
+    return list_servers
+
+
+@pytest.fixture
+async def host(tmp_path):
+    async with open_host(tmp_path / "agent") as host:
+        yield host
+
+
+@pytest.fixture
+async def executor(tmp_path, host, list_servers):
+    options = {"server_type": "llama.cpp", "command": SOCKET_COMMAND}
+    async with run_external_executor(tmp_path / "agent", **options) as executor:
+        yield executor
+    assert not list_servers()
+
+
+async def test_b1_b4_each_version_matches_a_fresh_server(tmp_path, host, executor, list_servers):
+    directories = {seed: write_tiny_gguf(tmp_path / str(seed), seed) for seed in (1, 2)}
+    expected = {seed: await compute_reference(d, PROMPT, 24) for seed, d in directories.items()}
+    assert expected[1]["tokens"] != expected[2]["tokens"]
+    for version, seed in enumerate([1, 2, 1], start=1):
+        await install_model(host, executor, version, directories[seed])
+        sink = await complete_request(executor, PROMPT, 24)
+        assert (sink.token_ids, sink.text) == (expected[seed]["tokens"], expected[seed]["content"])
+        assert (sink.logprobs, sink.outcome) == (get_logprobs(expected[seed]), "length")
+    assert (await complete_request(executor, PROMPT, 24, version=2)).text == expected[2]["content"]
+    assert len(list_servers()) == 3
+    await host.evict(1, 1.0)
+    assert len(list_servers()) == 2  # The slot is refilled only after its server has ended.
+
+
+async def test_text_chat_stop_strings_and_resumption(tmp_path, host, executor):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    messages = [{"role": "user", "content": "hello"}]
+    whole = await complete_request(executor, "<user>hello<assistant>", 30)
+    chat = await complete_request(executor, "", 30, messages=messages)
+    assert chat.token_ids == whole.token_ids and len(whole.token_ids) == 30
+    fields = {"version": 1, "token_ids": tuple(whole.token_ids[:11]), "messages": messages}
+    assert (await complete_request(executor, "", 30, **fields)).token_ids == whole.token_ids[11:]
+    stop = whole.text[14:19]
+    stopped = await complete_request(executor, "", 30, messages=messages, stop=stop)
+    assert (stopped.outcome, stopped.text) == ("stop", whole.text[: whole.text.index(stop)])
+    assert (await complete_request(executor, [99999], 1)).outcome == "invalid_request"
+
+
+async def test_tokens_that_the_stream_omits_are_recovered(tmp_path, host, executor):
+    text = "x\u00e9y\u4e16\u754cz"
+    directory = write_tiny_gguf(tmp_path / "1", 1, repeated_text=text)
+    await install_model(host, executor, 1, directory)
+    expected_token_ids = [3 + value for value in (2 * text).encode()]
+    reference = await compute_reference(directory, PROMPT, 22)
+    reported = {item["id"]: item["logprob"] for item in reference["completion_probabilities"]}
+    assert (reference["tokens"], len(reported)) == (expected_token_ids, 6)
+    for fields in ({}, {"grammar": f'root ::= "{text}"+'}):
+        sink = await complete_request(executor, PROMPT, 22, **fields)
+        assert (sink.token_ids, sink.text, sink.outcome) == (expected_token_ids, 2 * text, "length")
+        for token_id, logprob in zip(sink.token_ids, sink.logprobs, strict=True):
+            assert -1 < logprob < 0
+            assert logprob == pytest.approx(reported.get(token_id, logprob), abs=0.02)
+    for token_count in range(1, 8):  # Some of these end inside a character.
+        sink = await complete_request(executor, PROMPT, token_count)
+        assert (sink.token_ids, sink.outcome) == (expected_token_ids[:token_count], "length")
+
+
+async def test_b5_killed_server_is_replaced(tmp_path, host, executor, list_servers):
+    await install_model(host, executor, 5, write_tiny_gguf(tmp_path / "1", 1))
+    expected = await complete_request(executor, PROMPT, 8)
+    (pid,) = list_servers()
+    os.kill(pid, signal.SIGSTOP)
+    _, sink = start_request(executor, PROMPT, 8)
+    os.kill(pid, signal.SIGKILL)
+    assert await sink.wait_for_outcome() == "worker_lost"
+    await wait_until(lambda: list_servers() not in ([], [pid]))
+    await wait_for_serving_version(executor, 5)
+    assert (await complete_request(executor, PROMPT, 8)).logprobs == expected.logprobs
+
+
+async def test_version_that_the_server_cannot_load_gets_no_request(tmp_path, host, executor):
+    await install_version(host, 1, {"model.gguf": b"GGUF" + bytes(100)})
+    await wait_until(lambda: "exit_status=1" in str(executor.get_refusal()))
+    await install_model(host, executor, 2, write_tiny_gguf(tmp_path / "2", 2))
+
+
+async def test_stream_survives_a_publish_and_a_killed_worker(tmp_path, start_cluster, list_servers):
+    command = f"{COMMAND} --host 127.0.0.1 --port {{port}}"
+    arguments = ["--engine", "external", "--server-type", "llama.cpp", "--server-command", command]
+    cluster = await asyncio.to_thread(start_cluster, origin_count=1, worker_arguments=arguments)
+    directories = [write_tiny_gguf(tmp_path / str(seed), seed) for seed in (1, 2)]
+    with weightcast.Publisher() as publisher:
+        async with open_http_api(cluster) as api:
+
+            async def publish_version(version: int) -> None:
+                await asyncio.to_thread(publisher.publish, directories[version - 1])
+                for worker in cluster.workers:
+                    await api.wait_for_metric("weightcast_worker_serving_version", version, worker)
+                await api.wait_for_metric("weightcast_gateway_admitting_workers", 2)
+
+            await publish_version(1)
+            old_servers = list_servers()
+            stream = await api.open_stream(prompt=PROMPT, max_tokens=3500, temperature=0)
+            await stream.read(1)
+            for pid in old_servers:
+                os.kill(pid, signal.SIGSTOP)
+            await publish_version(2)
+            (worker,) = await api.find_busy_workers()
+            worker.kill()
+            await wait_until(lambda: len(list_servers()) == 2)  # Its servers end with it.
+            for pid in set(old_servers) & set(list_servers()):
+                os.kill(pid, signal.SIGCONT)
+            events = await stream.read()
+    assert stream.has_done_marker and {event["weight_version"] for event in events} == {1}
+    token_ids = get_token_ids(events)
+    assert len(token_ids) == 3500
+    # A resumption recomputes the cache in one batch, so only teacher forcing compares the rest.
+    first = await compute_reference(directories[0], PROMPT, 1)
+    assert first["tokens"] == token_ids[:1]
+    last = await compute_reference(directories[0], PROMPT + token_ids[:-1], 1, n_probs=3)
+    assert token_ids[-1] in [c["id"] for c in last["completion_probabilities"][0]["top_logprobs"]]

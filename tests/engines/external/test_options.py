@@ -1,0 +1,74 @@
+"""The engine's options, and process mode on a mock server."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import find_marked_processes
+from tests.support.external_engine import complete_request, run_external_executor
+from tests.support.host import install_version, open_host, wait_for_serving_version, wait_until
+from tests.support.mock_server import compute_output, create_weights, encode_files
+from weightcast.engines.registry import EngineOptions, ServerOptions, create_engine, open_recomputer
+from weightcast.errors import ConfigurationError
+
+URL = "http://127.0.0.1:1"  # Never dialed.
+
+
+@pytest.mark.parametrize(
+    ("fields", "cause"),
+    [
+        ({"server_type": "other", "url": URL}, "--server-type 'other'"),
+        ({}, "either --server-command or --server-url"),
+        ({"server_type": "llama.cpp", "url": URL}, "cannot reload"),
+        ({"url": "127.0.0.1:1"}, "is not http"),
+        ({"url": "http://127.0.0.1:port"}, "is not http"),
+        ({"url": URL, "reload_group": "2/2"}, "INDEX < COUNT"),
+        ({"url": URL, "reload_group": "0/2", "loads_adapters": True}, "reloads in place"),
+        ({"command": "sh {directory} {port}"}, "{name}"),
+        ({"command": "sh '{directory} {name} {port}"}, "cannot parse"),
+        ({"command": "/missing {directory} {name} {port}"}, "no such program"),
+    ],
+)
+def test_invalid_options_are_named(fields, cause):
+    options = EngineOptions(server=ServerOptions(**{"server_type": "vllm"} | fields))
+    with pytest.raises(ConfigurationError, match=cause):
+        create_engine("external", options)
+
+
+def test_audit_reports_that_it_cannot_recompute(tmp_path):
+    with pytest.raises(ConfigurationError, match="cannot be reproduced"):
+        open_recomputer({"engine": "external", "server_type": "vllm"}, tmp_path)
+
+
+async def test_server_processes_are_bounded_and_get_no_secret(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[3]))
+    monkeypatch.setenv("WEIGHTCAST_FLEET_TOKEN", str(tmp_path))
+    monkeypatch.setenv("TEST_MARKER", str(tmp_path))
+
+    def count_servers(variable: str = "TEST_MARKER") -> int:
+        commands = find_marked_processes(f"{variable}={tmp_path}").values()
+        return sum("tests.support.mock_server" in command for command in commands)
+
+    arguments = "{directory} --port {port} --served-model-name {name}"
+    command = f"{sys.executable} -m tests.support.mock_server {arguments}"
+    options = {"server_type": "vllm", "command": command, "max_loaded_versions": 2}
+    async with open_host(tmp_path) as host, run_external_executor(tmp_path, **options) as executor:
+        for version in (1, 2, 3):
+            await install_version(host, version, encode_files(create_weights(version)))
+            await wait_for_serving_version(executor, version)
+            sink = await complete_request(executor, [1], 4)
+            assert sink.token_ids == compute_output(create_weights(version), [1], 4)[0]
+            assert count_servers() == min(version, 2)
+        assert count_servers("WEIGHTCAST_FLEET_TOKEN") == 0
+    assert count_servers() == 0
+
+
+async def test_server_that_never_answers_is_killed_with_its_children(tmp_path, monkeypatch):
+    monkeypatch.setenv("TEST_MARKER", str(tmp_path))
+    command = "sh -c 'sleep 1000 & wait' {directory} {name} {socket}"
+    options = {"server_type": "vllm", "command": command, "load_timeout_seconds": 0.3}
+    async with open_host(tmp_path) as host, run_external_executor(tmp_path, **options) as executor:
+        await install_version(host, 1)
+        await wait_until(lambda: "load_timeout_seconds" in str(executor.get_refusal()))
+    await wait_until(lambda: not find_marked_processes(f"TEST_MARKER={tmp_path}"))

@@ -1,0 +1,72 @@
+"""Where an output may be cut, and which streams are rejected."""
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from tests.support.host import RecordingSink
+from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.output import OutputBuffer
+from weightcast.engines.external.request import ParsedRequest
+from weightcast.engines.external.server_api import Delta
+
+
+def create_buffer(stop_texts=(), has_logprobs=False, max_tokens=100):
+    sink = RecordingSink()
+    request = ParsedRequest(list(stop_texts), False, has_logprobs, "", True, None, {}, [])
+    return OutputBuffer(sink, request, max_tokens), sink
+
+
+def run_buffer(pieces, stop_texts, start_index=0, end_index=None):
+    """Token i has the text `pieces[i]`. With `end_index`, the server is lost before that token."""
+    output, sink = create_buffer(stop_texts)
+    for index in range(start_index, len(pieces) if end_index is None else end_index):
+        is_last = index == len(pieces) - 1
+        output.add_deltas([Delta([index], pieces[index], None, "length" if is_last else None)])
+        if output.has_stop_text or is_last:
+            output.finish(1)
+            break
+    return sink
+
+
+@given(
+    pieces=st.lists(st.text("ab", max_size=3), min_size=1, max_size=12),
+    stop_texts=st.lists(st.text("ab", min_size=2, max_size=5), max_size=2),
+    cut_index=st.integers(0, 12),
+)
+def test_resumption_at_any_point_gives_the_same_output(pieces, stop_texts, cut_index):
+    expected = run_buffer(pieces, stop_texts)
+    assert "".join(pieces).startswith(expected.text)
+    assert not any(stop in expected.text for stop in stop_texts)
+    first = run_buffer(pieces, stop_texts, end_index=min(cut_index, len(pieces)))
+    rest = (
+        RecordingSink() if first.outcome else run_buffer(pieces, stop_texts, len(first.token_ids))
+    )
+    assert first.token_ids + rest.token_ids == expected.token_ids
+    assert first.text + rest.text == expected.text
+    assert (first.outcome or rest.outcome) == expected.outcome
+
+
+def test_token_inside_a_character_waits_for_its_text():
+    output, sink = create_buffer()
+    output.add_deltas([Delta([1], "a"), Delta([2], "")])
+    assert sink.token_ids == [1]
+    output.add_deltas([Delta([3], "\u00e9")])
+    assert (sink.token_ids, sink.text) == ([1, 2, 3], "a\u00e9")
+
+
+@pytest.mark.parametrize(
+    ("delta", "cause"),
+    [
+        (Delta([1], "a", [-1.0], "abort"), "finish_reason='abort'"),
+        (Delta([1], "a", [-1.0]), "without a finish_reason"),
+        (Delta([1, 2], "a", [-1.0], "stop"), "one logprob per token"),
+        (Delta([1, 2, 3], "a", [-1.0] * 3, "stop"), "more than max_tokens"),
+    ],
+)
+def test_incomplete_stream_is_never_a_finished_output(delta, cause):
+    output, sink = create_buffer(has_logprobs=True, max_tokens=2)
+    with pytest.raises(ServerError, match=cause):
+        output.add_deltas([delta])
+        output.finish(1)
+    assert sink.outcome is None

@@ -1,0 +1,36 @@
+"""An executor with the external engine, and requests on it."""
+
+import contextlib
+from pathlib import Path
+from typing import Any
+
+from tests.support.host import RecordingSink, run_executor
+from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.registry import EngineOptions, ServerOptions, create_engine
+from weightcast.worker.executor import Executor
+
+
+def run_external_executor(
+    directory: Path, **options: Any
+) -> contextlib.AbstractAsyncContextManager[Executor]:
+    server = ServerOptions(**{"stagger_seconds": 0.0, "drain_seconds": 0.05} | options)
+    return run_executor(directory, create_engine("external", EngineOptions(server=server)))
+
+
+def start_request(
+    executor: Executor, prompt: str | list[int], max_tokens: int, **fields: Any
+) -> tuple[int, RecordingSink]:
+    """Return the version and the sink. A field that GenerationRequest lacks is a parameter."""
+    request_fields = {n: fields.pop(n) for n in GenerationRequest.__struct_fields__ if n in fields}
+    parameters = {"logprobs": 0, "temperature": 0} | fields
+    request = GenerationRequest(prompt, max_tokens, parameters=parameters, **request_fields)
+    sink = RecordingSink()
+    return executor.start(request, sink).version, sink
+
+
+async def complete_request(
+    executor: Executor, prompt: str | list[int], max_tokens: int, **fields: Any
+) -> RecordingSink:
+    _, sink = start_request(executor, prompt, max_tokens, **fields)
+    await sink.wait_for_outcome()
+    return sink
