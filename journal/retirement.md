@@ -60,7 +60,9 @@ The planner, with three decisions that were reasoned and tested but not measured
    version while the plan that retained it was in transit, and then reloaded it. With reloads named
    explicitly in the plan, none did.
 4. **Refusing on old reports.** "No host can hold it" was answered from pins up to a heartbeat old, and
-   aborted requests just after a slot had become free. It must now hold for three intervals.
+   aborted requests just after a slot had become free. A publish burst then showed the
+   same with demand from gateways, which outlived their aborted requests and held every slot. A
+   refusal now waits until both kinds of demand have had time to expire.
 5. **A restarted agent never served again** if it had three versions and the head had moved on: with
    no current version, nothing counted as old. The fault campaign found it.
 6. **Leaked sessions took slots from running requests.** An origin copied sessions only when it

@@ -160,6 +160,18 @@ async def test_session_is_never_reported_expired_without_a_majority(fleet):
         await SessionClient(fleet.origins, timeout_seconds=0.3).get_session(session.session_id)
 
 
+async def test_demand_that_has_ended_does_not_cause_a_refusal(fleet):
+    await fleet.wait_for_settled_roster(0)
+    for version in range(1, 5):  # These take every slot, and are never requested again.
+        assert await fleet.view.request_version(version)
+
+    async def request_until_held():
+        assert await fleet.view.request_version(5)
+        return fleet.count_holders(5)
+
+    await wait_until_async(request_until_held)
+
+
 async def test_planner_answers_that_no_host_can_hold_a_version(fleet):
     for version in range(1, 5):
         await fleet.sessions.create_session(version)

@@ -52,9 +52,10 @@ MAX_PLANNING_CPU_SHARE = 0.1
 MIN_PUSH_GAP_SECONDS = 0.005
 MAX_PUSH_CPU_SHARE = 0.25  # While many hosts join, one push then covers several changes.
 PUSH_BATCH_COUNT = 256
-VERSION_REQUEST_LIFETIME_SECONDS = 3.0
+VERSION_REQUEST_LIFETIME_SECONDS = 2.0  # A waiting gateway repeats its request every second.
+EXPIRING_REQUEST_SECONDS = 0.75  # With less time left, a repeat is overdue: nothing waits any more.
 MAX_REQUESTED_VERSION_COUNT = 1024
-UNPLACEABLE_HEARTBEAT_COUNT = 3
+UNPLACEABLE_HEARTBEAT_COUNT = 2
 MAX_WAIT_SECONDS = 1.0
 
 
@@ -192,13 +193,24 @@ class FleetService:
             raise LimitExceededError(f"{MAX_REQUESTED_VERSION_COUNT} versions are already awaited")
         if version < 1:
             return VersionPlacement(is_placeable=False)
+        if self._should_refuse_version(version):
+            return VersionPlacement(is_placeable=False)  # Not renewed: its requests now abort.
         self._request_deadlines[version] = self._clock_seconds + VERSION_REQUEST_LIFETIME_SECONDS
         if is_new:
             self._is_planning_due.set()
-        # A refusal aborts requests, so it must outlast the age of the reports that it rests on.
+        return VersionPlacement(is_placeable=True)
+
+    def _should_refuse_version(self, version: int) -> bool:
+        """A refusal aborts requests, so it must not rest on demand that has already ended."""
         start_seconds = self._unplaceable_start_times.get(version, self._clock_seconds)
         grace_seconds = UNPLACEABLE_HEARTBEAT_COUNT * compute_heartbeat_interval(len(self._links))
-        return VersionPlacement(self._clock_seconds - start_seconds < grace_seconds)
+        if self._clock_seconds - start_seconds < VERSION_REQUEST_LIFETIME_SECONDS + grace_seconds:
+            return False
+        return not any(
+            deadline_seconds - self._clock_seconds < EXPIRING_REQUEST_SECONDS
+            for other, deadline_seconds in self._request_deadlines.items()
+            if other not in self._unplaceable_start_times
+        )
 
     async def _sweep_forever(self) -> None:
         while True:
