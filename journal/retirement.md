@@ -33,8 +33,8 @@ chance. At 16 hosts it aborts more than evicting the oldest. The planner pays tw
 hand-offs, which are nearly free for the stand-in engine and a prefill each for a real one.
 
 These runs precede failures 3 to 7 below. Three later runs of the planned policy also aborted nothing
-and are in `docs/retention.md`, with smaller fleets. At 4 hosts, planning completed 70% of long
-trajectories and discarded 6.5% of steps; evicting the oldest completed 2% and discarded 20%.
+and are in `docs/retention.md`, with smaller fleets. At 4 hosts, planning completed 67-79% of
+long trajectories and discarded 5.5-8.4% of steps over three runs; evicting the oldest completed 2% and discarded 20%.
 
 ## Choice
 
