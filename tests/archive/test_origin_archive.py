@@ -411,7 +411,9 @@ def test_chunk_that_is_corrupt_everywhere_is_never_returned(start_archive, tmp_p
         archive.fetch(1)
 
     assert not (tmp_path / "fetched").exists()
-    wait_until(lambda: archive.is_pack_intact(archive.origins[0], 2))  # The head is in memory.
+    with suppress(VersionUnavailableError):
+        archive.fetch(2)  # The read reveals the corruption; the head is rewritten from memory.
+    wait_until(lambda: any(archive.is_pack_intact(origin, 2) for origin in archive.origins))
     archive.assert_fetchable(2)
 
 

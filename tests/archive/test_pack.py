@@ -20,6 +20,7 @@ from weightcast.format.codec import decode_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.parallel import hash_all_chunks
 from weightcast.format.version_data import VersionData
+from weightcast.origin import resident_versions
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures" / "format-1"
 
@@ -151,6 +152,14 @@ async def test_default_limit_grows_when_a_full_disk_is_freed(tmp_path, monkeypat
     await store.measure_capacity()
 
     assert store.available_bytes == 80 * MIB
+
+
+async def test_version_larger_than_the_available_memory_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(resident_versions, "read_available_memory_bytes", lambda: MIB - 1)
+    residents = resident_versions.ResidentVersions(None, open_store(tmp_path).executor)
+
+    with pytest.raises(InsufficientSpaceError, match="required_bytes=1048576"):
+        await residents.allocate(create_random_version(MIB).manifest)
 
 
 async def test_failed_fsync_leaves_no_pack(tmp_path, monkeypatch):

@@ -1,31 +1,15 @@
 """Whether this machine has the memory and disk that a local cluster needs."""
 
-import contextlib
 import shutil
 import tempfile
-from pathlib import Path
 
 from weightcast.cluster.local import ClusterSpec, get_memory_parent
 from weightcast.config import MIB
+from weightcast.format.available_memory import read_available_memory_bytes
 
 PROCESS_BYTES = 60 * MIB
 ORIGIN_COPY_COUNT = 3  # In memory: the head, a staged version and a spare.
 LEARNER_COPY_COUNT = 4
-# Each pair of files has a control group's limit and usage: version 2, then version 1.
-CGROUP_FILES = (
-    ("memory.max", "memory.current"),
-    ("memory/memory.limit_in_bytes", "memory/memory.usage_in_bytes"),
-)
-
-
-def read_available_memory_bytes() -> int:
-    fields = dict(line.split(":") for line in Path("/proc/meminfo").read_text().splitlines())
-    available_bytes = int(fields["MemAvailable"].split()[0]) * 1024
-    for names in CGROUP_FILES:
-        with contextlib.suppress(OSError, ValueError):  # The file is missing, or says "max".
-            limit, usage = (int(Path("/sys/fs/cgroup", name).read_text()) for name in names)
-            available_bytes = min(available_bytes, limit - min(usage, limit // 2))
-    return available_bytes
 
 
 def find_resource_shortage(

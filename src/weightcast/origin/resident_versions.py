@@ -8,11 +8,14 @@ from functools import partial
 
 from weightcast.archive.threads import run_in_thread
 from weightcast.broadcast.node import BroadcastNode
+from weightcast.errors import InsufficientSpaceError
+from weightcast.format.available_memory import read_available_memory_bytes
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 
 SERVED_VERSION_COUNT = 2  # The head, and its predecessor for agents that are still receiving it.
+SPARE_MEMORY_RATIO = 2
 
 
 class ResidentVersion:
@@ -58,7 +61,7 @@ class ResidentVersions:
         update_id = manifest.update_id
         if (release := self._releases.get(update_id)) is not None:
             await asyncio.wait([release])
-        data = await run_in_thread(self._executor, partial(self._pool.acquire, manifest))
+        data = await run_in_thread(self._executor, partial(self._acquire_files, manifest))
         if update_id in self.versions or update_id in self._releases:
             await run_in_thread(self._executor, partial(self._pool.release, data))
             return None
@@ -76,7 +79,23 @@ class ResidentVersions:
     async def prepare_spare(self, manifest: Manifest) -> None:
         """Fault in the memory of the next upload, which then fills about ten times faster."""
         if not self._releases:
-            await run_in_thread(self._executor, partial(self._pool.prepare, manifest))
+            await run_in_thread(self._executor, partial(self._prepare_files, manifest))
+
+    def _acquire_files(self, manifest: Manifest) -> VersionData:
+        # The kernel would not refuse the allocation; it would kill the process.
+        required_bytes = manifest.total_size
+        if not self._pool.has_free_files:
+            available_bytes = read_available_memory_bytes()
+            if required_bytes > available_bytes:
+                raise InsufficientSpaceError(
+                    f"the origin has too little memory for this version: {required_bytes=}, "
+                    f"{available_bytes=}"
+                )
+        return self._pool.acquire(manifest)
+
+    def _prepare_files(self, manifest: Manifest) -> None:
+        if read_available_memory_bytes() >= SPARE_MEMORY_RATIO * manifest.total_size:
+            self._pool.prepare(manifest)
 
     async def _release(self, resident: ResidentVersion) -> None:
         try:
