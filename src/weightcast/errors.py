@@ -109,3 +109,7 @@ class RequestConflictError(WeightcastError):
 
 class RankFailedError(WeightcastError):
     """Another rank of a distributed publish exited or timed out, so nothing was published."""
+
+
+class ProtocolVersionError(ProtocolError, AuthenticationError):
+    """The peer refused the handshake because its release has another protocol version."""

@@ -17,6 +17,8 @@ from weightcast.transport.handshake import get_token
 from weightcast.transport.router import Role, Router
 
 logger = logging.getLogger(__name__)
+# In a client that configures no logging, the exception alone reports each origin's dial error.
+logger.addHandler(logging.NullHandler())
 
 MIN_REDIAL_DELAY_SECONDS = 0.05
 MAX_REDIAL_DELAY_SECONDS = 1.0
@@ -53,7 +55,7 @@ class PersistentConnection:
         deadline = time.monotonic() + timeout_seconds
         while self.connection is None:
             if isinstance(self.last_error, AuthenticationError):
-                raise AuthenticationError(str(self.last_error))
+                raise type(self.last_error)(str(self.last_error))
             if not await wait_for_event(self._dial_finished, deadline - time.monotonic()):
                 raise ConnectionFailedError(
                     str(self.last_error or f"cannot connect to {self.address}: timed out")

@@ -15,6 +15,7 @@ from weightcast.errors import (
     ConfigurationError,
     ConnectionFailedError,
     ProtocolError,
+    ProtocolVersionError,
 )
 from weightcast.transport import handshake
 from weightcast.transport.bulk import TICKET_PART_SIZE, BulkTicket
@@ -213,7 +214,7 @@ class _AcceptedConnection(Connection):
     def answer_hello(self, hello: handshake.Hello) -> handshake.Challenge:
         server = self._server
         if hello.protocol_version != handshake.PROTOCOL_VERSION:
-            raise ProtocolError(
+            raise ProtocolVersionError(
                 f"{server.address} uses protocol_version={handshake.PROTOCOL_VERSION} and refuses "
                 f"protocol_version={hello.protocol_version}; run the same release on both"
             )

@@ -22,7 +22,7 @@ import msgspec
 from weightcast.errors import ConfigurationError
 from weightcast.log.entry import LogEntry
 
-LAYOUT_FORMAT_VERSION = 1
+LAYOUT_FORMAT_VERSION = 1  # Also the protocol version of the messages on SOCKET_FILE.
 
 ADMISSION_FILE = "admission"
 SOCKET_FILE = "agent.sock"
@@ -56,14 +56,13 @@ def write_header(descriptor: int, header: RecordHeader) -> None:
 
 
 def read_header(descriptor: int) -> RecordHeader:
-    """Return the header of a `record` file. A damaged header reads as REMOVED."""
+    """Return the header of a `record` file. A damaged header or another format is REMOVED."""
     try:
         format_version, state, deadline = _HEADER.unpack(os.pread(descriptor, _HEADER.size, 0))
         header = RecordHeader(SlotState(state), deadline)
     except (struct.error, ValueError):
         return RecordHeader(SlotState.REMOVED)
-    check_format_version(format_version)
-    return header
+    return header if format_version == LAYOUT_FORMAT_VERSION else RecordHeader(SlotState.REMOVED)
 
 
 def write_entry(descriptor: int, entry: LogEntry) -> None:

@@ -1,5 +1,6 @@
 """The versions on this host, for a process that serves them. The worker uses the same API."""
 
+import logging
 import os
 import threading
 from collections import Counter
@@ -7,12 +8,14 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Self
 
-from weightcast.errors import OperationTimeoutError, RequestRefusedError
+from weightcast.errors import ConfigurationError, OperationTimeoutError, RequestRefusedError
 from weightcast.runtime import get_boot_seconds
 from weightcast.versions.admission import AdmissionRecord, read_admission_record
 from weightcast.versions.link import LinkClient, WorkerReport
 from weightcast.versions.pin import Eviction, VersionPin
 from weightcast.versions.state import WorkerState
+
+logger = logging.getLogger(__name__)
 
 _ADMISSION_ATTEMPT_COUNT = 4  # An attempt fails if a version is activated during it.
 
@@ -38,6 +41,7 @@ class LocalVersions:
         self._agent_id = ""
         self._sequence_number = 0
         self._cluster_id = ""
+        self._format_error = ""  # Set while the directory belongs to an incompatible release.
         self._highest_admitted_version = 0
         self._announced_version = 0
         self._worker_report = WorkerReport()
@@ -143,7 +147,12 @@ class LocalVersions:
 
     def read_admission_record(self) -> AdmissionRecord:
         with self._condition:
-            record = read_admission_record(self._directory)
+            try:
+                record, self._format_error = read_admission_record(self._directory), ""
+            except ConfigurationError as error:  # It ends when the agent is upgraded too.
+                if not self._format_error:
+                    logger.warning("incompatible agent: error=%r", str(error))
+                record, self._format_error = AdmissionRecord(), str(error)
             if record.agent_id != self._agent_id or record.sequence_number < self._sequence_number:
                 return AdmissionRecord()
             self._sequence_number = record.sequence_number
@@ -162,6 +171,8 @@ class LocalVersions:
 
     def _read_admitting_record(self) -> AdmissionRecord:
         record = self.read_admission_record()
+        if not record.agent_id and self._format_error:
+            raise RequestRefusedError(self._format_error, "not_ready")
         if not record.agent_id and (cause := self._link.last_error):
             message = f"no agent runs on agent_directory={self._directory}: {cause}"
             raise RequestRefusedError(message, "not_ready")
