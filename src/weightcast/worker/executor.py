@@ -285,6 +285,8 @@ class Executor:
         admission = (state.serving_version, refusal.code if refusal else "")
         if admission != self._announced_admission:
             self._announced_admission = admission
-            logger.info("serving_version=%d refusal=%r", admission[0], str(refusal or ""))
+            logger.info(
+                "admission changed: serving_version=%d refusal=%r", admission[0], str(refusal or "")
+            )
             for callback in self._change_callbacks:
                 callback()

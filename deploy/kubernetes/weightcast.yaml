@@ -1,0 +1,211 @@
+# Sized for a 16 GB model. It needs the Secret `weightcast`; see docs/deployment.md.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: weightcast
+data:
+  WEIGHTCAST_ORIGINS: "origin-0.origin:7000,origin-1.origin:7000,origin-2.origin:7000"
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: origin
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true # An origin becomes ready only after it has reached its peers.
+  selector: {app: weightcast, role: origin}
+  ports: [{name: weightcast, port: 7000}]
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: origin
+spec:
+  serviceName: origin
+  replicas: 3
+  podManagementPolicy: Parallel # For the first start. Updates still replace one pod at a time.
+  selector:
+    matchLabels: {app: weightcast, role: origin}
+  template:
+    metadata:
+      labels: {app: weightcast, role: origin}
+    spec:
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: weightcast, role: origin}
+      containers:
+        - name: origin
+          image: weightcast:0.1.0
+          args:
+            - origin
+            - --listen=0.0.0.0:7000
+            - --advertise=$(POD_NAME).origin:7000
+            - --data-directory=/data/origin
+          envFrom: [{configMapRef: {name: weightcast}}]
+          env:
+            - name: POD_NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: WEIGHTCAST_FLEET_TOKEN
+              valueFrom: {secretKeyRef: {name: weightcast, key: fleet-token}}
+            - name: WEIGHTCAST_PUBLISH_TOKEN
+              valueFrom: {secretKeyRef: {name: weightcast, key: publish-token}}
+          ports: [{name: weightcast, containerPort: 7000}]
+          readinessProbe:
+            httpGet: {path: /health, port: 7000}
+            periodSeconds: 2
+          livenessProbe:
+            httpGet: {path: /metrics, port: 7000}
+            timeoutSeconds: 10
+            failureThreshold: 6
+          resources:
+            requests: {cpu: "4", memory: 72Gi}
+          volumeMounts: [{name: data, mountPath: /data}]
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 1Ti}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: origin
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: weightcast, role: origin}
+---
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: init
+spec:
+  template:
+    spec:
+      restartPolicy: OnFailure
+      securityContext: {runAsNonRoot: true}
+      containers:
+        - name: init
+          image: weightcast:0.1.0
+          args: [init]
+          envFrom: [{configMapRef: {name: weightcast}}]
+          env:
+            - name: WEIGHTCAST_PUBLISH_TOKEN
+              valueFrom: {secretKeyRef: {name: weightcast, key: publish-token}}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: rollout
+spec:
+  replicas: 8
+  strategy:
+    rollingUpdate: {maxSurge: 0, maxUnavailable: 10%}
+  selector:
+    matchLabels: {app: weightcast, role: rollout}
+  template:
+    metadata:
+      labels: {app: weightcast, role: rollout}
+    spec:
+      # The agent paces transfers by its workers' scheduler statistics, which it reads from /proc.
+      shareProcessNamespace: true
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      initContainers:
+        - name: agent
+          restartPolicy: Always # A sidecar: it stops after the worker has handed off its requests.
+          image: weightcast:0.1.0
+          args:
+            - agent
+            - --listen=0.0.0.0:7001
+            - --advertise=$(POD_IP):7001
+            - --data-directory=/slots/agent
+          envFrom: [{configMapRef: {name: weightcast}}]
+          env:
+            - name: POD_IP
+              valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - name: WEIGHTCAST_FLEET_TOKEN
+              valueFrom: {secretKeyRef: {name: weightcast, key: fleet-token}}
+          ports: [{name: agent, containerPort: 7001}]
+          resources:
+            requests: {cpu: "2", memory: 52Gi} # The slots count as the agent's memory.
+          volumeMounts: [{name: slots, mountPath: /slots}]
+      containers:
+        - name: worker
+          image: weightcast:0.1.0
+          args:
+            - worker
+            - --listen=0.0.0.0:7100
+            - --advertise=$(POD_IP):7100
+            - --agent-directory=/slots/agent
+            - --engine=standin
+          env:
+            - name: POD_IP
+              valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - name: WEIGHTCAST_FLEET_TOKEN
+              valueFrom: {secretKeyRef: {name: weightcast, key: fleet-token}}
+            - name: WEIGHTCAST_API_KEY
+              valueFrom: {secretKeyRef: {name: weightcast, key: api-key}}
+          ports: [{name: worker, containerPort: 7100}]
+          readinessProbe:
+            httpGet: {path: /health, port: 7100}
+            periodSeconds: 2
+          livenessProbe:
+            httpGet: {path: /metrics, port: 7100}
+            timeoutSeconds: 10
+            failureThreshold: 6
+          resources:
+            requests: {cpu: "4", memory: 4Gi}
+          volumeMounts: [{name: slots, mountPath: /slots}]
+      volumes:
+        - name: slots
+          emptyDir: {medium: Memory, sizeLimit: 48Gi}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: gateway
+spec:
+  replicas: 2
+  selector:
+    matchLabels: {app: weightcast, role: gateway}
+  template:
+    metadata:
+      labels: {app: weightcast, role: gateway}
+    spec:
+      securityContext: {runAsNonRoot: true}
+      terminationGracePeriodSeconds: 920
+      containers:
+        - name: gateway
+          image: weightcast:0.1.0
+          # The drain outlasts any request, because it equals the cluster's max_pin_seconds.
+          args: [gateway, "--listen=0.0.0.0:7200", --drain-timeout-seconds=900]
+          envFrom: [{configMapRef: {name: weightcast}}]
+          env:
+            - name: WEIGHTCAST_FLEET_TOKEN
+              valueFrom: {secretKeyRef: {name: weightcast, key: fleet-token}}
+            - name: WEIGHTCAST_API_KEY
+              valueFrom: {secretKeyRef: {name: weightcast, key: api-key}}
+          ports: [{name: http, containerPort: 7200}]
+          readinessProbe:
+            httpGet: {path: /health, port: 7200}
+            periodSeconds: 2
+          livenessProbe:
+            httpGet: {path: /metrics, port: 7200}
+            timeoutSeconds: 10
+            failureThreshold: 6
+          resources:
+            requests: {cpu: "1", memory: 1Gi}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: gateway
+spec:
+  selector: {app: weightcast, role: gateway}
+  ports: [{name: http, port: 7200}]

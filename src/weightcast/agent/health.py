@@ -1,0 +1,12 @@
+"""An agent's `/health`."""
+
+from weightcast.agent.host import Host
+from weightcast.transport.server import HttpResponse
+
+
+def report_health(host: Host) -> HttpResponse:
+    """An agent is healthy while its host admits requests, whether or not it has a worker."""
+    state = host.get_state()
+    status, code = (200, "ok") if state.is_admitting else (503, state.refusal_code)
+    text = f"{code} current_version={state.current_version}\n"
+    return HttpResponse(status, "text/plain", text.encode())

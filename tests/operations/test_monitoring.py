@@ -1,0 +1,70 @@
+import re
+from pathlib import Path
+
+from prometheus_client.parser import text_string_to_metric_families
+
+from tests.support.cluster import wait_until
+from tests.support.http_api import publish_version
+from tests.support.operations import is_healthy, send_request
+
+REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+
+
+def read_metrics(cluster, server):
+    """Return each metric's sum over its labels, by the name that a query uses."""
+    status, text = send_request(cluster, server, "/metrics")
+    assert status == 200
+    metrics = {}
+    for family in text_string_to_metric_families(text):
+        assert family.documentation and family.type in ("counter", "gauge")
+        name = family.name + "_total" * (family.type == "counter")
+        assert name not in metrics
+        metrics[name] = sum(sample.value for sample in family.samples)
+    return metrics
+
+
+def test_metrics_count_real_work_and_match_the_documentation(start_cluster):
+    cluster = start_cluster(origin_count=1, agent_count=1)
+    publish_version(1)
+    cluster.wait_until_serving()
+    body = {"prompt": "a", "max_tokens": 7}
+    assert send_request(cluster, cluster.gateways[0], "/v1/completions", body)[0] == 200
+    metrics = {}
+    for process in cluster.processes:
+        metrics |= read_metrics(cluster, process)
+        assert metrics.pop("process_resident_memory_bytes") > 0
+    expected = {
+        "weightcast_origin_head_version": 1,
+        "weightcast_origin_fleet_workers": 1,
+        "weightcast_agent_current_version": 1,
+        "weightcast_agent_connected_origins": 1,
+        "weightcast_worker_steps_total": 7,
+        "weightcast_worker_completed_total": 1,
+        "weightcast_gateway_tokens_total": 7,
+        "weightcast_gateway_requests_total": 1,
+    }
+    assert {name: metrics[name] for name in expected} == expected
+    names = {name for name in metrics if name.startswith("weightcast_")}
+    page = (REPOSITORY_DIRECTORY / "docs/operations.md").read_text()
+    assert [name for name in names if f"`{name.split('_', 2)[2]}" not in page] == []
+    alerts = (REPOSITORY_DIRECTORY / "deploy/prometheus/alerts.yaml").read_text()
+    assert set(re.findall(r"weightcast_\w+", alerts)) - names == set()
+
+
+def test_health_follows_initialization_publication_and_the_lease(start_cluster):
+    cluster = start_cluster(origin_count=1, agent_count=1, should_initialize=False)
+    (origin,), (agent,) = cluster.origins, cluster.agents
+    serving_processes = [agent, *cluster.workers, *cluster.gateways]
+    assert [send_request(cluster, p, "/health")[0] for p in cluster.processes] == [503] * 4
+    assert cluster.run_command("init", "--lease-seconds=2").returncode == 0
+    wait_until(lambda: is_healthy(cluster, origin))
+    assert send_request(cluster, agent, "/health") == (503, "not_ready current_version=0\n")
+    publish_version(1)
+    wait_until(lambda: all(is_healthy(cluster, process) for process in serving_processes))
+    origin.kill()
+    for process in (agent, *cluster.workers):
+        wait_until(lambda p=process: "lease_expired" in send_request(cluster, p, "/health")[1])
+        assert not is_healthy(cluster, process)
+        assert read_metrics(cluster, process)  # A liveness probe must still succeed.
+    origin.start()
+    wait_until(lambda: all(is_healthy(cluster, process) for process in cluster.processes))

@@ -1,0 +1,26 @@
+import json
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from weightcast.cluster.local import WEIGHTCAST_COMMAND
+
+MAX_CROSS_ZONE_COPIES = 1.5
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("tc"), reason="needs root and iproute2")
+def test_one_copy_crosses_to_a_zone_of_four_hosts():
+    arguments = (
+        *("--agent-count=8", "--zone-count=2", "--link-mbit=400", "--zone-link-mbit=100"),
+        *("--model-mib=16", "--update=incompressible", "--version-count=2"),
+        *("--publish-interval-seconds=0", "--warmup-seconds=1", "--baseline-seconds=1"),
+        *("--concurrency-per-worker=1", "--median-tokens=5", "--max-tokens=60", "--json"),
+    )
+    result = subprocess.run([*WEIGHTCAST_COMMAND, "bench", *arguments], capture_output=True)
+    assert result.returncode == 0, result.stderr
+    report = json.loads(result.stdout)
+    copies = [v["cross_zone_copies"] for v in (report["cold_version"], *report["versions"])]
+    assert len(copies) == 3
+    assert all(1 <= count <= MAX_CROSS_ZONE_COPIES for count in copies), copies
