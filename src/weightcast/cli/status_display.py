@@ -22,10 +22,9 @@ from weightcast.transport.router import Role
 
 WATCH_INTERVAL_SECONDS = 1.0
 THROUGHPUT_SAMPLE_COUNT = 6
-MAX_VERSION_ROW_COUNT = 12
-MAX_HOST_ROW_COUNT = 10
+MAX_ROW_COUNT = 10  # Of each table.
 MAX_LISTED_ADDRESS_COUNT = 3
-_ORIGIN_STYLES = {"ready": "green", "starting": "yellow", "unreachable": "red"}
+_ORIGIN_STYLES = {"starting": "yellow", "unreachable": "red"}
 
 
 async def show_status(config: ClusterConfig, *, json_output: bool, watch: bool) -> None:
@@ -51,7 +50,8 @@ async def show_status(config: ClusterConfig, *, json_output: bool, watch: bool) 
                 if json_output:
                     print(msgspec.json.encode(status).decode(), flush=True)
                 elif live is not None:
-                    live.update(render_status(status, _compute_step_rate(samples)), refresh=True)
+                    screen = render_screen(console, status, _compute_step_rate(samples))
+                    live.update(screen, refresh=True)
                 else:
                     console.print(render_status(status, _compute_step_rate(samples)))
             if not watch:
@@ -68,12 +68,25 @@ def _compute_step_rate(samples: deque[tuple[float, FleetStatus]]) -> float | Non
     return step_count / (end_seconds - start_seconds)
 
 
-def render_status(status: FleetStatus, steps_per_second: float | None = None) -> RenderableType:
+def render_screen(
+    console: Console, status: FleetStatus, steps_per_second: float | None
+) -> RenderableType:
+    """Return the rendering with the most rows that fits the height of `console`."""
+    for row_count in range(MAX_ROW_COUNT, 0, -1):
+        screen = render_status(status, steps_per_second, row_count)
+        if len(console.render_lines(screen)) <= console.height:
+            break
+    return screen
+
+
+def render_status(
+    status: FleetStatus, steps_per_second: float | None = None, row_count: int = MAX_ROW_COUNT
+) -> RenderableType:
     parts: list[RenderableType] = [_render_summary(status, steps_per_second)]
     if status.versions:
-        parts += ["", _render_versions(status)]
+        parts += ["", _render_versions(status, row_count)]
     if status.hosts:
-        parts += ["", _render_hosts(status)]
+        parts += ["", _render_hosts(status, row_count)]
     return Group(*parts)
 
 
@@ -92,9 +105,12 @@ def _render_summary(status: FleetStatus, steps_per_second: float | None) -> Tabl
     else:
         style = "red" if totals.max_lag > status.max_version_lag else ""
         add_row("Head", f"version {status.head_version}, maximum lag {totals.max_lag}", style)
-    for index, origin in enumerate(status.origins):
+    unready_origins = [origin for origin in status.origins if origin.state != "ready"]
+    ready_count = len(status.origins) - len(unready_origins)
+    add_row("Origins", f"{ready_count} of {len(status.origins)} ready")
+    for origin in unready_origins:
         description = f"{origin.address} {origin.state}" + f": {origin.error}" * bool(origin.error)
-        add_row("" if index else "Origins", description, _ORIGIN_STYLES[origin.state])
+        add_row("", description, _ORIGIN_STYLES[origin.state])
     add_row("Hosts", f"{totals.host_count:,}, {totals.admitting_host_count:,} admitting")
     if totals.refusing_host_counts:
         add_row("Refusing", _format_counts(totals.refusing_host_counts), "yellow")
@@ -115,11 +131,11 @@ def _render_summary(status: FleetStatus, steps_per_second: float | None) -> Tabl
     return grid
 
 
-def _render_versions(status: FleetStatus) -> Table:
+def _render_versions(status: FleetStatus, row_count: int) -> Table:
     table = _create_table(
         ["Version", "Lag", "Workers", "Hosts", "Retaining", "Evicting", "Pins", "Sessions"]
     )
-    for row in reversed(status.versions[-MAX_VERSION_ROW_COUNT:]):
+    for row in reversed(status.versions[-row_count:]):
         counts = (
             status.head_version - row.version,
             row.serving_worker_count,
@@ -130,21 +146,21 @@ def _render_versions(status: FleetStatus) -> Table:
             row.session_count,
         )
         table.add_row(str(row.version), *(f"{count:,}" for count in counts))
-    if (hidden_count := len(status.versions) - MAX_VERSION_ROW_COUNT) > 0:
+    if (hidden_count := len(status.versions) - row_count) > 0:
         table.caption = f"{hidden_count:,} older versions are in --json"
     return table
 
 
-def _render_hosts(status: FleetStatus) -> Table:
-    table = _create_table(["Host", "Version", "Workers", "Memory", "Version:pins", "State"])
+def _render_hosts(status: FleetStatus, row_count: int) -> Table:
+    table = _create_table(["Host", "Version", "Workers", "Version:pins", "State"])
     for column in (table.columns[0], *table.columns[-2:]):
         column.justify = "left"
-    for host in sorted(status.hosts, key=_rank_by_severity)[:MAX_HOST_ROW_COUNT]:
+    table.columns[0].no_wrap = table.columns[-1].no_wrap = True
+    for host in sorted(status.hosts, key=_rank_by_severity)[:row_count]:
         cells = (
             host.address + f" ({host.zone})" * bool(host.zone),
             str(host.current_version or "-"),
             str(len(host.workers)),
-            decimal(host.resident_bytes),
             " ".join(
                 f"{resident['version']}:{resident['pin_count']}" for resident in host.versions
             ),
@@ -152,7 +168,7 @@ def _render_hosts(status: FleetStatus) -> Table:
         )
         style = "" if host.is_admitting and not host.lag else "yellow"
         table.add_row(*(Text(_make_printable(cell)) for cell in cells), style=style)
-    if (hidden_count := len(status.hosts) - MAX_HOST_ROW_COUNT) > 0:
+    if (hidden_count := len(status.hosts) - row_count) > 0:
         table.caption = f"Refusing, lagging and busy hosts first; {hidden_count:,} more in --json"
     return table
 
