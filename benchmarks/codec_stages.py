@@ -14,7 +14,7 @@ from weightcast.format.codec import copy_bytes, decode_chunk, encode_chunk
 from weightcast.format.digest import hash_chunk
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import FileSpec, Manifest
-from weightcast.format.parallel import get_thread_count, run_in_parallel
+from weightcast.format.parallel import MAX_THREAD_COUNT, get_thread_count, run_in_parallel
 
 PATTERN_WORD_COUNT = 8 * MIB
 
@@ -67,7 +67,7 @@ def main() -> None:
     for _ in range(arguments.repeat_count):
         for name, stage in stages.items():
             start_seconds = time.perf_counter()
-            run_in_parallel(stage, indexes)
+            run_in_parallel(stage, indexes, MAX_THREAD_COUNT)
             rates[name].append(size / (time.perf_counter() - start_seconds) / 1e9)
     assert all(hash_chunk(target.get_chunk(i)) == hash_chunk(source.get_chunk(i)) for i in indexes)
     delta_ratio, compressed_ratio = (
