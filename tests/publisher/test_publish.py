@@ -97,6 +97,15 @@ def test_schema_change_is_rejected_and_does_not_fence(cluster):
         assert newer_publisher.publish(renamed, allow_schema_change=True).version == 3
 
 
+def test_tied_name_may_be_added_but_not_dropped(cluster):
+    embedding = pytest.importorskip("torch").ones(4, 2)
+    with Publisher() as publisher:
+        publisher.publish({"embedding": embedding})
+        assert publisher.publish({"embedding": embedding, "head": embedding}).version == 2
+        with pytest.raises(weightcast.SchemaChangeError, match="missing: head"):
+            publisher.publish({"embedding": embedding})
+
+
 def test_restarted_learner_takes_over_from_the_old_one(cluster):
     """Scenario B7."""
     with Publisher() as old_learner, Publisher() as new_learner:

@@ -10,6 +10,7 @@ from weightcast.format.safetensors import Schema
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.request import PublishRequest
+from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.validation import check_schema
 from weightcast.transport.persistent import OriginConnections
 
@@ -37,9 +38,9 @@ class LogWriter:
         self._fenced_message: str | None = None
         self._schemas_by_digest: dict[str, Schema] = {}  # Holds the head's alone.
 
-    async def prepare(self, request: PublishRequest, schema: Schema) -> LogState:
+    async def prepare(self, request: PublishRequest, snapshot: Snapshot) -> LogState:
         """Check the request against the log. The first valid one fences all older publishers."""
-        state = await self._read_and_check(request, schema)
+        state = await self._read_and_check(request, snapshot)
         if state.existing_entry is not None:
             return state
         if self._fenced_message is not None:
@@ -48,14 +49,13 @@ class LogWriter:
             return state
         self._epoch = await self._log.acquire_epoch(timeout_seconds=request.remaining_seconds)
         # Taking the epoch resolves any undecided entry, which may move the head.
-        return await self._read_and_check(request, schema)
+        return await self._read_and_check(request, snapshot)
 
     async def commit(
         self,
         request: PublishRequest,
-        schema: Schema,
+        snapshot: Snapshot,
         head: LogEntry | None,
-        update_id: str,
         digest: str,
     ) -> LogEntry:
         """Append the entry of a durable upload, or return the one that has the request's ID."""
@@ -65,16 +65,16 @@ class LogWriter:
                     epoch=self._epoch,
                     expected_head=head,
                     digest=digest,
-                    update_id=update_id,
+                    update_id=snapshot.data.update_id,
                     request_id=request.request_id,
                     metadata=request.metadata,
                     timeout_seconds=request.remaining_seconds,
                 )
             except HeadChangedError:  # An earlier publish with an unknown outcome succeeded.
-                head = (await self._read_and_check(request, schema)).head
+                head = (await self._read_and_check(request, snapshot)).head
                 continue
             check_retry_digest(entry, digest)
-            self._schemas_by_digest = {digest: schema}
+            self._schemas_by_digest = {digest: snapshot.schema}
             return entry
 
     @contextlib.contextmanager
@@ -86,7 +86,7 @@ class LogWriter:
             self._fenced_message = str(error)
             raise
 
-    async def _read_and_check(self, request: PublishRequest, schema: Schema) -> LogState:
+    async def _read_and_check(self, request: PublishRequest, snapshot: Snapshot) -> LogState:
         head = await self._log.read_head(timeout_seconds=request.read_timeout_seconds)
         if head is not None and request.may_be_retry:
             existing_entry = await self._log.find_request(
@@ -105,5 +105,6 @@ class LogWriter:
                     head.update_id, timeout_seconds=request.remaining_seconds
                 )
                 self._schemas_by_digest = {head.digest: head_schema}
-            check_schema(schema, self._schemas_by_digest[head.digest], head.version)
+            head_schema = self._schemas_by_digest[head.digest]
+            check_schema(snapshot.schema, head_schema, head.version, snapshot.list_alias_names())
         return LogState(head, None, self._epoch)

@@ -64,7 +64,7 @@ class PublishSession:
         try:
             with self._log.record_fencing():
                 state = self._group.run_on_leader(
-                    lambda: self._loop.run(self._log.prepare(request, snapshot.schema)),
+                    lambda: self._loop.run(self._log.prepare(request, snapshot)),
                     LogState,
                     request,
                 )
@@ -134,8 +134,7 @@ class PublishSession:
         committed_entries: list[LogEntry] = []
 
         def commit() -> LogEntry:
-            update_id = snapshot.data.update_id
-            operation = self._log.commit(request, snapshot.schema, state.head, update_id, digest)
+            operation = self._log.commit(request, snapshot, state.head, digest)
             committed_entries.append(self._loop.run(operation))
             return committed_entries[0]
 

@@ -17,7 +17,7 @@ from weightcast.format.digest import DIGEST_SIZE, hash_chunk
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import ChunkLayout, ChunkRange, FileSpec, Manifest
 from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
-from weightcast.format.safetensors import Schema, build_schema
+from weightcast.format.safetensors import Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.input_files import InputFiles
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, Base, plan_dense_upload
@@ -68,6 +68,10 @@ class Snapshot:
     @cached_property
     def schema(self) -> Schema:
         return build_schema(self.headers)
+
+    def list_alias_names(self) -> set[str]:
+        headers = self.headers.items()
+        return {get_name_prefix(name) + alias for name, item in headers for alias in item.aliases}
 
     def set_manifest(self, manifest: Manifest) -> None:
         """Change the upload's ID, base or chunk size. It clears the chunk digests."""

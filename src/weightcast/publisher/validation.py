@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from itertools import islice
 
 import msgspec
@@ -30,13 +30,20 @@ def _format_type(dtype: str, shape: tuple[int, ...]) -> str:
     return f"{dtype}{list(shape)}"
 
 
-def check_schema(schema: Schema, head_schema: Schema, head_version: int) -> None:
-    """Raise SchemaChangeError, naming the tensors, unless the schemas are equal."""
+def check_schema(
+    schema: Schema, head_schema: Schema, head_version: int, alias_names: Container[str] = ()
+) -> None:
+    """Raise SchemaChangeError, naming the tensors, unless the schemas are equal.
+
+    A new name of a tied tensor is allowed: `state_dict` lists it, but `save_pretrained` omits it.
+    """
     if schema is head_schema or schema == head_schema:
         return
     differences = {
         "missing": [name for name in head_schema if name not in schema],
-        "unexpected": [name for name in schema if name not in head_schema],
+        "unexpected": [
+            name for name in schema if name not in head_schema and name not in alias_names
+        ],
         "changed": [
             f"{name} from {_format_type(*head_schema[name])} to {_format_type(*tensor_type)}"
             for name, tensor_type in schema.items()
@@ -48,6 +55,8 @@ def check_schema(schema: Schema, head_schema: Schema, head_version: int) -> None
         for kind, names in differences.items()
         if names
     )
+    if not summary:
+        return
     raise SchemaChangeError(
         f"the tensors differ from those of version {head_version} ({summary}). "
         "If that is intended, pass allow_schema_change=True or --allow-schema-change"
