@@ -113,7 +113,8 @@ async def test_every_form_of_true_record_is_verified(recorded, tmp_path):
         "resume_token": first_event["resume_token"],
         "token_ids": first_event["choices"][0]["token_ids"],
     }
-    resumed_request = recorded.records[2]["request"] | {"resume": resume}
+    # The first event may hold all 40 tokens, so the resumed request asks for more.
+    resumed_request = recorded.records[2]["request"] | {"resume": resume, "max_tokens": 50}
     records = [
         recorded.records[2],
         recorded.records[1],
@@ -172,7 +173,7 @@ async def test_false_claims_are_mismatches(recorded, tmp_path):
     token_ids = choice["token_ids"]
     resumed = change_response(first_token_index=1, choices=[choice | {"token_ids": token_ids[1:]}])
     resumed["request"]["resume"] = {"resume_token": "", "token_ids": [token_ids[0] ^ 1]}
-    mixed_events = recorded.streams[1]["response"][:1] + recorded.streams[2]["response"][1:]
+    mixed_events = recorded.streams[1]["response"][:1] + recorded.streams[2]["response"][-1:]
     digest = recorded.records[2]["response"]["weight_digest"]
     cases = [
         (change_response(weight_version=2, weight_digest=digest), "token_index=0"),
