@@ -126,14 +126,16 @@ def test_pins_end_at_max_pin_seconds(start_scenario: StartScenario):
 def test_paused_worker_emits_nothing_from_a_revoked_slot(start_scenario: StartScenario):
     harness = start_scenario(seed=10, agent_count=3)
     worker = harness.cluster.workers[0]
-    streams = [harness.start_request(worker, 300)]
+    streams = [harness.start_request(worker, 100_000)]
     harness.advance_fleet()
-    streams.append(harness.start_request(worker, 301))
+    streams.append(harness.start_request(worker, 100_001))
     with harness.injector.pause(worker):
         harness.recorder.publish_versions(6, is_dense=True)
         harness.advance_fleet(1, worker)
+    wait_until(lambda: any(future.done() for _, future in streams), "a request ended")
+    wait_until(lambda: harness.run_request(worker, 20).labels, "the worker ran more steps")
     for _, future in streams:
-        future.result()
+        future.cancel()
     assert "version_evicted" in {completion.error_code for completion, _ in streams}
     harness.assert_promises_kept()
 

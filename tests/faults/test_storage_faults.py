@@ -6,6 +6,8 @@ from tests.faults.harness import MIB, Harness, StartScenario
 from tests.faults.injector import DiskState
 from tests.faults.recorder import wait_until
 
+SQLITE_USER_VERSION_OFFSET = 60
+
 
 def fetch_every_version(harness: Harness, last_version: int) -> None:
     for version in range(1, last_version + 1):
@@ -115,5 +117,19 @@ def test_restart_on_full_disks(start_scenario: StartScenario):
         origin.restart()
         agent.restart()
         harness.advance_fleet(5, agent)
+    harness.wait_for_archives()
+    harness.assert_promises_kept()
+
+
+def test_origin_starts_with_a_corrupt_database_header(start_scenario: StartScenario):
+    harness = start_scenario(seed=28, agent_count=1)
+    origin = harness.cluster.origins[0]
+    with harness.injector.terminate(origin):
+        paths = list(origin.data_directory.glob("*.sqlite3"))
+        assert paths
+        for path in paths:
+            with path.open("r+b") as file:
+                file.seek(SQLITE_USER_VERSION_OFFSET)
+                file.write(b"\xff")
     harness.wait_for_archives()
     harness.assert_promises_kept()
