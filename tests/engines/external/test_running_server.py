@@ -155,6 +155,17 @@ async def test_b4_without_the_weight_check_the_mock_serves_stale_weights(
         await check_output(executor, 0)
 
 
+async def test_tied_output_head_on_a_server_that_repacks_it_is_refused(tmp_path, host):
+    weights = {name: data for name, data in create_weights(1).items() if name != "lm_head.weight"}
+    await install_version(host, 1, encode_files(weights))
+    await (server := MockServer("vllm", weights)).start()
+    try:
+        async with run_external_executor(tmp_path, server_type="vllm", url=server.url) as executor:
+            await wait_for_refusal(executor, "tie_word_embeddings=false")
+    finally:
+        await server.close()
+
+
 async def test_tensor_of_zeros_counts_as_loaded(host, open_executor):
     weights = create_weights(1) | {TENSOR_NAMES[2]: bytes(64)}
     async with open_executor() as executor:

@@ -16,6 +16,9 @@ ReplyT = TypeVar("ReplyT")
 
 MAX_EVENT_BYTES = 64 * MIB
 _MAX_ERROR_BYTES = 1000
+_TARGET_READS_PER_SECOND = 2000
+_MIN_READ_DELAY_SECONDS = 0.002
+_MAX_READ_DELAY_SECONDS = 0.25
 _STALE_CONNECTION_RETRY_COUNT = 3
 _KEEPALIVE_SECONDS = 2.0  # The servers close an idle connection after 5 s.
 
@@ -37,6 +40,7 @@ class ServerClient:
         self.timeout_seconds = timeout_seconds
         self._url = url.rstrip("/")
         self._socket_path = socket_path
+        self._stream_count = 0
         self._headers = {"Content-Type": "application/json"}
         if api_key:
             self._headers["Authorization"] = f"Bearer {api_key}"
@@ -74,15 +78,31 @@ class ServerClient:
                 await on_response()
                 await self._check_status(path, response)
                 partial_line = b""
-                while data := await response.content.readany():
-                    *lines, partial_line = (partial_line + data).split(b"\n")
-                    if len(partial_line) > MAX_EVENT_BYTES:
-                        raise ServerError(f"{path}: an event exceeds {MAX_EVENT_BYTES} bytes")
-                    yield [decoder.decode(line[6:]) for line in lines if line[:7] == b"data: {"]
+                self._stream_count += 1
+                try:
+                    while data := await response.content.readany():
+                        *lines, partial_line = (partial_line + data).split(b"\n")
+                        if len(partial_line) > MAX_EVENT_BYTES:
+                            raise ServerError(f"{path}: an event exceeds {MAX_EVENT_BYTES} bytes")
+                        yield [decoder.decode(x[6:]) for x in lines if x[:7] == b"data: {"]
+                        await self._defer_next_read(response)
+                finally:
+                    self._stream_count -= 1
 
     async def close(self) -> None:
         while self._sessions:
             await self._sessions.popitem()[1].close()
+
+    async def _defer_next_read(self, response: aiohttp.ClientResponse) -> None:
+        """Let events accumulate in the kernel, so that the cost follows reads and not tokens."""
+        delay_seconds = min(self._stream_count / _TARGET_READS_PER_SECOND, _MAX_READ_DELAY_SECONDS)
+        if delay_seconds < _MIN_READ_DELAY_SECONDS or response.connection is None:
+            return  # A response that has arrived completely has no connection.
+        if (transport := response.connection.transport) is not None:
+            transport.pause_reading()
+            await asyncio.sleep(delay_seconds)  # A cancellation closes the connection.
+            if not transport.is_closing():
+                transport.resume_reading()
 
     async def _call(
         self,

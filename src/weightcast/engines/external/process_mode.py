@@ -118,7 +118,7 @@ class _ProcessModel(ExternalModel):
         command = self._engine.command_template
         for placeholder, value in values.items():
             command = [argument.replace(placeholder, value) for argument in command]
-        # The key keeps other local users off the port. Both servers read it from these variables.
+        # llama.cpp and vLLM read the key, which keeps other local users from generating.
         api_key = secrets.token_hex(16)
         environment = {k: v for k, v in os.environ.items() if not k.startswith("WEIGHTCAST_")}
         environment |= {"LLAMA_API_KEY": api_key, "VLLM_API_KEY": api_key}

@@ -10,7 +10,7 @@ import re
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.model import ExternalModel, create_load_name
 from weightcast.engines.external.server_api import ReloadableServerApi
-from weightcast.engines.external.verification import ExpectedWeights
+from weightcast.engines.external.verification import ExpectedWeights, check_output_head
 from weightcast.engines.interface import Engine, Model
 from weightcast.engines.registry import ServerOptions
 from weightcast.errors import ConfigurationError, InvalidWeightsError, RequestRefusedError
@@ -105,6 +105,7 @@ class ReloadEngine(Engine):
         if self.options.checks_weights:
             await api.reset_weights()
             reset_checksums = await api.read_checksums()
+            check_output_head(reset_checksums)
             await api.reload_weights(pin.directory)
             checksums = await api.read_checksums()
             expected.check_overwritten(reset_checksums, checksums)

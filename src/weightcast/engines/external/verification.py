@@ -65,6 +65,16 @@ def _format_keys(keys: Iterable[str]) -> str:
     return f"{len(names)} tensors, such as {names[:_LISTED_NAME_COUNT]}"
 
 
+def check_output_head(checksums: Mapping[str, str]) -> None:
+    """vLLM's CPU build repacks a tied output head once, and keeps that copy across reloads."""
+    if _EMPTY_DIGEST in checksums.values() and not any("lm_head" in key for key in checksums):
+        raise ServerError(
+            "the server repacks weights and reports no lm_head, so a reload would keep its initial "
+            "output head: publish lm_head.weight with tie_word_embeddings=false and restart the "
+            "server on such a checkpoint, or use --server-command"
+        )
+
+
 class ExpectedWeights:
     """What a version's files imply about a server that has loaded them. Creating it blocks."""
 
