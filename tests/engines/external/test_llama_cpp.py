@@ -44,7 +44,7 @@ async def compute_reference(directory: Path, prompt: list[int], token_count: int
 
             return await wait_until_async(request_completion)
     finally:
-        process.kill()
+        process.terminate()
         await process.wait()
         Path(socket_path).unlink(missing_ok=True)
 
@@ -62,11 +62,17 @@ async def install_model(host, executor, version: int, directory: Path) -> None:
 def list_servers(tmp_path, monkeypatch):
     monkeypatch.setenv("TEST_MARKER", str(tmp_path))
 
+    seen_pids = set()
+
     def list_servers() -> list[int]:
         processes = find_marked_processes(f"TEST_MARKER={tmp_path}")
-        return [pid for pid, command in processes.items() if command[0] == LLAMA_SERVER]
+        pids = [pid for pid, command in processes.items() if command[0] == LLAMA_SERVER]
+        seen_pids.update(pids)
+        return pids
 
-    return list_servers
+    yield list_servers
+    for pid in seen_pids:  # The OpenMP runtime of a killed server leaves this file.
+        Path(f"/dev/shm/__KMP_REGISTERED_LIB_{pid}_{os.getuid()}").unlink(missing_ok=True)
 
 
 @pytest.fixture
