@@ -181,12 +181,11 @@ class ContentService:
             if head is None or (resident := self._residents.get_complete(head.update_id)) is None:
                 continue
             attempt = (head.version, self._needs_full_copy(head))
-            if attempt == last_attempt:
-                continue
+            is_copy_due = attempt[1] and attempt != last_attempt
             last_attempt = attempt
             try:
                 with resident.hold() as data:
-                    if attempt[1]:
+                    if is_copy_due:
                         await self._store_full_copy(head, resident)
                 if not self._receiver.uploads:
                     await self._residents.prepare_spare(data.manifest)

@@ -78,7 +78,7 @@ class ResidentVersions:
 
     async def prepare_spare(self, manifest: Manifest) -> None:
         """Fault in the memory of the next upload, which then fills about ten times faster."""
-        if not self._releases:
+        if not (self._releases or self._pool.has_free_files):
             await run_in_thread(self._executor, partial(self._prepare_files, manifest))
 
     def _acquire_files(self, manifest: Manifest) -> VersionData:

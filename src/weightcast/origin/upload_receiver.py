@@ -149,17 +149,21 @@ class UploadReceiver:
         resident = await self._residents.allocate(manifest)
         if resident is None:
             return
-        if self._store.is_writing(manifest.update_id):
-            self._residents.remove(resident)
-            raise NotReadyError(f"update_id={manifest.update_id} is being copied from a peer")
         upload = self.uploads[manifest.update_id] = Upload(resident, {connection})
         upload.task = asyncio.create_task(self._receive(upload))
         await asyncio.sleep(0)  # Starts the download before any agent asks for its chunks.
+        if upload.error is not None:
+            raise upload.error
         if not self._retention.get_version(manifest.update_id):
             self._staged = UploadStaged(manifest, get_version(self._log.head))
             self._notify_watchers(self._staged)
 
     async def _receive(self, upload: Upload) -> None:
+        # No suspension may separate this check from `create_writer`: a refill can start at any.
+        if self._store.is_writing(update_id := upload.resident.data.update_id):
+            upload.error = NotReadyError(f"{update_id=} is being copied from a peer")
+            self._residents.remove(upload.resident)
+            return
         with upload.resident.hold() as data:
             base = self._residents.get_complete(data.manifest.base_update_id)
             stores_deltas = base is not None and self._store.is_rebuildable(base.data.update_id)
