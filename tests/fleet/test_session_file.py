@@ -51,8 +51,8 @@ def test_damaged_record_or_file_is_dropped(tmp_path):
 
 
 def test_newer_format_is_refused(tmp_path):
-    sqlite3.connect(tmp_path / SESSION_FILE_NAME).execute(
-        "PRAGMA user_version = 2"
+    sqlite3.connect(tmp_path / SESSION_FILE_NAME).executescript(
+        "PRAGMA user_version = 2; PRAGMA application_id = 2"
     ).connection.close()
     with pytest.raises(ConfigurationError, match="format_version=2"):
         read_ages(tmp_path)

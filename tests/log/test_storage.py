@@ -52,7 +52,7 @@ def test_saved_state_is_loaded(tmp_path):
 def test_newer_format_is_refused_and_left_in_place(tmp_path):
     shutil.copy(FIXTURE_PATH, tmp_path / LOG_FILE_NAME)
     database = sqlite3.connect(tmp_path / LOG_FILE_NAME)
-    database.execute("PRAGMA user_version = 2")
+    database.executescript("PRAGMA user_version = 2; PRAGMA application_id = 2")
     database.close()
     with pytest.raises(ConfigurationError, match="format_version=2"):
         LogStorage(tmp_path)

@@ -9,8 +9,9 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from weightcast.errors import ConfigurationError, InsufficientSpaceError
+from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError
 from weightcast.fleet.messages import SessionRecord
+from weightcast.log.database import open_database
 from weightcast.runtime import get_boot_seconds
 
 logger = logging.getLogger(__name__)
@@ -18,11 +19,8 @@ logger = logging.getLogger(__name__)
 SESSION_FORMAT_VERSION = 1
 SESSION_FILE_NAME = "sessions.sqlite3"
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
-_SCHEMA = f"""
-BEGIN;
+_SCHEMA = """
 CREATE TABLE batches (sequence INTEGER PRIMARY KEY, body BLOB NOT NULL, checksum BLOB NOT NULL);
-PRAGMA user_version = {SESSION_FORMAT_VERSION};
-COMMIT;
 """
 
 
@@ -53,7 +51,7 @@ class SessionFile:
                 self._write_times.append((now_seconds, sequence))
                 if isinstance(body, bytes) and blake3(body).digest() == checksum:
                     records += self._update_ages(msgspec.msgpack.decode(body, type=_Batch))
-        except (sqlite3.Error, UnicodeDecodeError) as error:
+        except (sqlite3.Error, UnicodeDecodeError, ChecksumMismatchError) as error:
             logger.error("cannot read sessions: path=%s error=%r", self._path, str(error))
             self.close()
             if getattr(error, "sqlite_errorcode", None) != sqlite3.SQLITE_FULL:
@@ -84,22 +82,7 @@ class SessionFile:
 
     def _open_database(self) -> sqlite3.Connection:
         if self._database is None:
-            self._database = database = sqlite3.connect(self._path, check_same_thread=False)
-            try:
-                database.execute("PRAGMA locking_mode = EXCLUSIVE")
-                database.execute("PRAGMA journal_mode = WAL")
-                database.execute("PRAGMA synchronous = FULL")
-                (format_version,) = database.execute("PRAGMA user_version").fetchone()
-                if format_version == 0:
-                    database.executescript(_SCHEMA)
-                elif format_version != SESSION_FORMAT_VERSION:
-                    raise ConfigurationError(
-                        f"{self._path} has {format_version=}; "
-                        f"this release reads {SESSION_FORMAT_VERSION}"
-                    )
-            except BaseException:
-                self.close()
-                raise
+            self._database = open_database(self._path, SESSION_FORMAT_VERSION, _SCHEMA)
         return self._database
 
     def _update_ages(self, batch: _Batch) -> list[SessionRecord]:

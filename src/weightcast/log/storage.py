@@ -17,6 +17,7 @@ from weightcast.errors import (
     InsufficientSpaceError,
     WeightcastError,
 )
+from weightcast.log.database import open_database
 from weightcast.log.entry import LogEntry
 from weightcast.log.messages import AcceptorState
 
@@ -24,14 +25,11 @@ logger = logging.getLogger(__name__)
 
 LOG_FORMAT_VERSION = 1
 LOG_FILE_NAME = "log.sqlite3"
-_SCHEMA = f"""
-BEGIN;
+_SCHEMA = """
 CREATE TABLE acceptor (
     id INTEGER PRIMARY KEY CHECK (id = 0), body BLOB NOT NULL, checksum BLOB NOT NULL
 );
 CREATE TABLE entries (version INTEGER PRIMARY KEY, body BLOB NOT NULL, checksum BLOB NOT NULL);
-PRAGMA user_version = {LOG_FORMAT_VERSION};
-COMMIT;
 """
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 
@@ -88,20 +86,9 @@ class LogStorage:
         self._database.close()
 
     def _load_state(self) -> tuple[AcceptorState, list[LogEntry]]:
-        self._database = database = sqlite3.connect(self._path, check_same_thread=False)
         try:
-            database.execute("PRAGMA locking_mode = EXCLUSIVE")  # WAL without a mapped index.
-            database.execute("PRAGMA journal_mode = WAL")
-            database.execute("PRAGMA synchronous = FULL")
-            (format_version,) = database.execute("PRAGMA user_version").fetchone()
-            if format_version == 0:
-                database.executescript(_SCHEMA)
-                self._sync_parent_directory()
-            elif format_version != LOG_FORMAT_VERSION:
-                database.close()
-                raise ConfigurationError(
-                    f"{self._path} has {format_version=}; this release reads {LOG_FORMAT_VERSION}"
-                )
+            self._database = database = open_database(self._path, LOG_FORMAT_VERSION, _SCHEMA)
+            self._sync_parent_directory()
             row = database.execute("SELECT body, checksum FROM acceptor").fetchone()
             rows = database.execute("SELECT body, checksum FROM entries ORDER BY version")
             entries = [_decode_record(entry_row, LogEntry) for entry_row in rows]
@@ -129,7 +116,8 @@ class LogStorage:
                 os.close(descriptor)
 
     def _quarantine_files(self) -> None:
-        self._database.close()
+        if hasattr(self, "_database"):  # Unless the file failed to open.
+            self._database.close()
         for suffix in ("-wal", ""):
             with contextlib.suppress(FileNotFoundError):
                 os.replace(f"{self._path}{suffix}", f"{self._path}.corrupt{suffix}")

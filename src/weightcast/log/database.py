@@ -1,0 +1,32 @@
+"""Opens an origin's SQLite files: durable commits, and a format version that is stored twice."""
+
+import sqlite3
+from pathlib import Path
+
+from weightcast.errors import ChecksumMismatchError, ConfigurationError
+
+
+def open_database(path: Path, format_version: int, schema: str) -> sqlite3.Connection:
+    """Open or create `path`. Raises ChecksumMismatchError if the two stored versions disagree."""
+    database = sqlite3.connect(path, check_same_thread=False)
+    try:
+        database.execute("PRAGMA locking_mode = EXCLUSIVE")  # WAL without a mapped index.
+        database.execute("PRAGMA journal_mode = WAL")
+        database.execute("PRAGMA synchronous = FULL")
+        (stored_version,) = database.execute("PRAGMA user_version").fetchone()
+        (version_copy,) = database.execute("PRAGMA application_id").fetchone()
+        if stored_version == version_copy == 0:
+            database.executescript(
+                f"BEGIN; {schema} PRAGMA user_version = {format_version}; "
+                f"PRAGMA application_id = {format_version}; COMMIT;"
+            )
+        elif stored_version != format_version:
+            if stored_version != version_copy:
+                raise ChecksumMismatchError(f"the header has {stored_version=} and {version_copy=}")
+            raise ConfigurationError(
+                f"{path} has format_version={stored_version}; this release reads {format_version}"
+            )
+    except BaseException:
+        database.close()
+        raise
+    return database
