@@ -12,6 +12,8 @@ import pytest
 
 import weightcast
 from tests.support.cluster import find_marked_processes, list_cluster_directories, wait_until
+from weightcast.bench.synthetic_model import SyntheticModel
+from weightcast.bench.workload import ModelSpec, UpdateKind
 from weightcast.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.cluster.network import LoopbackNetwork
 from weightcast.config import KIB, MIB
@@ -69,11 +71,13 @@ def measure_pss_bytes(pids: list[int]) -> int:
 
 def test_idle_agent_and_worker_take_under_100_mib_besides_weights(start_cluster):
     cluster = start_cluster(origin_count=1, agent_count=1)
-    weights = np.zeros(MIB, np.uint16)
+    model = SyntheticModel(ModelSpec(size_bytes=128 * MIB))
     with weightcast.Publisher() as publisher:
-        for index in range(3):  # The deltas make the agent load the codec.
-            weights[index::100] += 1
-            publisher.publish({"weight": weights})
+        for kind in (UpdateKind.DENSE, UpdateKind.SPARSE, UpdateKind.DENSE):
+            model.apply_update(kind)
+            publisher.publish(model.get_tensors())
     wait_until(lambda: "activated version=3" in cluster.agents[0].read_log())
     cluster.wait_until_serving()
-    assert 0 < measure_pss_bytes([cluster.agents[0].pid, cluster.workers[0].pid]) < 100 * MIB
+    # The agent keeps compressed chunks for its peers until its links have been idle for a while.
+    pids = [cluster.agents[0].pid, cluster.workers[0].pid]
+    wait_until(lambda: 0 < measure_pss_bytes(pids) < 100 * MIB)

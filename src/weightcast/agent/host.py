@@ -171,6 +171,9 @@ class Host:
         resident = self._residents.get(version)
         return resident.entry if resident and resident.is_adopted else None
 
+    def get_worker_process_ids(self) -> list[int]:
+        return self._link.get_process_ids() if self._link else []
+
     def get_state(self) -> HostState:
         reports = self._get_reports()
         pin_counts: Counter[int] = Counter()

@@ -5,17 +5,19 @@ import logging
 from pathlib import Path
 
 from weightcast.agent.fleet_reporter import FleetReporter
+from weightcast.agent.health import report_health
 from weightcast.agent.host import Host
 from weightcast.agent.log_follower import LogFollower
 from weightcast.agent.metrics import report_metrics
 from weightcast.agent.updater import Updater
+from weightcast.agent.worker_delay import WorkerDelayMonitor
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.log.entry import LogEntry
 from weightcast.runtime import run_until_stopped
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
-from weightcast.transport.server import HttpResponse, Server
+from weightcast.transport.server import Server
 
 logger = logging.getLogger(__name__)
 
@@ -33,7 +35,7 @@ async def serve_agent(
     host = Host(data_directory, max_resident_versions, lambda data: node.withdraw(data.update_id))
     server = Server(config, listen_address, Router())
     node.attach(server)
-    server.http_routes["/health"] = lambda: HttpResponse(200, "text/plain", b"ok\n")
+    server.http_routes["/health"] = lambda: report_health(host)
     config.require_origins()
     try:
         async with server:
@@ -64,6 +66,7 @@ async def serve_agent(
                 await run_until_stopped(
                     stop,
                     node.run(),
+                    WorkerDelayMonitor(node, host.get_worker_process_ids).run(),
                     host.run(),
                     follower.run(),
                     reporter.run(),

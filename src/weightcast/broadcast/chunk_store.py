@@ -37,11 +37,12 @@ class ChunkStore:
         self._on_chunk = on_chunk
         self._is_verified = bytearray([is_complete]) * data.layout.chunk_count
         self._writers: dict[int, StoreUser] = {}
-        self._users: dict[object, StoreUser] = {}
+        self._reserved_indexes: set[int] = set()
+        self._users: dict[object, StoreUser | None] = {}  # None for one that never blocks.
         self._condition = threading.Condition()
 
     @contextlib.contextmanager
-    def use_files(self, user: StoreUser) -> Iterator[bool]:
+    def use_files(self, user: StoreUser | None) -> Iterator[bool]:
         """Yield whether the files may be used; if so they stay valid inside the block."""
         token = object()
         with self._condition:
@@ -68,7 +69,7 @@ class ChunkStore:
                     lambda: self._writers.get(index) is not writer, INTERRUPT_GRACE_SECONDS
                 ):
                     writer.interrupt()
-            is_claimed = not self._is_verified[index] and index not in self._writers
+            is_claimed = self._is_free(index)
             if is_claimed:
                 self._writers[index] = user
         try:
@@ -86,6 +87,23 @@ class ChunkStore:
             raise ChecksumMismatchError(f"chunk {index=} is a delta, but there is no base")
         decode_chunk(chunk, self.data, index, base)
         self.verify_chunk(index, chunk, digest)
+
+    def reserve_chunk(self, index: int, digest: bytes) -> bool:
+        """Set a missing chunk aside for `write_reserved_chunk`; return whether it was free."""
+        with self._condition:
+            if is_free := self._is_free(index):
+                self._reserved_indexes.add(index)
+                self.data.set_chunk_digest(index, digest)  # Relayed with the payload.
+            return is_free
+
+    def write_reserved_chunk(self, index: int, chunk: EncodedChunk) -> None:
+        try:
+            with self.use_files(None) as is_open:
+                if is_open:
+                    self.write_chunk(index, chunk, self.data.get_chunk_digest(index))
+        finally:
+            with self._condition:
+                self._reserved_indexes.remove(index)
 
     def verify_chunk(self, index: int, chunk: EncodedChunk, digest: bytes) -> None:
         """Check the content that the writer of a claimed chunk has put in the files."""
@@ -117,9 +135,9 @@ class ChunkStore:
                 self._is_verified[index] = False
         return indexes
 
-    def recheck_chunk(self, index: int, user: StoreUser) -> bool:
+    def recheck_chunk(self, index: int) -> bool:
         """Hash a verified chunk again. If it has changed, unverify it and return False."""
-        with self.use_files(user) as is_open:
+        with self.use_files(None) as is_open:
             if not is_open or not self._is_verified[index]:
                 return True
             if hash_chunk(self.data.get_chunk(index)) == self.data.get_chunk_digest(index):
@@ -143,7 +161,12 @@ class ChunkStore:
                 lambda: tokens.isdisjoint(self._users), INTERRUPT_GRACE_SECONDS
             ):
                 for token in tokens.intersection(self._users):
-                    self._users[token].interrupt()
+                    if (user := self._users[token]) is not None:
+                        user.interrupt()
+
+    def _is_free(self, index: int) -> bool:
+        is_busy = index in self._writers or index in self._reserved_indexes
+        return not is_busy and not self._is_verified[index]
 
     def _is_trusted(self, index: int, digest: bytes) -> bool:
         table = self.trusted_digests

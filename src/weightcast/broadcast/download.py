@@ -1,36 +1,50 @@
 """The receiving half of one version's transfer: drives a ChunkSchedule over the source links."""
 
 import asyncio
+import functools
 import logging
 import random
 import time
 from collections.abc import Callable, Collection
+from concurrent.futures import ThreadPoolExecutor
 
 from weightcast.broadcast.links import SourceLink
 from weightcast.broadcast.masks import pack_mask
 from weightcast.broadcast.messages import (
-    AcknowledgeChunks,
     CancelChunks,
     ReportBadChunk,
     RequestChunks,
+    SourceRank,
     StopChunks,
     WantChunks,
 )
-from weightcast.broadcast.pipes import Arrival
+from weightcast.broadcast.pacing import Pacer
+from weightcast.broadcast.pipes import Arrival, Outcome
 from weightcast.broadcast.schedule import ChunkSchedule
 from weightcast.broadcast.supply import Supply
+from weightcast.config import MIB
 from weightcast.errors import VersionUnavailableError
-from weightcast.format.manifest import MAX_CHUNK_COUNT
+from weightcast.format.parallel import get_thread_count
 
 logger = logging.getLogger(__name__)
 
 TICK_SECONDS = 0.02
+# Decoding a chunk takes the GIL a fixed number of times, so only large chunks feed many threads.
+CHUNK_SIZE_PER_DECODER = 2 * MIB
+
+_get_decoder_pool = functools.cache(lambda count: ThreadPoolExecutor(count, "decoder"))
 
 
 class Download:
     """Fetches a version's missing chunks: all of them at first, and later any that need repair."""
 
-    def __init__(self, supply: Supply, sources: Collection[SourceLink]) -> None:
+    def __init__(
+        self,
+        supply: Supply,
+        sources: Collection[SourceLink],
+        pacer: Pacer,
+        on_rejection: Callable[[], object],
+    ) -> None:
         """`sources` is a live view of the node's source links."""
         self.store = supply.store
         self.progress_seconds = time.monotonic()  # When the last new chunk arrived.
@@ -39,10 +53,13 @@ class Download:
         self._received_bytes = self._duplicate_count = 0
         self._supply = supply
         self._sources = sources
+        self._pacer = pacer
+        self._on_rejection = on_rejection
         self._update_id = self.store.data.update_id
         self._loop = asyncio.get_running_loop()
         self._schedule: ChunkSchedule[SourceLink] | None = None
         self._raw_required = 0  # Chunks that failed once, possibly because of the base.
+        self._decoding_count = 0
         self._is_planning_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
         self._finished = asyncio.Event()
@@ -50,7 +67,7 @@ class Download:
 
     @property
     def missing_count(self) -> int:
-        return self._schedule.missing.bit_count() if self._schedule else 0
+        return self._schedule.missing.bit_count() + self._decoding_count if self._schedule else 0
 
     async def wait_complete(self) -> None:
         """Return when every chunk is verified. The caller sets the timeout."""
@@ -66,7 +83,7 @@ class Download:
     def fetch_chunks(self, mask: int) -> None:
         if not mask or self.store.is_closed:
             return
-        self._supply.remove_chunks(mask)
+        self._supply.discard_chunks(mask)
         if self._schedule is None:
             self._schedule = ChunkSchedule(mask, time.monotonic(), random.Random())
             self._finished.clear()
@@ -92,9 +109,9 @@ class Download:
             self._schedule.remove_source(link)
             self._schedule_planning()
 
-    def handle_offer(self, link: SourceLink, mask: int, is_fallback: bool) -> None:
+    def handle_offer(self, link: SourceLink, mask: int, rank: SourceRank) -> None:
         if self._schedule is not None:
-            self._schedule.handle_offer(link, mask, is_fallback, time.monotonic())
+            self._schedule.handle_offer(link, mask, rank, time.monotonic())
             if mask & self._schedule.missing:
                 self._schedule_planning()
 
@@ -109,31 +126,28 @@ class Download:
             return
         bit = 1 << index
         self._received_bytes += arrival.payload_length
-        self._duplicate_count += arrival.chunk is None
+        is_verified = arrival.outcome is Outcome.VERIFIED and self.store.is_verified(index)
+        is_new = is_verified or arrival.outcome is Outcome.RESERVED
         if arrival.is_pushed:
-            link.connection.send(AcknowledgeChunks(self._update_id, pack_mask(bit)))
-        if arrival.is_failed:
-            self._raw_required |= bit
-            link.connection.send(ReportBadChunk(self._update_id, index))
-            self.handle_revocation(link, bit)
-        elif arrival.chunk is not None and self.store.is_verified(index):
-            self.progress_seconds = time.monotonic()
-            for other_link in schedule.handle_chunk(link, index, self.progress_seconds):
+            self._supply.acknowledge_push(link, index, is_new=is_new)
+        if is_new:
+            for other_link in schedule.handle_chunk(link, index, time.monotonic()):
                 other_link.connection.send(CancelChunks(self._update_id, pack_mask(bit)))
-            self._supply.add_chunk(index, arrival.chunk, is_fresh=link.is_publisher)
-            if schedule.missing:
-                self._schedule_planning()
+            self._supply.add_chunk(
+                index, arrival.chunk, is_fresh=link.is_publisher, is_verified=is_verified
+            )
+            if is_verified:
+                self._record_progress()
             else:
-                logger.info(
-                    "downloaded update_id=%s seconds=%.3f received_bytes=%d duplicate_count=%d",
-                    self._update_id,
-                    self.progress_seconds - self._start_seconds,
-                    self._received_bytes,
-                    self._duplicate_count,
-                )
-                self.stop()
-                if self.on_complete is not None:
-                    self.on_complete()
+                self._start_decoding(arrival)
+        elif arrival.outcome is Outcome.FAILED:
+            self._reject_chunk(index)
+            link.connection.send(ReportBadChunk(self._update_id, index))
+            schedule.handle_revocation(link, bit)
+        else:
+            self._duplicate_count += 1
+            schedule.handle_duplicate(link, index)
+        self._schedule_planning()
 
     def stop(self) -> None:
         if self._schedule is not None:
@@ -143,6 +157,48 @@ class Download:
                 self._timer.cancel()
             for link in self._sources:
                 link.connection.send(StopChunks(self._update_id))
+
+    def _start_decoding(self, arrival: Arrival) -> None:
+        useful_count = max(self.store.data.manifest.chunk_size // CHUNK_SIZE_PER_DECODER, 2)
+        pool = _get_decoder_pool(min(useful_count, get_thread_count()))
+        self._decoding_count += 1
+        self._loop.run_in_executor(
+            pool, self.store.write_reserved_chunk, arrival.chunk_index, arrival.chunk
+        ).add_done_callback(functools.partial(self._finish_decoding, arrival.chunk_index))
+
+    def _finish_decoding(self, index: int, result: asyncio.Future[None]) -> None:
+        self._decoding_count -= 1
+        error = result.exception()
+        if self._schedule is None:
+            return
+        if self.store.is_verified(index):
+            self._supply.update_verified(1 << index)
+            self._record_progress()
+        else:  # The delta arrived intact, so the fault is in a base, here or at the source.
+            logger.warning("rejected delta: update_id=%s error=%r", self._update_id, str(error))
+            self._reject_chunk(index)
+            self.fetch_chunks(1 << index)
+        self._schedule_planning()
+
+    def _reject_chunk(self, index: int) -> None:
+        self._raw_required |= 1 << index
+        self._on_rejection()
+
+    def _record_progress(self) -> None:
+        self.progress_seconds = time.monotonic()
+        self._pacer.record_chunk()
+        if self.missing_count:
+            return
+        logger.info(
+            "downloaded update_id=%s seconds=%.3f received_bytes=%d duplicate_count=%d",
+            self._update_id,
+            self.progress_seconds - self._start_seconds,
+            self._received_bytes,
+            self._duplicate_count,
+        )
+        self.stop()
+        if self.on_complete is not None:
+            self.on_complete()
 
     def _schedule_planning(self) -> None:
         """Plan once for all the events of one loop iteration."""
@@ -160,7 +216,14 @@ class Download:
         self._is_planning_scheduled = False
         if self._schedule is None:
             return
-        for link, mask in self._schedule.plan_requests(time.monotonic(), MAX_CHUNK_COUNT).items():
+        now_seconds = time.monotonic()
+        max_count = self._pacer.get_request_allowance(
+            age_seconds=now_seconds - self._start_seconds,
+            chunk_count=self.store.data.layout.chunk_count,
+            missing_count=self.missing_count,
+            outstanding_count=self._schedule.outstanding_count + self._decoding_count,
+        )
+        for link, mask in self._schedule.plan_requests(now_seconds, max_count).items():
             if raw_mask := mask & self._raw_required:
                 link.connection.send(RequestChunks(self._update_id, pack_mask(raw_mask), True))
             if mask != raw_mask:

@@ -9,7 +9,7 @@ from typing import Protocol
 
 from weightcast.broadcast.chunk_store import ChunkStore
 from weightcast.broadcast.links import ReceiverLink, SourceLink
-from weightcast.broadcast.messages import LinkPurpose, OpenLink
+from weightcast.broadcast.messages import LinkPurpose, OpenLink, SourceRank
 from weightcast.broadcast.pipes import Arrival, Pipe
 from weightcast.config import ClusterConfig
 from weightcast.errors import (
@@ -85,16 +85,17 @@ class LinkSet:
             if connection.role is not Role.PUBLISH:
                 raise AuthenticationError("an upload needs the publish token")
             pipe = self._add_source(connection, is_publisher=True)
-        elif self._kind is NodeKind.AGENT or connection.role is Role.PUBLISH:
-            pipe = self._add_receiver(connection, is_fallback=False, seed_group=None)
+        elif self._kind is NodeKind.AGENT:
+            pipe = self._add_receiver(connection, SourceRank.RELAY, None)
+        elif connection.role is Role.PUBLISH:  # Every other origin gets every fresh chunk.
+            pipe = self._add_receiver(connection, SourceRank.FALLBACK, f"origin {connection.peer}")
         elif message.purpose is LinkPurpose.PULL:
-            pipe = self._add_receiver(connection, is_fallback=True, seed_group=f"/{message.zone}")
+            pipe = self._add_receiver(connection, SourceRank.FALLBACK, f"zone {message.zone}")
         else:
-            links = self.receivers.values()
-            rescue_count = sum(link.is_fallback and link.seed_group is None for link in links)
+            rescue_count = sum(link.seed_group is None for link in self.receivers.values())
             if rescue_count >= MAX_RESCUE_LINK_COUNT:
                 raise LimitExceededError(f"{server.address} already has {rescue_count=} links")
-            pipe = self._add_receiver(connection, is_fallback=True, seed_group=None)
+            pipe = self._add_receiver(connection, SourceRank.FALLBACK, None)
         ticket, socket_future = server.issue_bulk_ticket()
 
         def start_pipe(_: object) -> None:
@@ -117,7 +118,7 @@ class LinkSet:
         # The sending end must exist first: the receiving end speaks as soon as it does.
         pipe: Pipe | None = None
         if purpose is LinkPurpose.UPLOAD:
-            pipe = self._add_receiver(connection, is_fallback=True, seed_group="origins")
+            pipe = self._add_receiver(connection, SourceRank.PUBLISHER, "origins")
         try:
             ticket = await connection.call(
                 OpenLink(purpose, self._zone), BulkTicket, timeout_seconds=DIAL_TIMEOUT_SECONDS
@@ -141,9 +142,9 @@ class LinkSet:
         return link.pipe
 
     def _add_receiver(
-        self, connection: Connection, *, is_fallback: bool, seed_group: str | None
+        self, connection: Connection, rank: SourceRank, seed_group: str | None
     ) -> Pipe:
-        link = ReceiverLink(connection, is_fallback=is_fallback, seed_group=seed_group)
+        link = ReceiverLink(connection, rank=rank, seed_group=seed_group)
         self.receivers[connection] = link
         connection.add_close_callback(
             lambda: self._listener.handle_receiver_closed(self.receivers.pop(connection))

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from weightcast.broadcast.chunk_store import ChunkStore
+from weightcast.broadcast.messages import SourceRank
 from weightcast.broadcast.pipes import Arrival, ReceivingPipe, SendingPipe
 from weightcast.transport.connection import Connection
 
@@ -33,16 +34,15 @@ class Interest:
 
     base_update_id: str | None
     pending: int = 0  # Requested chunks that this node does not have yet.
+    pending_raw: int = 0
 
 
 class ReceiverLink:
     """The sending end."""
 
-    def __init__(
-        self, connection: Connection, *, is_fallback: bool, seed_group: str | None
-    ) -> None:
+    def __init__(self, connection: Connection, *, rank: SourceRank, seed_group: str | None) -> None:
         self.connection = connection
-        self.is_fallback = is_fallback  # Whether the receiver should prefer its other sources.
+        self.rank = rank  # Of this node among the receiver's sources.
         self.seed_group = seed_group  # One receiver of each group is pushed each fresh chunk.
         self.interests: dict[str, Interest] = {}
         self.pipe = SendingPipe(connection.close)

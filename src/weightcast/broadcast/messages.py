@@ -1,6 +1,6 @@
 """Control messages of a link. Chunks travel on the link's bulk socket, from source to receiver."""
 
-from enum import StrEnum
+from enum import IntEnum, StrEnum
 
 import msgspec
 
@@ -11,6 +11,14 @@ class LinkPurpose(StrEnum):
     PULL = "pull"  # The dialer receives.
     RESCUE = "rescue"  # The dialer receives, from an origin that is not one of its sources.
     UPLOAD = "upload"  # The dialer is a publisher, and sends.
+
+
+class SourceRank(IntEnum):
+    """Past the first, a source is asked only in a stall, for chunks that no lower rank offers."""
+
+    RELAY = 0
+    FALLBACK = 1  # An origin, or a relay that would send raw chunks where deltas suffice.
+    PUBLISHER = 2
 
 
 class OpenLink(msgspec.Struct, frozen=True):
@@ -63,7 +71,7 @@ class OfferChunks(LinkMessage, frozen=True):
     """Source: I have verified these."""
 
     mask: PackedMask
-    is_fallback: bool  # Request them only when no other source can deliver.
+    rank: SourceRank
 
 
 class RevokeChunks(LinkMessage, frozen=True):

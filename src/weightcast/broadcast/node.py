@@ -12,6 +12,7 @@ from weightcast.broadcast.link_set import LinkSet, NodeKind
 from weightcast.broadcast.links import Interest, ReceiverLink, SourceLink
 from weightcast.broadcast.masks import unpack_mask
 from weightcast.broadcast.messages import LinkPurpose
+from weightcast.broadcast.pacing import Pacer
 from weightcast.broadcast.payload_cache import PayloadCache
 from weightcast.broadcast.pipes import Arrival
 from weightcast.broadcast.supply import Supply
@@ -41,6 +42,8 @@ class BroadcastNode:
     ) -> None:
         self.downloaded_bytes = 0
         self.rejected_chunk_count = 0
+        self.pacer = Pacer()
+        self.download_started = asyncio.Event()  # For whoever feeds the pacer, who clears it.
         self._address = address
         self._closed_link_bytes = 0
         self._cache = PayloadCache()
@@ -53,6 +56,10 @@ class BroadcastNode:
     def uploaded_bytes(self) -> int:
         links = list(self._links.receivers.values())
         return self._closed_link_bytes + sum(link.pipe.sent_bytes for link in links)
+
+    @property
+    def is_downloading(self) -> bool:
+        return any(download.missing_count for download in self._downloads.values())
 
     def attach(self, server: Server) -> None:
         server.router.add(messages.OpenLink, functools.partial(self._links.accept_link, server))
@@ -109,6 +116,7 @@ class BroadcastNode:
         store = ChunkStore(data, base, on_chunk, is_complete=False)
         download = self._register(Supply(store, self._cache, base.update_id if base else None))
         download.fetch_chunks((1 << data.layout.chunk_count) - 1)
+        self.download_started.set()
         return download
 
     async def withdraw(self, update_id: str) -> None:
@@ -133,7 +141,6 @@ class BroadcastNode:
 
     def handle_arrival(self, link: SourceLink, arrival: Arrival) -> None:
         self.downloaded_bytes += arrival.payload_length
-        self.rejected_chunk_count += arrival.is_failed
         if not arrival.store.is_closed:
             self._downloads[arrival.store.data.update_id].handle_arrival(link, arrival)
 
@@ -150,11 +157,15 @@ class BroadcastNode:
         for supply in self._supplies.values():
             supply.remove_receiver(link)
 
+    def _count_rejection(self) -> None:
+        self.rejected_chunk_count += 1
+
     def _register(self, supply: Supply) -> Download:
         update_id = supply.store.data.update_id
         assert update_id not in self._supplies, f"{update_id=} is already being served"
         self._supplies[update_id] = supply
-        download = self._downloads[update_id] = Download(supply, self._links.sources.values())
+        download = Download(supply, self._links.sources.values(), self.pacer, self._count_rejection)
+        self._downloads[update_id] = download
         for link in self._links.receivers.values():
             if (interest := link.interests.get(update_id)) is not None:
                 supply.add_receiver(link, interest)
@@ -203,16 +214,19 @@ class BroadcastNode:
         if (interest := link.interests.get(message.update_id)) is None:
             return
         mask = unpack_mask(message.mask)
-        if supply is None:
-            interest.pending |= mask
+        if message.is_raw_required:
+            interest.pending_raw |= mask
         else:
-            supply.handle_request(link, mask, is_raw_required=message.is_raw_required)
+            interest.pending |= mask
+        if supply is not None:
+            supply.send_pending(link, interest)
 
     def _handle_cancel(self, connection: Connection, message: messages.CancelChunks) -> None:
         link, supply = self._get_receiver(connection, message)
         mask = unpack_mask(message.mask)
         if (interest := link.interests.get(message.update_id)) is not None:
             interest.pending &= ~mask
+            interest.pending_raw &= ~mask
         if supply is not None:
             link.pipe.cancel_chunks(supply.store, mask)
 
@@ -232,20 +246,19 @@ class BroadcastNode:
         if supply is None or index < 0 or not supply.available >> index & 1:
             return
         download = self._downloads[update_id]
-        if await asyncio.to_thread(supply.store.recheck_chunk, index, link.pipe):
+        if await asyncio.to_thread(supply.store.recheck_chunk, index):
             await asyncio.sleep(REOFFER_DELAY_SECONDS)
             supply.reoffer_chunk(link, index)
         else:
             logger.error(
                 "repairing a corrupt stored chunk: update_id=%s index=%d", update_id, index
             )
-            self._cache.remove_chunk(update_id, index)
             download.fetch_chunks(1 << index)
 
     def _handle_offer(self, connection: Connection, message: messages.OfferChunks) -> None:
         link, download = self._get_source(connection, message)
         if download is not None:
-            download.handle_offer(link, unpack_mask(message.mask), message.is_fallback)
+            download.handle_offer(link, unpack_mask(message.mask), message.rank)
 
     def _handle_revocation(self, connection: Connection, message: messages.RevokeChunks) -> None:
         link, download = self._get_source(connection, message)

@@ -11,7 +11,10 @@ import threading
 import zlib
 from abc import ABC, abstractmethod
 from collections.abc import Callable
+from enum import Enum, auto
 from typing import NamedTuple
+
+from blake3 import blake3
 
 from weightcast.broadcast.chunk_store import ChunkStore
 from weightcast.errors import ChecksumMismatchError, ProtocolError, WeightcastError
@@ -21,10 +24,21 @@ from weightcast.transport.bulk import interrupt_socket, receive_exactly
 
 logger = logging.getLogger(__name__)
 
-# Update ID, chunk index, payload length, encoding, whether pushed, content digest; then a CRC-32.
-_HEADER = struct.Struct("<16sIIB?32s")
+# Update ID, chunk index, payload length, encoding, whether pushed, the content's digest, and a
+# small delta's own digest; then a CRC-32.
+_HEADER = struct.Struct("<16sIIB?32s32s")
 _CHECKSUM_SIZE = 4
 _ENCODINGS = list(Encoding)
+# A delta this much smaller than its content is relayed first and decoded afterwards.
+SMALL_DELTA_RATIO = 8
+THREAD_NICENESS = 10
+
+
+class Outcome(Enum):
+    VERIFIED = auto()
+    RESERVED = auto()  # The payload is intact; the content is yet to be decoded and verified.
+    DUPLICATE = auto()
+    FAILED = auto()
 
 
 class Arrival(NamedTuple):
@@ -32,12 +46,24 @@ class Arrival(NamedTuple):
     chunk_index: int
     is_pushed: bool
     payload_length: int
-    chunk: EncodedChunk | None  # None for a duplicate or a failure.
-    is_failed: bool = False
+    outcome: Outcome
+    chunk: EncodedChunk  # The payload is empty if it went straight into the files.
+
+
+def lower_thread_priority() -> None:
+    """Keep the calling thread from preempting workers and the event loop when it wakes."""
+    with contextlib.suppress(OSError):  # A sandbox may forbid it.
+        os.nice(THREAD_NICENESS)  # On Linux, both calls affect this thread only.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
 def _compute_checksum(header: bytes | memoryview) -> bytes:
     return zlib.crc32(header).to_bytes(_CHECKSUM_SIZE, "little")
+
+
+def _is_small_delta(store: ChunkStore, index: int, chunk: EncodedChunk) -> bool:
+    max_length = store.data.layout.locate_chunk(index).length // SMALL_DELTA_RATIO
+    return chunk.encoding is Encoding.DELTA and len(chunk.payload) <= max_length
 
 
 class Pipe(ABC):
@@ -69,6 +95,7 @@ class Pipe(ABC):
 
     def _run(self, open_socket: Callable[[], socket.socket]) -> None:
         try:
+            lower_thread_priority()
             bulk_socket = open_socket()
             with self._lock:
                 self._socket = bulk_socket
@@ -134,7 +161,9 @@ class SendingPipe(Pipe):
         self, bulk_socket: socket.socket, store: ChunkStore, index: int, queued: _QueuedChunk
     ) -> None:
         data = store.data
-        encoding, payload = queued.chunk or EncodedChunk(Encoding.RAW, data.get_chunk(index))
+        encoding, payload = chunk = queued.chunk or EncodedChunk(
+            Encoding.RAW, data.get_chunk(index)
+        )
         header = _HEADER.pack(
             bytes.fromhex(data.update_id),
             index,
@@ -142,6 +171,7 @@ class SendingPipe(Pipe):
             encoding,
             queued.is_pushed,
             data.get_chunk_digest(index),
+            blake3(payload).digest() if _is_small_delta(store, index, chunk) else b"",
         )
         header += _compute_checksum(header)
         if type(bulk_socket) is not socket.socket:  # TLS
@@ -180,7 +210,9 @@ class ReceivingPipe(Pipe):
             self._receive_chunk(bulk_socket, header)
 
     def _receive_chunk(self, bulk_socket: socket.socket, header: memoryview) -> None:
-        update_id, index, length, encoding_value, is_pushed, digest = _HEADER.unpack_from(header)
+        update_id, index, length, encoding_value, is_pushed, digest, payload_digest = (
+            _HEADER.unpack_from(header)
+        )
         if _compute_checksum(header[: _HEADER.size]) != header[_HEADER.size :]:
             raise ProtocolError("a chunk header failed its checksum")
         if length > MAX_CHUNK_SIZE or encoding_value >= len(_ENCODINGS):
@@ -189,39 +221,56 @@ class ReceivingPipe(Pipe):
         if store is None or index >= store.data.layout.chunk_count:
             receive_exactly(bulk_socket, memoryview(bytearray(length)))
             return
+        chunk = EncodedChunk(_ENCODINGS[encoding_value], b"")
         try:
-            encoding = _ENCODINGS[encoding_value]
-            chunk = self._store_payload(bulk_socket, store, index, length, encoding, digest)
-            arrival = Arrival(store, index, is_pushed, length, chunk)
+            is_raw = chunk.encoding is Encoding.RAW
+            if is_raw and self._receive_in_place(bulk_socket, store, index, length, digest):
+                outcome = Outcome.VERIFIED
+            else:
+                payload = memoryview(bytearray(length))
+                receive_exactly(bulk_socket, payload)
+                chunk = EncodedChunk(chunk.encoding, payload)
+                outcome = self._store_payload(store, index, chunk, digest, payload_digest)
         except ChecksumMismatchError as error:
             logger.warning("rejected chunk: update_id=%s error=%r", update_id.hex(), str(error))
-            arrival = Arrival(store, index, is_pushed, length, None, is_failed=True)
+            outcome = Outcome.FAILED
+        arrival = Arrival(store, index, is_pushed, length, outcome, chunk)
         self._call_on_loop(self._on_arrival, arrival)
+
+    def _receive_in_place(
+        self, bulk_socket: socket.socket, store: ChunkStore, index: int, length: int, digest: bytes
+    ) -> bool:
+        """Read raw content straight into the files, unless the chunk is not free."""
+        with (
+            store.use_files(self) as is_open,
+            store.claim_chunk(index, self, may_preempt=False) as is_claimed,
+        ):
+            if not (is_open and is_claimed) or length != len(
+                content := store.data.get_chunk(index)
+            ):
+                return False
+            receive_exactly(bulk_socket, content)
+            store.verify_chunk(index, EncodedChunk(Encoding.RAW, content), digest)
+            return True
 
     def _store_payload(
         self,
-        bulk_socket: socket.socket,
         store: ChunkStore,
         index: int,
-        length: int,
-        encoding: Encoding,
+        chunk: EncodedChunk,
         digest: bytes,
-    ) -> EncodedChunk | None:
-        with store.use_files(self) as is_open:
-            content_length = store.data.layout.locate_chunk(index).length
-            if is_open and encoding is Encoding.RAW and length == content_length:
-                with store.claim_chunk(index, self, may_preempt=False) as is_claimed:
-                    if is_claimed:  # Straight from the socket into the slot.
-                        content = store.data.get_chunk(index)
-                        receive_exactly(bulk_socket, content)
-                        store.verify_chunk(index, EncodedChunk(encoding, content), digest)
-                        return EncodedChunk(encoding, b"")
-            payload = memoryview(bytearray(length))
-            receive_exactly(bulk_socket, payload)
-            if is_open:
-                with store.claim_chunk(index, self, may_preempt=True) as is_claimed:
-                    if is_claimed:
-                        chunk = EncodedChunk(encoding, payload)
-                        store.write_chunk(index, chunk, digest)
-                        return chunk
-        return None
+        payload_digest: bytes,
+    ) -> Outcome:
+        if _is_small_delta(store, index, chunk):
+            if blake3(chunk.payload).digest() != payload_digest:
+                raise ChecksumMismatchError(f"the delta of chunk {index=} differs from its digest")
+            if store.reserve_chunk(index, digest):
+                return Outcome.RESERVED
+        with (
+            store.use_files(self) as is_open,
+            store.claim_chunk(index, self, may_preempt=is_open) as is_claimed,
+        ):
+            if not (is_open and is_claimed):
+                return Outcome.DUPLICATE
+            store.write_chunk(index, chunk, digest)
+            return Outcome.VERIFIED

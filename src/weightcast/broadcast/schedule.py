@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from weightcast.broadcast.masks import get_lowest_index
+from weightcast.broadcast.messages import SourceRank
 
 SourceT = TypeVar("SourceT", bound=Hashable)
 
@@ -19,14 +20,16 @@ MAX_WINDOW = 32
 # so the limit is short only when nothing else is left to request.
 OVERDUE_LIMIT = (0.5, 8.0)
 FINAL_OVERDUE_LIMIT = (0.04, 2.5)
+LOST_LIMIT = (5.0, 20.0)  # Then even the same source may be asked again.
 FALLBACK_IDLE_LIMIT = (0.15, 3.0)
+SLOW_LATENCY_MULTIPLE = 2.0  # A source this much slower than the mean gets a smaller window.
 INITIAL_LATENCY_SECONDS = 0.05
 
 
 @dataclass(slots=True)
 class _Source:
     offered: int = 0
-    is_fallback: bool = False
+    rank: SourceRank = SourceRank.RELAY
     request_times: dict[int, float] = field(default_factory=dict)  # Oldest first.
     overdue: int = 0  # Requests that other sources may duplicate.
     window: float = MIN_WINDOW
@@ -42,12 +45,16 @@ class ChunkSchedule(Generic[SourceT]):
         self._latency_seconds = INITIAL_LATENCY_SECONDS
         self._activity_seconds = now_seconds  # Of the last push, or chunk from a regular source.
 
-    def handle_offer(self, key: SourceT, mask: int, is_fallback: bool, now_seconds: float) -> None:
+    @property
+    def outstanding_count(self) -> int:
+        return self._requested.bit_count()
+
+    def handle_offer(self, key: SourceT, mask: int, rank: SourceRank, now_seconds: float) -> None:
         source = self._sources.get(key) or self._sources.setdefault(key, _Source())
-        if is_fallback and not source.offered:
+        if rank is not SourceRank.RELAY and not source.offered:
             self._activity_seconds = now_seconds
         source.offered |= mask
-        source.is_fallback = is_fallback
+        source.rank = rank
 
     def handle_revocation(self, key: SourceT, mask: int) -> None:
         """Forget the offers and requests in `mask`, after a revocation or a failed chunk."""
@@ -70,7 +77,7 @@ class ChunkSchedule(Generic[SourceT]):
         else:
             self._record_latency(source, now_seconds - source.request_times[index])
             self._finish_request(source, index)
-            if not source.is_fallback:
+            if source.rank is SourceRank.RELAY:
                 self._activity_seconds = now_seconds
         duplicates = [key for key, other in self._sources.items() if index in other.request_times]
         for duplicate in duplicates:
@@ -78,37 +85,46 @@ class ChunkSchedule(Generic[SourceT]):
             self._sources[duplicate].window = 1
         return duplicates
 
+    def handle_duplicate(self, key: SourceT, index: int) -> None:
+        if (source := self._sources.get(key)) is not None and index in source.request_times:
+            self._finish_request(source, index)
+
     def handle_tick(self, now_seconds: float) -> None:
         """Let other sources duplicate the requests that have taken too long."""
         is_final = not self.missing & ~self._requested or self._is_idle(now_seconds)
         limit_seconds = self._scale_limit(FINAL_OVERDUE_LIMIT if is_final else OVERDUE_LIMIT)
         for source in self._sources.values():
-            for index, request_seconds in source.request_times.items():
+            for index, request_seconds in list(source.request_times.items()):
                 if now_seconds - request_seconds < limit_seconds:
                     break
-                if not source.overdue >> index & 1:
+                if now_seconds - request_seconds > self._scale_limit(LOST_LIMIT):
+                    self._finish_request(source, index)
+                elif not source.overdue >> index & 1:
                     source.overdue |= 1 << index
                     self._requested &= ~(1 << index)
 
     def plan_requests(self, now_seconds: float, max_count: int) -> dict[SourceT, int]:
         """Return the mask to request from each source, at most `max_count` chunks in all."""
+        if max_count <= 0:
+            self._activity_seconds = now_seconds  # A paced download is not a stalled one.
+            return {}
         needed = self.missing & ~self._requested
-        offered = offered_twice = 0
+        offered, offered_twice = [0] * len(SourceRank), 0
         candidates = []
         for key, source in self._sources.items():
             if source.overdue:
                 continue
-            if not source.is_fallback:
-                offered_twice |= offered & source.offered
-                offered |= source.offered
+            offered_twice |= offered[source.rank] & source.offered
+            offered[source.rank] |= source.offered
             if len(source.request_times) + 1 <= source.window and source.offered & needed:
                 candidates.append((key, source))
-        fallback_needed = ~offered if self._is_idle(now_seconds) else 0
+        fallback_mask = ~offered[SourceRank.RELAY] if self._is_idle(now_seconds) else 0
+        rank_masks = (-1, fallback_mask, fallback_mask & ~offered[SourceRank.FALLBACK])
         self._generator.shuffle(candidates)
         requests: dict[SourceT, int] = {}
         # Sources take turns, so that a few chunks spread over many sources.
         for key, source in candidates:
-            useful = source.offered & needed & (fallback_needed if source.is_fallback else -1)
+            useful = source.offered & needed & rank_masks[source.rank]
             if not useful:
                 continue
             if max_count <= 0:
@@ -133,7 +149,9 @@ class ChunkSchedule(Generic[SourceT]):
         self._latency_seconds += (latency_seconds - self._latency_seconds) / 8
         source.min_latency_seconds = min(source.min_latency_seconds, latency_seconds)
         queued_count = source.window * (1 - source.min_latency_seconds / max(latency_seconds, 1e-9))
-        if queued_count > 1:
+        if latency_seconds > SLOW_LATENCY_MULTIPLE * self._latency_seconds:
+            source.window = max(source.window / 2, 1)
+        elif queued_count > 1:
             source.window = max(source.window - 0.5, MIN_WINDOW)
         elif len(source.request_times) + 1 > source.window:
             source.window = min(source.window + 0.5, MAX_WINDOW)

@@ -10,7 +10,7 @@ from typing import Generic, TypeVar
 
 ReceiverT = TypeVar("ReceiverT", bound=Hashable)
 
-GROUP_WINDOW = 24  # Unacknowledged chunks, divided among the receivers.
+GROUP_WINDOW = 48  # Unacknowledged chunks, divided among the receivers.
 MIN_RECEIVER_WINDOW = 2
 MIN_STALL_SECONDS = 0.3
 STALL_LATENCY_MULTIPLE = 6

@@ -25,7 +25,7 @@ from weightcast.format.version_data import VersionData
 
 # A relay adds one chunk's transfer time per hop, so a dense update needs many small chunks. A
 # sparse one needs large chunks, because each costs a fixed number of interpreter steps.
-DENSE_CHUNK_COUNT = 1024
+DENSE_CHUNK_COUNT = 512
 SPARSE_CHUNK_COUNT = 64
 SPARSE_CHUNK_SIZE = 4 * MIB
 MAX_SPARSE_UPDATE_FRACTION = 0.2

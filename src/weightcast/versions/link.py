@@ -65,6 +65,13 @@ class LinkServer:
         self._listener.listen(socket.SOMAXCONN)
         self._loop.add_reader(self._listener, self._accept_worker)
 
+    def get_process_ids(self) -> list[int]:
+        """Return the workers' process IDs; 0 stands for one in another PID namespace."""
+        return [
+            connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)  # The first field.
+            for connection in self.reports
+        ]
+
     def notify_workers(self) -> None:
         for connection in self.reports:
             # A full buffer already holds a notice, and a closed socket is about to be removed.

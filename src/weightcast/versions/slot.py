@@ -8,6 +8,7 @@ import mmap
 import os
 import shutil
 import threading
+import time
 import uuid
 from pathlib import Path
 
@@ -23,6 +24,7 @@ from weightcast.versions import layout
 from weightcast.versions.layout import RecordHeader, SlotState
 
 _RESERVED_RECORD_BYTES = 128 * KIB  # So that a commit succeeds on a full file system.
+_PREFAULT_CPU_SHARE = 0.1  # Of the host, whose workers are generating meanwhile.
 _PREFAULT_RANGE_BYTES = 4 * MIB
 _MADV_POPULATE_WRITE = 23
 
@@ -106,13 +108,15 @@ class Slot:
 
     def prefault(self, stop: threading.Event) -> None:
         """Populate the page tables, so that a download writes at memory speed."""
+        busy_share = min(_PREFAULT_CPU_SHARE * len(os.sched_getaffinity(0)), 1.0)
         with self._lock:
             for file in self._files.values():
                 for offset in range(0, file.size, _PREFAULT_RANGE_BYTES):
-                    if stop.is_set():
-                        return
+                    start_seconds = time.thread_time()
                     view = file.view[offset : offset + _PREFAULT_RANGE_BYTES]
                     _advise_range(view, _MADV_POPULATE_WRITE)
+                    if stop.wait((time.thread_time() - start_seconds) * (1 / busy_share - 1)):
+                        return
 
     def commit(self, entry: LogEntry) -> None:
         """Make the content pinnable as `entry.version`."""

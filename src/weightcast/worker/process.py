@@ -23,6 +23,7 @@ from weightcast.runtime import run_until_stopped
 from weightcast.transport.metrics import Metric
 from weightcast.worker.executor import Executor
 from weightcast.worker.link_server import LinkServer
+from weightcast.worker.scheduling import request_short_time_slice
 from weightcast.worker.statistics import WorkerStatistics
 
 logger = logging.getLogger(__name__)
@@ -40,6 +41,7 @@ async def serve_worker(
     drain_timeout_seconds: float,
     stop: asyncio.Event,
 ) -> None:
+    request_short_time_slice()
     statistics = WorkerStatistics(executor)
     link_server = LinkServer(config, executor)
     routes = _WorkerRoutes(config, executor, statistics)

@@ -1,0 +1,97 @@
+"""Measures the inference time that a transfer costs this host's workers, and feeds the pacer.
+
+The agent's own CPU time misses the kernel's network work, so the measure is the time that worker
+threads spend waiting for a core, which Linux reports in /proc/PID/task/TID/schedstat.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+from weightcast.broadcast.node import BroadcastNode
+from weightcast.runtime import wait_for_event
+
+TRANSFER_SAMPLE_SECONDS = 0.025
+IDLE_SAMPLE_SECONDS = 1.0
+# The network stack and tunnels can cost a few times the agent's own CPU time. Any loss beyond that
+# has another cause, which pacing would not cure.
+MAX_LOSS_PER_CPU_SECOND = 3.0
+MAX_THREAD_COUNT = 8  # The busiest threads stand for the rest.
+MIN_BUSY_SHARE = 0.03  # Less than this is housekeeping, not inference.
+
+
+class _ThreadTimes(NamedTuple):
+    run_seconds: float
+    wait_seconds: float
+
+
+def _read_thread_times(paths: Iterable[Path]) -> dict[Path, _ThreadTimes]:
+    times = {}
+    for path in paths:
+        with contextlib.suppress(OSError):  # The thread has ended.
+            run_nanoseconds, wait_nanoseconds, _ = map(int, path.read_bytes().split())
+            times[path] = _ThreadTimes(run_nanoseconds / 1e9, wait_nanoseconds / 1e9)
+    return times
+
+
+def _subtract_times(
+    current: dict[Path, _ThreadTimes], previous: dict[Path, _ThreadTimes]
+) -> dict[Path, _ThreadTimes]:
+    return {
+        path: _ThreadTimes(run - previous[path].run_seconds, wait - previous[path].wait_seconds)
+        for path, (run, wait) in current.items()
+        if path in previous
+    }
+
+
+class WorkerDelayMonitor:
+    def __init__(self, node: BroadcastNode, get_process_ids: Callable[[], Iterable[int]]) -> None:
+        self._node = node
+        self._get_process_ids = get_process_ids
+        self._busy_paths: list[Path] = []
+        self._usual_wait_share = 0.0  # Of the busy time, between transfers.
+
+    async def run(self) -> None:
+        while True:
+            await self._measure_baseline()
+            if self._node.download_started.is_set():
+                await self._measure_transfer()
+
+    async def _measure_baseline(self) -> None:
+        paths = [
+            path
+            for process_id in self._get_process_ids()
+            for path in Path(f"/proc/{process_id}/task").glob("*/schedstat")
+        ]
+        start_seconds, start_times = time.monotonic(), _read_thread_times(paths)
+        await wait_for_event(self._node.download_started, IDLE_SAMPLE_SECONDS)
+        elapsed_seconds = time.monotonic() - start_seconds
+        self._node.pacer.record_sample(elapsed_seconds, 0.0)
+        if elapsed_seconds < IDLE_SAMPLE_SECONDS / 2:
+            return
+        times = _subtract_times(_read_thread_times(paths), start_times)
+        busy_paths = [path for path in times if sum(times[path]) > MIN_BUSY_SHARE * elapsed_seconds]
+        self._busy_paths = sorted(busy_paths, key=lambda path: -sum(times[path]))[:MAX_THREAD_COUNT]
+        if busy_seconds := sum(sum(times[path]) for path in self._busy_paths):
+            wait_seconds = sum(times[path].wait_seconds for path in self._busy_paths)
+            self._usual_wait_share = min(wait_seconds / busy_seconds, 0.99)
+
+    async def _measure_transfer(self) -> None:
+        previous_seconds, previous_times = time.monotonic(), _read_thread_times(self._busy_paths)
+        while self._node.is_downloading:
+            start_cpu_seconds = time.process_time()
+            await asyncio.sleep(TRANSFER_SAMPLE_SECONDS)
+            now_seconds, times = time.monotonic(), _read_thread_times(self._busy_paths)
+            changes = _subtract_times(times, previous_times).values()
+            usual_share = self._usual_wait_share
+            added_wait_seconds = sum(wait - usual_share * (run + wait) for run, wait in changes)
+            loss_seconds = added_wait_seconds / (1 - usual_share) / max(len(changes), 1)
+            max_seconds = MAX_LOSS_PER_CPU_SECOND * (time.process_time() - start_cpu_seconds)
+            self._node.pacer.record_sample(
+                now_seconds - previous_seconds, min(loss_seconds, max_seconds)
+            )
+            previous_seconds, previous_times = now_seconds, times
+        self._node.download_started.clear()
