@@ -28,7 +28,7 @@ def restart_servers(cluster):
         for process in processes:
             assert process.terminate() == 0, process.name
         for process in processes:
-            process.environment.pop("PYTHONPATH", None)
+            process.environment["PYTHONPATH"] = os.environ.get("PYTHONPATH", "")
             process.restart(erase_data=erase_data)
         wait_until(lambda: all(is_healthy(cluster, process) for process in processes))
 

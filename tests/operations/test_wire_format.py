@@ -1,0 +1,33 @@
+"""A changed message must come with a new protocol version, or a rolling upgrade stalls."""
+
+import hashlib
+import importlib
+from pathlib import Path
+
+import msgspec
+
+import weightcast
+from weightcast.broadcast.pipes import _HEADER
+from weightcast.transport.handshake import PROTOCOL_VERSION
+
+FINGERPRINTS = {1: "7063fdd77592bbeb"}  # By protocol version.
+OTHER_MODULES = ("format.manifest", "log.entry", "versions.state", "transport.bulk")
+
+
+def describe_messages():
+    paths = Path(weightcast.__file__).parent.glob("*/messages.py")
+    for name in (*OTHER_MODULES, *(f"{path.parent.name}.messages" for path in paths)):
+        module = importlib.import_module(f"weightcast.{name}")
+        for value in vars(module).values():
+            if isinstance(value, msgspec.StructMeta) and value.__module__ == module.__name__:
+                fields = [(field.name, str(field.type)) for field in msgspec.structs.fields(value)]
+                yield f"{value.__name__} {value.__struct_config__.array_like} {fields}"
+
+
+def test_the_messages_are_those_of_the_protocol_version():
+    description = "\n".join([_HEADER.format, *sorted(describe_messages())])
+    fingerprint = hashlib.sha256(description.encode()).hexdigest()[:16]
+    assert fingerprint == FINGERPRINTS.get(PROTOCOL_VERSION), (
+        "the wire format changed: unless the last release can still exchange every message with "
+        f"this one, raise handshake.PROTOCOL_VERSION. Then record {fingerprint=} in FINGERPRINTS"
+    )
