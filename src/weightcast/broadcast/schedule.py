@@ -24,6 +24,7 @@ LOST_LIMIT = (5.0, 20.0)  # Then even the same source may be asked again.
 FALLBACK_IDLE_LIMIT = (0.15, 3.0)
 SLOW_LATENCY_MULTIPLE = 2.0  # A source this much slower than the mean gets a smaller window.
 INITIAL_LATENCY_SECONDS = 0.05
+FALLBACK_HANG_SECONDS = 1.0  # Then a request to an origin no longer counts against the window.
 
 
 @dataclass(slots=True)
@@ -43,6 +44,10 @@ class ChunkSchedule(Generic[SourceT]):
         self._sources: dict[SourceT, _Source] = {}
         self._generator = generator
         self._latency_seconds = INITIAL_LATENCY_SECONDS
+        # Origins may be behind a much slower link than the relays, so requests to them start with
+        # one, and return to one whenever a push shows that seeding goes on.
+        self._fallback_window = 1
+        self._fallback_latency_seconds = 0.0
         self._activity_seconds = now_seconds  # Of the last push, or chunk from a regular source.
 
     @property
@@ -72,13 +77,16 @@ class ChunkSchedule(Generic[SourceT]):
         bit = 1 << index
         self.missing &= ~bit
         source = self._sources.get(key)
+        self._record_fallback_latency(index, now_seconds)
         if source is None or index not in source.request_times:
-            self._activity_seconds = now_seconds
+            self._activity_seconds, self._fallback_window = now_seconds, 1
         else:
             self._record_latency(source, now_seconds - source.request_times[index])
             self._finish_request(source, index)
             if source.rank is SourceRank.RELAY:
                 self._activity_seconds = now_seconds
+            else:
+                self._fallback_window += 1
         duplicates = [key for key, other in self._sources.items() if index in other.request_times]
         for duplicate in duplicates:
             self._finish_request(self._sources[duplicate], index)
@@ -118,7 +126,8 @@ class ChunkSchedule(Generic[SourceT]):
             offered[source.rank] |= source.offered
             if len(source.request_times) + 1 <= source.window and source.offered & needed:
                 candidates.append((key, source))
-        fallback_mask = ~offered[SourceRank.RELAY] if self._is_idle(now_seconds) else 0
+        fallback_count = self._get_fallback_allowance(now_seconds)
+        fallback_mask = ~offered[SourceRank.RELAY] if fallback_count > 0 else 0
         rank_masks = (-1, fallback_mask, fallback_mask & ~offered[SourceRank.FALLBACK])
         self._generator.shuffle(candidates)
         requests: dict[SourceT, int] = {}
@@ -129,6 +138,8 @@ class ChunkSchedule(Generic[SourceT]):
                 continue
             if max_count <= 0:
                 break
+            if source.rank is not SourceRank.RELAY and (fallback_count := fallback_count - 1) < 0:
+                continue
             index = self._choose_index(useful & ~offered_twice or useful)
             max_count -= 1
             needed &= ~(1 << index)
@@ -138,6 +149,27 @@ class ChunkSchedule(Generic[SourceT]):
             if len(source.request_times) + 1 <= source.window:
                 candidates.append((key, source))
         return requests
+
+    def _get_fallback_allowance(self, now_seconds: float) -> int:
+        """Return how many more chunks to request from sources that are not relays."""
+        limit_seconds = FALLBACK_IDLE_LIMIT[1] * self._fallback_latency_seconds
+        if not self._is_idle(now_seconds) or now_seconds - self._activity_seconds < limit_seconds:
+            return 0
+        hang_seconds = max(FALLBACK_HANG_SECONDS, limit_seconds)
+        return self._fallback_window - sum(
+            now_seconds - request_seconds < hang_seconds
+            for source in self._sources.values()
+            if source.rank is not SourceRank.RELAY
+            for request_seconds in source.request_times.values()
+        )
+
+    def _record_fallback_latency(self, index: int, now_seconds: float) -> None:
+        """If another source has delivered `index`, the sample is a lower bound."""
+        for source in self._sources.values():
+            if source.rank is not SourceRank.RELAY and index in source.request_times:
+                latency_seconds = now_seconds - source.request_times[index]
+                mean_seconds = self._fallback_latency_seconds or latency_seconds
+                self._fallback_latency_seconds = (mean_seconds + latency_seconds) / 2
 
     def _choose_index(self, mask: int) -> int:
         """Pick at random, so that a source's receivers take different chunks and can trade them."""

@@ -31,6 +31,7 @@ class Seeder(Generic[ReceiverT]):
         self._retry_indexes: deque[int] = deque()
         self._receivers: dict[ReceiverT, _Receiver] = {}
         self._latency_seconds: float | None = None
+        self._sample_count = 0
 
     @property
     def is_waiting(self) -> bool:
@@ -50,11 +51,17 @@ class Seeder(Generic[ReceiverT]):
         if (push_seconds := receiver.push_times.pop(index, None)) is not None:
             latency_seconds = now_seconds - push_seconds
             mean_seconds = self._latency_seconds or latency_seconds
-            self._latency_seconds = mean_seconds + (latency_seconds - mean_seconds) / 8
+            self._sample_count += 1
+            # The first chunks passed an empty queue, so they understate the latency.
+            weight = 1 if self._sample_count <= len(self._receivers) else 1 / 8
+            self._latency_seconds = mean_seconds + (latency_seconds - mean_seconds) * weight
 
     def handle_tick(self, now_seconds: float) -> None:
         """Give a silent receiver's chunks to the others, if any of them is answering."""
-        if self._latency_seconds is None:
+        is_link_busy = all(receiver.push_times for receiver in self._receivers.values())
+        if self._latency_seconds is None or (
+            is_link_busy and self._sample_count < len(self._receivers)
+        ):
             return
         limit_seconds = max(MIN_STALL_SECONDS, STALL_LATENCY_MULTIPLE * self._latency_seconds)
         for receiver in self._receivers.values():
