@@ -20,6 +20,9 @@ IDLE_SAMPLE_SECONDS = 1.0
 # has another cause, which pacing would not cure.
 MAX_LOSS_PER_CPU_SECOND = 3.0
 MAX_THREAD_COUNT = 8  # The busiest threads stand for the rest.
+# A thread that mostly sleeps loses only this part of its wait, because several steps become due
+# during one wait. See journal/broadcast.md.
+MIN_WAIT_WEIGHT = 0.6
 MIN_BUSY_SHARE = 0.03  # Less than this is housekeeping, not inference.
 
 
@@ -52,6 +55,7 @@ class WorkerDelayMonitor:
         self._node = node
         self._get_process_ids = get_process_ids
         self._busy_paths: list[Path] = []
+        self._wait_weight = 1.0
         self._usual_wait_share = 0.0  # Of the busy time, between transfers.
 
     async def run(self) -> None:
@@ -76,6 +80,8 @@ class WorkerDelayMonitor:
         busy_paths = [path for path in times if sum(times[path]) > MIN_BUSY_SHARE * elapsed_seconds]
         self._busy_paths = sorted(busy_paths, key=lambda path: -sum(times[path]))[:MAX_THREAD_COUNT]
         if busy_seconds := sum(sum(times[path]) for path in self._busy_paths):
+            busy_share = busy_seconds / elapsed_seconds / len(self._busy_paths)
+            self._wait_weight = min(max(busy_share, MIN_WAIT_WEIGHT), 1.0)
             wait_seconds = sum(times[path].wait_seconds for path in self._busy_paths)
             self._usual_wait_share = min(wait_seconds / busy_seconds, 0.99)
 
@@ -91,7 +97,7 @@ class WorkerDelayMonitor:
             loss_seconds = added_wait_seconds / (1 - usual_share) / max(len(changes), 1)
             max_seconds = MAX_LOSS_PER_CPU_SECOND * (time.process_time() - start_cpu_seconds)
             self._node.pacer.record_sample(
-                now_seconds - previous_seconds, min(loss_seconds, max_seconds)
+                now_seconds - previous_seconds, min(loss_seconds * self._wait_weight, max_seconds)
             )
             previous_seconds, previous_times = now_seconds, times
         self._node.download_started.clear()
