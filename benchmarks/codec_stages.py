@@ -10,7 +10,7 @@ import time
 import numpy
 
 from weightcast.config import KIB, MIB
-from weightcast.format.codec import copy_bytes, decode_chunk, encode_chunk
+from weightcast.format.codec import copy_bytes, decode_and_hash_chunk, decode_chunk, encode_chunk
 from weightcast.format.digest import hash_chunk
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import FileSpec, Manifest
@@ -52,6 +52,9 @@ def main() -> None:
         decode_chunk(deltas[index], target, index, base)
         hash_chunk(target.get_chunk(index))
 
+    def receive_blocks(index: int) -> None:
+        decode_and_hash_chunk(deltas[index], target, index, base)
+
     stages = {
         "copy": lambda index: copy_bytes(target.get_chunk(index), source.get_chunk(index)),
         "hash": lambda index: hash_chunk(source.get_chunk(index)),
@@ -59,7 +62,8 @@ def main() -> None:
         "encode delta": lambda index: encode_chunk(source, index, base, compress=False),
         "publisher: copy, hash, encode": publish_chunk,
         "decode delta": lambda index: decode_chunk(deltas[index], target, index, base),
-        "host: decode, hash": receive_chunk,
+        "decode, then hash": receive_chunk,
+        "host: decode and hash by block": receive_blocks,
         "compress": lambda index: encode_chunk(source, index, None, compress=True),
         "decompress": lambda index: decode_chunk(compressed[index], target, index, None),
     }

@@ -4,6 +4,7 @@ Usage: python -m tests.faults.defects DEFECT COMMAND [ARGUMENTS]
 """
 
 import sys
+from typing import Any
 from unittest import mock
 
 
@@ -19,7 +20,14 @@ def disable_pinning() -> None:
 
 def disable_verification() -> None:
     """Every received chunk matches the digest that its sender claims."""
-    mock.patch("weightcast.broadcast.chunk_store.hash_chunk", lambda content: mock.ANY).start()
+    from weightcast.broadcast.chunk_store import ChunkStore
+
+    accept_chunk = ChunkStore._accept_chunk
+
+    def accept_any_chunk(self: ChunkStore, index: int, chunk: Any, digest: bytes, _: bytes) -> None:
+        accept_chunk(self, index, chunk, digest, digest)
+
+    mock.patch.object(ChunkStore, "_accept_chunk", accept_any_chunk).start()
 
 
 def disable_lease() -> None:

@@ -1,3 +1,4 @@
+import itertools
 import math
 import random
 import tracemalloc
@@ -9,7 +10,8 @@ import zstandard
 from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
 from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError
-from weightcast.format.codec import decode_chunk, encode_chunk
+from weightcast.format.codec import decode_and_hash_chunk, decode_chunk, encode_chunk
+from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import Extent
 
@@ -26,6 +28,10 @@ def transfer_file(content, base_content=None, *, compress=False, chunk_size=MIB,
     for index, chunk in enumerate(chunks):
         assert len(chunk.payload) <= len(source.get_chunk(index))
         decode_chunk(chunk, target, index, base)
+        assert bytes(target.get_chunk(index)) == bytes(source.get_chunk(index))
+        numpy.frombuffer(target.get_chunk(index), numpy.uint8).fill(0xA5)
+        digest = decode_and_hash_chunk(chunk, target, index, base)
+        assert digest == hash_chunk(source.get_chunk(index))
     assert target.files[0].view == source.files[0].view
     return chunks
 
@@ -127,6 +133,28 @@ def test_concatenated_deltas_apply_as_a_chain_and_in_place():
     assert versions[0].files[0].view == steps[-1].tobytes()
 
 
+@pytest.mark.parametrize("thread_count", [1, 2, 3, 8])
+@pytest.mark.parametrize("chain_length", [1, 2])
+def test_rebuild_by_block_patches_both_sides_of_each_boundary(
+    thread_count, chain_length, monkeypatch
+):
+    monkeypatch.setattr("weightcast.format.codec.get_thread_count", lambda: thread_count)
+    steps = [generate_bf16_words(MIB + 4000)]
+    for _ in range(chain_length):
+        steps.append(steps[-1].copy())
+        for start in (0, 64 * 1024 - 1):
+            steps[-1][start :: 64 * 1024] += 1
+    versions = [create_version_data({"w": step.tobytes()}, 4 * MIB) for step in steps]
+    payload = b"".join(
+        encode_chunk(version, 0, base, compress=False).payload
+        for base, version in itertools.pairwise(versions)
+    )
+    target = create_version_data({"w": bytes(steps[0].nbytes)}, 4 * MIB)
+    digest = decode_and_hash_chunk(EncodedChunk(Encoding.DELTA, payload), target, 0, versions[0])
+    assert bytes(target.get_chunk(0)) == steps[-1].tobytes()
+    assert digest == hash_chunk(versions[-1].get_chunk(0))
+
+
 def test_extents_compare_moved_bytes_with_their_old_offset():
     base = generate_bf16_words(MIB).tobytes()
     inserted = random.Random(0).randbytes(1000)
@@ -145,8 +173,11 @@ def test_base_without_the_range_is_rejected(extents):
         decode_chunk(chunk, target, 0, None)
 
 
-def test_corrupt_payloads_raise_only_checksum_mismatch():
-    words = generate_bf16_words(10_001)
+@pytest.mark.parametrize(
+    ("decode", "word_count"), [(decode_chunk, 10_001), (decode_and_hash_chunk, 10_000)]
+)
+def test_corrupt_payloads_raise_only_checksum_mismatch(decode, word_count):
+    words = generate_bf16_words(word_count)
     base = create_version_data({"w": words.tobytes()})
     target = create_version_data({"w": bytes(words.nbytes)})
     chunks = [encode_chunk(base, 0, None, compress=compress) for compress in (False, True)]
@@ -164,7 +195,7 @@ def test_corrupt_payloads_raise_only_checksum_mismatch():
         if generator.random() < 0.1:
             encoding = generator.choice(list(Encoding))
         try:
-            decode_chunk(EncodedChunk(encoding, bytes(corrupt)), target, 0, base)
+            decode(EncodedChunk(encoding, bytes(corrupt)), target, 0, base)
         except ChecksumMismatchError:
             rejected_count += 1
     assert rejected_count > 3000

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from typing import Protocol
 
 from weightcast.errors import ChecksumMismatchError
-from weightcast.format.codec import decode_chunk
+from weightcast.format.codec import decode_and_hash_chunk
 from weightcast.format.digest import DIGEST_SIZE, hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.version_data import VersionData
@@ -85,8 +85,8 @@ class ChunkStore:
         base = self.base
         if chunk.encoding is Encoding.DELTA and base is None:
             raise ChecksumMismatchError(f"chunk {index=} is a delta, but there is no base")
-        decode_chunk(chunk, self.data, index, base)
-        self.verify_chunk(index, chunk, digest)
+        actual_digest = decode_and_hash_chunk(chunk, self.data, index, base)
+        self._accept_chunk(index, chunk, digest, actual_digest)
 
     def reserve_chunk(self, index: int, digest: bytes) -> bool:
         """Set a missing chunk aside for `write_reserved_chunk`; return whether it was free."""
@@ -107,7 +107,12 @@ class ChunkStore:
 
     def verify_chunk(self, index: int, chunk: EncodedChunk, digest: bytes) -> None:
         """Check the content that the writer of a claimed chunk has put in the files."""
-        if hash_chunk(self.data.get_chunk(index)) != digest:
+        self._accept_chunk(index, chunk, digest, hash_chunk(self.data.get_chunk(index)))
+
+    def _accept_chunk(
+        self, index: int, chunk: EncodedChunk, digest: bytes, actual_digest: bytes
+    ) -> None:
+        if actual_digest != digest:
             raise ChecksumMismatchError(f"chunk {index=} does not match digest={digest.hex()}")
         if not self._is_trusted(index, digest):
             raise ChecksumMismatchError(f"chunk {index=} is not the committed content")

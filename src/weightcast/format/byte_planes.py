@@ -83,6 +83,11 @@ def decode_planes(reader: PayloadReader, plane_count: int, output: NDArray[Any])
         high_part = numpy.bitwise_or(output, plane, out=output)
 
 
+def skip_planes(reader: PayloadReader, plane_count: int) -> None:
+    for _ in range(plane_count):
+        _read_stored_plane(reader)
+
+
 def sample_values(values: NDArray[Any]) -> NDArray[Any]:
     """Return at most SAMPLE_COUNT evenly spaced values. An odd stride visits every alignment."""
     return values[:: max(0, len(values) // SAMPLE_COUNT - 1) | 1][:SAMPLE_COUNT].copy()
@@ -109,10 +114,13 @@ def _is_compressible(plane: memoryview) -> bool:
     )
 
 
+def _read_stored_plane(reader: PayloadReader) -> memoryview:
+    return reader.read_bytes(*_LENGTH.unpack(reader.read_bytes(_LENGTH.size)))
+
+
 def _read_plane(reader: PayloadReader, length: int) -> NDArray[numpy.uint8]:
-    (stored_length,) = _LENGTH.unpack(reader.read_bytes(_LENGTH.size))
-    stored = reader.read_bytes(stored_length)
-    if stored_length == length:
+    stored = _read_stored_plane(reader)
+    if len(stored) == length:
         return numpy.frombuffer(stored, numpy.uint8)
     try:
         # The declared size determines the allocation, so it is checked first.

@@ -14,8 +14,10 @@ from weightcast.format.byte_planes import (
     estimate_plane_ratio,
     sample_values,
 )
+from weightcast.format.digest import LEAF_SIZE, hash_blocks, hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import ChunkRange, Manifest
+from weightcast.format.parallel import get_thread_count
 from weightcast.format.version_data import VersionData
 
 # A smaller saving does not repay the time that every host spends on decoding.
@@ -77,6 +79,26 @@ def decode_chunk(
         )
     if not reader.is_at_end:
         raise ChecksumMismatchError(f"the payload of chunk {index=} has trailing bytes")
+
+
+def decode_and_hash_chunk(
+    chunk: EncodedChunk, target: VersionData, index: int, base: VersionData | None
+) -> bytes:
+    """Do what `decode_chunk` does, and return the digest of the content that it wrote."""
+    content = target.get_chunk(index)
+    if (
+        chunk.encoding == Encoding.DELTA
+        and base is not None
+        and base is not target
+        and target.manifest.base_extents is None
+        and delta.is_single_sparse_patch(chunk.payload, len(content))
+    ):
+        base_content = _get_range(base, *target.layout.locate_chunk(index))
+        # A block and its base should fit the L2 cache, but each block releases the GIL twice.
+        block_size = LEAF_SIZE * get_thread_count()
+        return hash_blocks(delta.rebuild_blocks(chunk.payload, base_content, content, block_size))
+    decode_chunk(chunk, target, index, base)
+    return hash_chunk(content)
 
 
 def read_base_range(manifest: Manifest, byte_range: ChunkRange, base: VersionData) -> memoryview:

@@ -9,8 +9,9 @@ is a header, the planes of its kind, and the bytes of its range after the last m
 """
 
 import struct
+from collections.abc import Iterator
 from enum import IntEnum
-from itertools import groupby
+from itertools import groupby, pairwise
 
 import numpy
 from numpy.typing import NDArray
@@ -22,6 +23,7 @@ from weightcast.format.byte_planes import (
     encode_planes,
     estimate_plane_ratio,
     sample_values,
+    skip_planes,
 )
 
 Words = NDArray[numpy.uint16]
@@ -87,6 +89,34 @@ def apply_delta(reader: PayloadReader, content: memoryview) -> None:
         if reader.is_at_end:
             return
     raise ChecksumMismatchError(f"a delta has more than {MAX_PATCH_COUNT} patches")
+
+
+def is_single_sparse_patch(payload: bytes | memoryview, content_length: int) -> bool:
+    """Return whether `rebuild_blocks` can apply `payload`, as it can nearly every sparse delta."""
+    reader = PayloadReader(payload)
+    kind, gap_plane_count, change_count, *byte_range = _HEADER.unpack(
+        reader.read_bytes(_HEADER.size)
+    )
+    if kind != _Kind.SPARSE or byte_range != [0, content_length] or content_length % 8:
+        return False
+    skip_planes(reader, gap_plane_count + 2 if change_count else 0)
+    return reader.is_at_end
+
+
+def rebuild_blocks(
+    payload: bytes | memoryview, base_content: memoryview, content: memoryview, block_size: int
+) -> Iterator[memoryview]:
+    """Copy and patch one block of `content` at a time, and yield it while it is in the cache."""
+    reader = PayloadReader(payload)
+    _, gap_plane_count, change_count, _, _ = _HEADER.unpack(reader.read_bytes(_HEADER.size))
+    words, base_words = _split_words(content)[0], _split_words(base_content)[0]
+    indexes, differences = _read_changes(reader, len(words), gap_plane_count, change_count)
+    bounds = range(0, len(words) + block_size // 2, block_size // 2)
+    change_bounds = indexes.searchsorted(bounds).tolist()
+    for (start, end), (first, last) in zip(pairwise(bounds), pairwise(change_bounds), strict=True):
+        words[start:end] = base_words[start:end]
+        numpy.add.at(words, indexes[first:last], differences[first:last])
+        yield content[2 * start : 2 * end]
 
 
 def _split_words(content: memoryview) -> tuple[Words, memoryview]:
@@ -160,25 +190,29 @@ def _apply_patch(reader: PayloadReader, content: memoryview) -> None:
         decode_planes(reader, 4, differences.view(numpy.uint32))
         differences -= _BIAS
         words += differences
-    elif kind == _Kind.SPARSE and 0 < change_count <= len(words) and 1 <= gap_plane_count <= 4:
-        _apply_changes(reader, words, gap_plane_count, change_count)
-    elif (kind, change_count) != (_Kind.SPARSE, 0):
-        raise ChecksumMismatchError(
-            f"invalid patch: {kind=} {gap_plane_count=} {change_count=} {length=}"
-        )
+    elif kind == _Kind.SPARSE:
+        numpy.add.at(words, *_read_changes(reader, len(words), gap_plane_count, change_count))
+    else:
+        raise ChecksumMismatchError(f"a patch has the invalid {kind=}")
     tail[:] = reader.read_bytes(len(tail))
 
 
-def _apply_changes(
-    reader: PayloadReader, words: Words, gap_plane_count: int, change_count: int
-) -> None:
+def _read_changes(
+    reader: PayloadReader, word_count: int, gap_plane_count: int, change_count: int
+) -> tuple[NDArray[numpy.int64], Words]:
+    """Return the ascending indexes and the differences of a sparse patch."""
+    if change_count == 0:
+        return numpy.empty(0, numpy.int64), numpy.empty(0, numpy.uint16)
+    if change_count > word_count or not 1 <= gap_plane_count <= 4:
+        raise ChecksumMismatchError(
+            f"invalid patch: {gap_plane_count=} {change_count=} {word_count=}"
+        )
     gaps = numpy.empty(change_count, numpy.uint32)
     decode_planes(reader, gap_plane_count, gaps)
     indexes = gaps.cumsum(dtype=numpy.int64)
-    if indexes[-1] >= len(words):
-        raise ChecksumMismatchError(f"a patch changes word {indexes[-1]} of {len(words)}")
+    if indexes[-1] >= word_count:
+        raise ChecksumMismatchError(f"a patch changes word {indexes[-1]} of {word_count}")
     differences = numpy.empty(change_count, numpy.uint16)
     decode_planes(reader, 2, differences)
     differences -= _BIAS
-    differences += words.take(indexes)
-    words[indexes] = differences
+    return indexes, differences

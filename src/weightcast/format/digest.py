@@ -4,6 +4,8 @@ Leaves are 256 KiB. Each level pairs neighbors and carries an odd last node up u
 aligned chunk of any power-of-two size is a subtree. The version digest then costs no second pass.
 """
 
+from collections.abc import Iterable
+
 from blake3 import blake3
 
 from weightcast.format.manifest import MIN_CHUNK_SIZE, ChunkLayout, Manifest
@@ -26,8 +28,18 @@ def _compute_root(nodes: list[bytes]) -> bytes:
 
 def hash_chunk(content: memoryview) -> bytes:
     """Return the digest of one chunk's content. Releases the GIL while it hashes."""
-    offsets = range(0, len(content), LEAF_SIZE)
-    return _compute_root([blake3(content[start : start + LEAF_SIZE]).digest() for start in offsets])
+    return hash_blocks([content])
+
+
+def hash_blocks(blocks: Iterable[memoryview]) -> bytes:
+    """Return the digest of consecutive `blocks`. All but the last are whole leaves."""
+    return _compute_root(
+        [
+            blake3(block[start : start + LEAF_SIZE]).digest()
+            for block in blocks
+            for start in range(0, len(block), LEAF_SIZE)
+        ]
+    )
 
 
 def compute_version_digest(manifest: Manifest, chunk_digests: bytes | bytearray) -> str:
