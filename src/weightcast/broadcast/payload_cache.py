@@ -1,7 +1,8 @@
 """Keeps recent encoded chunks, so that a relay forwards them without encoding again. No I/O."""
 
 import ctypes
-from collections import OrderedDict
+from collections import OrderedDict, deque
+from collections.abc import Container
 from typing import NamedTuple
 
 from weightcast.config import MIB
@@ -12,6 +13,7 @@ COMPRESSED_LIMIT_BYTES = 96 * MIB
 MIN_DELTA_LIMIT_BYTES = 64 * MIB
 DELTA_LIMIT_DIVISOR = 8  # Deltas may take this fraction of the version size, if that is more.
 MAX_CHAIN_LENGTH = 16
+MAX_UPDATE_COUNT = MAX_CHAIN_LENGTH + 1  # The longest chain to the head, and a staged upload.
 _ENTRY_OVERHEAD_BYTES = 512
 
 
@@ -38,6 +40,10 @@ class _BoundedEntries:
         if (entry := self.entries.pop(key, None)) is not None:
             self.size_bytes -= len(entry.payload) + _ENTRY_OVERHEAD_BYTES
 
+    def remove_oldest_entries(self, kept_update_ids: Container[str]) -> None:
+        while self.entries and (key := next(iter(self.entries)))[0] not in kept_update_ids:
+            self.remove_entry(key)
+
 
 class PayloadCache:
     """The oldest payload is evicted first. A miss only means that the chunk is sent raw."""
@@ -45,10 +51,15 @@ class PayloadCache:
     def __init__(self) -> None:
         self._deltas = _BoundedEntries()
         self._compressed = _BoundedEntries()
+        self._update_ids: deque[str] = deque(maxlen=MAX_UPDATE_COUNT)
 
     def add_chunk(
         self, manifest: Manifest, index: int, chunk: EncodedChunk, base_update_id: str | None
     ) -> None:
+        if manifest.update_id not in self._update_ids:
+            self._update_ids.append(manifest.update_id)
+            self._deltas.remove_oldest_entries(self._update_ids)
+            self._compressed.remove_oldest_entries(self._update_ids)
         key = manifest.update_id, index
         if chunk.encoding is Encoding.COMPRESSED:
             entry = _Entry(chunk.payload, None, None)

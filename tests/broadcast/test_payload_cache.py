@@ -1,0 +1,40 @@
+import pytest
+
+from weightcast.broadcast.payload_cache import MAX_CHAIN_LENGTH, MAX_UPDATE_COUNT, PayloadCache
+from weightcast.format.encoding import EncodedChunk, Encoding
+from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
+
+CHUNK_COUNT = 3
+
+
+def add_updates(cache: PayloadCache, versions: range, encoding: Encoding) -> None:
+    """The update ID is the version as text, and every payload is the version as one byte."""
+    files = (FileSpec("model.safetensors", CHUNK_COUNT * MIN_CHUNK_SIZE),)
+    for version in versions:
+        manifest = Manifest(str(version), files, MIN_CHUNK_SIZE, str(version - 1))
+        for index in range(CHUNK_COUNT):
+            chunk = EncodedChunk(encoding, bytes([version]))
+            cache.add_chunk(manifest, index, chunk, manifest.base_update_id)
+
+
+def find_payload(cache: PayloadCache, version: int, base_version: int) -> bytes | None:
+    chunk = cache.find_chunk(str(version), CHUNK_COUNT - 1, str(base_version), MIN_CHUNK_SIZE)
+    return None if chunk is None else bytes(chunk.payload)
+
+
+@pytest.mark.parametrize("old_encoding", [Encoding.DELTA, Encoding.COMPRESSED])
+@pytest.mark.parametrize("new_encoding", list(Encoding))
+def test_payloads_of_old_updates_are_evicted_below_the_byte_limit(old_encoding, new_encoding):
+    cache = PayloadCache()
+    add_updates(cache, range(1, 11), old_encoding)
+    add_updates(cache, range(11, 10 + MAX_UPDATE_COUNT), new_encoding)
+    payloads = [find_payload(cache, version, version - 1) for version in range(1, 11)]
+    assert payloads == [None] * 9 + [bytes([10])]
+
+
+def test_longest_chain_to_the_head_survives_a_staged_upload():
+    cache, head_version = PayloadCache(), 100
+    add_updates(cache, range(1, head_version + 2), Encoding.DELTA)
+    base_version = head_version - MAX_CHAIN_LENGTH
+    expected = bytes(range(base_version + 1, head_version + 1))
+    assert find_payload(cache, head_version, base_version) == expected
