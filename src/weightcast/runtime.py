@@ -1,10 +1,10 @@
-"""What every long-running process needs: the event loop, signals, a clock and a directory lock."""
+"""What every long-running process needs: the event loop, signals and the boot clock."""
 
 import asyncio
 import contextlib
-import fcntl
-import os
+import functools
 import resource
+import secrets
 import signal
 import time
 from collections.abc import Callable, Coroutine
@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from weightcast.diagnostics import configure_logging
-from weightcast.errors import ConfigurationError
+from weightcast.tasks import cancel_tasks
 
 ResultT = TypeVar("ResultT")
 
@@ -22,6 +22,15 @@ ResultT = TypeVar("ResultT")
 def get_boot_seconds() -> float:
     """Return a clock that all processes of a host share, never jumps, and counts suspension."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+@functools.cache
+def read_boot_id() -> str:
+    """Return an ID that is equal only in processes whose `get_boot_seconds` can be compared."""
+    try:
+        return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    except OSError:
+        return secrets.token_hex(16)
 
 
 def raise_descriptor_limit() -> None:
@@ -53,9 +62,7 @@ async def run_until_stopped(stop: asyncio.Event, *coroutines: Coroutine[Any, Any
             for task in done:
                 task.result()
     finally:
-        for task in pending:
-            task.cancel()
-        await asyncio.gather(*pending, return_exceptions=True)
+        await cancel_tasks(pending)
 
 
 async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> bool:
@@ -64,22 +71,3 @@ async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> bool:
         async with asyncio.timeout(timeout_seconds):
             await event.wait()
     return event.is_set()
-
-
-def lock_directory(directory: Path) -> int:
-    """Create and lock `directory` until the returned descriptor is closed or the process ends."""
-    try:
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        descriptor = os.open(directory / "process.lock", os.O_RDWR | os.O_CREAT, 0o600)
-    except OSError as error:
-        raise ConfigurationError(
-            f"cannot use data directory {directory}: {error.strerror}"
-        ) from error
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError as error:
-        os.close(descriptor)
-        raise ConfigurationError(
-            f"data directory {directory} is in use by another process"
-        ) from error
-    return descriptor

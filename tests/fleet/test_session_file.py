@@ -29,8 +29,7 @@ def test_wall_clock_counts_only_across_a_reboot(tmp_path, monkeypatch):
     later_seconds = time.time() + 5000
     monkeypatch.setattr(time, "time", lambda: later_seconds)
     assert 10 <= read_ages(tmp_path)["a"] < 5000
-    (tmp_path / "boot_id").write_text("another boot")
-    monkeypatch.setattr(session_file, "BOOT_ID_PATH", tmp_path / "boot_id")
+    monkeypatch.setattr(session_file, "read_boot_id", lambda: "another boot")
     assert read_ages(tmp_path)["a"] >= 5010
 
 

@@ -14,11 +14,13 @@ from typing import Any
 import msgspec
 
 from weightcast.config import MAX_VERSION_LAG
+from weightcast.directories import lock_directory
 from weightcast.errors import ConfigurationError
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import ClusterSettings, LogEntry
-from weightcast.runtime import get_boot_seconds, lock_directory, wait_for_event
+from weightcast.runtime import get_boot_seconds, wait_for_event
+from weightcast.tasks import cancel_tasks, start_task
 from weightcast.versions.admission import AdmissionRecord, write_admission_record
 from weightcast.versions.layout import (
     ADMISSION_FILE,
@@ -50,13 +52,6 @@ class _Resident:
     eviction: asyncio.Task[None] | None = None
     eviction_boot_seconds: float = math.inf
     revocation_boot_seconds: float = math.inf
-
-
-def _start_task(tasks: set[asyncio.Task[None]], operation: Awaitable[None]) -> asyncio.Task[None]:
-    task = asyncio.ensure_future(operation)
-    tasks.add(task)
-    task.add_done_callback(tasks.discard)
-    return task
 
 
 class Host:
@@ -127,10 +122,7 @@ class Host:
 
     async def close(self) -> None:
         """Leave the committed versions and the admission deadline in place for the workers."""
-        tasks = self._evictions | self._releases
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks(self._evictions | self._releases)
         if self._link is not None:
             self._link.close()
             self._link = None
@@ -273,7 +265,7 @@ class Host:
         )
         self._eviction_wakeup.set()
         if resident.eviction is None:
-            resident.eviction = _start_task(self._evictions, self._run_eviction(resident))
+            resident.eviction = start_task(self._evictions, self._run_eviction(resident))
             self._announce_change()
         await asyncio.shield(resident.eviction)
 
@@ -319,7 +311,7 @@ class Host:
             self._pool.release_slot(slot)
             self._announce_change()
 
-        await asyncio.shield(_start_task(self._releases, release()))
+        await asyncio.shield(start_task(self._releases, release()))
 
     def _get_reports(self) -> list[WorkerReport]:
         return list(self._link.reports.values()) if self._link else []

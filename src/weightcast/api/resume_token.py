@@ -7,11 +7,9 @@ every token ID, and is extended as the output grows, so signing costs the same a
 import base64
 import hashlib
 import hmac
-import secrets
 import struct
 from collections.abc import Sequence
 from functools import cache
-from pathlib import Path
 
 from weightcast.api.requests import CompletionRequest
 from weightcast.api.trajectory import (
@@ -22,7 +20,7 @@ from weightcast.api.trajectory import (
 )
 from weightcast.config import ClusterConfig
 from weightcast.errors import InvalidRequestError
-from weightcast.runtime import get_boot_seconds
+from weightcast.runtime import get_boot_seconds, read_boot_id
 
 FORMAT_VERSION = 1
 # Format version, is_stopped, version, token count, engine fingerprint, pin age in seconds, and the
@@ -39,11 +37,8 @@ def derive_signing_key(config: ClusterConfig) -> bytes:
 
 
 @cache
-def _read_boot_id() -> bytes:
-    try:
-        return hashlib.sha256(Path("/proc/sys/kernel/random/boot_id").read_bytes()).digest()[:8]
-    except OSError:
-        return secrets.token_bytes(8)
+def _hash_boot_id() -> bytes:
+    return hashlib.sha256(read_boot_id().encode()).digest()[:8]
 
 
 class _OutputHash:
@@ -78,7 +73,7 @@ class ResumeTokenSigner:
             batch.first_token_index + len(batch.token_ids),
             pin.engine_fingerprint,
             pin.age_seconds,
-            _read_boot_id(),
+            _hash_boot_id(),
             get_boot_seconds(),
         ) + bytes.fromhex(pin.digest)
         signature = self._output_hash.compute_signature(payload)
@@ -113,7 +108,7 @@ def verify_resume_token(key: bytes, request: CompletionRequest) -> TrajectoryPin
     digest = payload[_HEADER.size :].hex()
     # Machines share no trusted clock, so the time since signing counts only on the same machine.
     now = get_boot_seconds()
-    signed_seconds = min(signed_seconds, now) if boot_id == _read_boot_id() else now
+    signed_seconds = min(signed_seconds, now) if boot_id == _hash_boot_id() else now
     return TrajectoryPin(version, digest, signed_seconds - age_seconds, fingerprint)
 
 

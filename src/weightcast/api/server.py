@@ -3,6 +3,7 @@
 import asyncio
 import hmac
 import logging
+import socket
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
@@ -13,7 +14,6 @@ import msgspec
 from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
 
-from weightcast.api.acceptor import accept_connections
 from weightcast.api.requests import (
     DEFAULT_MODEL_NAME,
     MAX_BODY_BYTES,
@@ -29,8 +29,8 @@ from weightcast.errors import (
     InvalidRequestError,
     RequestAbortedError,
 )
+from weightcast.transport.listener import accept_connections
 from weightcast.transport.metrics import METRICS_CONTENT_TYPE, Metric, format_metrics
-from weightcast.transport.server import open_listener
 
 SESSION_HEADER = "X-Weightcast-Session"
 MIN_VERSION_HEADER = "X-Weightcast-Min-Version"
@@ -121,16 +121,20 @@ class ApiServer:
         )
         tls_context = self._config.tls.server_context if self._config.tls else None
         await runner.setup()
-        assert runner.server is not None, "setup creates the server"
-        with open_listener(address) as listener:
-            acceptor = asyncio.create_task(accept_connections(listener, runner.server, tls_context))
-            try:
+        create_protocol = runner.server
+        assert create_protocol is not None, "setup creates the server"
+
+        async def attach_protocol(accepted_socket: socket.socket, peer: str) -> None:
+            with suppress(OSError, RuntimeError):  # The TLS handshake failed, or the peer has left.
+                await asyncio.get_running_loop().connect_accepted_socket(
+                    create_protocol, accepted_socket, ssl=tls_context
+                )
+
+        try:
+            async with accept_connections(address, attach_protocol):
                 yield
-            finally:
-                acceptor.cancel()
-                await asyncio.wait([acceptor])
-                listener.close()
-                await runner.cleanup()
+        finally:
+            await runner.cleanup()
 
     async def drain(self, timeout_seconds: float, abort_code: str) -> None:
         """Let requests finish, then abort the rest. The owner must already refuse new ones."""

@@ -12,12 +12,12 @@ from functools import partial
 from weightcast.archive.messages import StreamChunks
 from weightcast.archive.pack import ArchivedChunk
 from weightcast.archive.store import ArchiveStore
-from weightcast.archive.threads import run_in_thread
 from weightcast.config import ClusterConfig
 from weightcast.errors import ConnectionFailedError, NotReadyError, WeightcastError
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import MAX_CHUNK_SIZE
+from weightcast.tasks import run_in_thread, start_task
 from weightcast.transport.bulk import (
     BulkTicket,
     accept_bulk,
@@ -55,9 +55,7 @@ class ChunkStreamServer:
         if len(self._tasks) >= MAX_STREAM_COUNT:
             raise NotReadyError(f"{MAX_STREAM_COUNT} archive reads are already running")
         ticket, socket_future = self._server.issue_bulk_ticket()
-        task = asyncio.create_task(self._send_stream(message, ticket, socket_future))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        start_task(self._tasks, self._send_stream(message, ticket, socket_future))
         return ticket
 
     async def _send_stream(

@@ -11,7 +11,6 @@ import msgspec
 from weightcast.archive.chunk_stream import receive_stream
 from weightcast.archive.messages import PackSummary, StreamChunks
 from weightcast.archive.pack import ArchivedChunk
-from weightcast.archive.threads import run_all
 from weightcast.config import MIB
 from weightcast.errors import (
     AuthenticationError,
@@ -24,6 +23,7 @@ from weightcast.errors import (
 )
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import ChunkLayout
+from weightcast.tasks import cancel_tasks, run_all
 from weightcast.transport.bulk import BulkTicket
 from weightcast.transport.connection import ReplyT
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
@@ -97,9 +97,7 @@ class ArchiveClient:
                         self._origins.insert(0, origin)
                         return reply, origin.address
         finally:
-            for task in calls:
-                task.cancel()
-            await asyncio.gather(*calls, return_exceptions=True)
+            await cancel_tasks(calls)
         if unavailable_count >= self._config.majority_count:
             raise VersionUnavailableError(_describe_errors(errors))
         if all(isinstance(error, AuthenticationError) for error in errors.values()):

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from weightcast.archive.reader import ArchiveReader
 from weightcast.archive.rebuild import ProgressCallback, close_files
-from weightcast.archive.threads import run_in_thread
 from weightcast.config import ClusterConfig
 from weightcast.errors import ConfigurationError, VersionUnavailableError
 from weightcast.format.manifest import Manifest
@@ -16,6 +15,7 @@ from weightcast.format.parallel import get_thread_pool
 from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
+from weightcast.tasks import run_in_thread
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 

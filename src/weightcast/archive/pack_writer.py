@@ -14,24 +14,17 @@ from typing import NamedTuple
 from weightcast.archive.direct_file import DirectAppender
 from weightcast.archive.messages import PackSummary
 from weightcast.archive.pack import ChunkRecord, encode_index
-from weightcast.archive.threads import wait_uninterrupted
 from weightcast.config import MIB
+from weightcast.directories import sync_directory
 from weightcast.errors import InsufficientSpaceError, WeightcastError
 from weightcast.format.digest import compute_version_digest, hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import ChunkLayout, Manifest
+from weightcast.tasks import wait_uninterrupted
 
 PARTIAL_SUFFIX = ".partial"
 MAX_QUEUED_BYTES = 256 * MIB
 MIN_WRITE_BYTES = 1 * MIB
-
-
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 class _AbortedError(WeightcastError):

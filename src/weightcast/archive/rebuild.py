@@ -9,7 +9,6 @@ from pathlib import Path
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import PackSummary
 from weightcast.archive.pack import ArchivedChunk
-from weightcast.archive.threads import run_in_thread
 from weightcast.format.codec import decode_chunk
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
@@ -17,6 +16,7 @@ from weightcast.format.manifest import Manifest
 from weightcast.format.mapped_file import MappedFile
 from weightcast.format.parallel import get_thread_pool
 from weightcast.format.version_data import VersionData
+from weightcast.tasks import run_in_thread
 
 ProgressCallback = Callable[[int, int], None]  # Completed and total bytes; called on any thread.
 

@@ -13,13 +13,13 @@ from weightcast.archive.messages import (
 )
 from weightcast.archive.pack import ArchivedChunk
 from weightcast.archive.store import ArchiveStore
-from weightcast.archive.threads import run_in_thread
 from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError, WeightcastError
 from weightcast.format.digest import compute_version_digest
 from weightcast.format.encoding import EncodedChunk
 from weightcast.format.manifest import ChunkLayout
 from weightcast.format.version_data import VersionData
+from weightcast.tasks import run_in_thread
 
 PEER_TIMEOUT_SECONDS = 5.0
 SCRUB_BATCH_BYTES = 32 * MIB

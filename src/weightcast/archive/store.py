@@ -13,9 +13,9 @@ from typing import TypeVar
 
 from weightcast.archive.messages import PackSummary
 from weightcast.archive.pack import ArchivedChunk, PackFile
-from weightcast.archive.pack_writer import PARTIAL_SUFFIX, PackWriter, sync_directory
-from weightcast.archive.threads import run_in_thread
+from weightcast.archive.pack_writer import PARTIAL_SUFFIX, PackWriter
 from weightcast.config import MIB
+from weightcast.directories import sync_directory
 from weightcast.errors import (
     ChecksumMismatchError,
     ConnectionFailedError,
@@ -24,6 +24,7 @@ from weightcast.errors import (
 )
 from weightcast.format.manifest import Manifest
 from weightcast.runtime import get_boot_seconds
+from weightcast.tasks import run_in_thread
 
 logger = logging.getLogger(__name__)
 

@@ -7,7 +7,6 @@ from contextlib import AsyncExitStack
 from pathlib import Path
 
 from weightcast.archive.reader import ArchiveReader
-from weightcast.archive.threads import run_all
 from weightcast.audit.claim_spool import ClaimSpool, read_lines
 from weightcast.audit.recomputation import RecomputationProcess
 from weightcast.audit.records import Claim, InvalidRecordError
@@ -17,6 +16,7 @@ from weightcast.config import ClusterConfig, load_config
 from weightcast.errors import VersionUnavailableError
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
+from weightcast.tasks import run_all
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 

@@ -17,6 +17,7 @@ import msgspec
 from weightcast.api.server import MIN_VERSION_HEADER
 from weightcast.bench.http_client import CONNECT_TIMEOUT_SECONDS
 from weightcast.config import ClusterConfig, parse_address
+from weightcast.tasks import cancel_tasks
 
 PROBE_PROMPT = "activation probe"
 RETRY_DELAY_SECONDS = 0.01
@@ -71,9 +72,7 @@ class ActivationProbes:
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
-        for task in self._tasks.values():
-            task.cancel()
-        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+        await cancel_tasks(self._tasks.values())
 
     async def collect_results(self, timeout_seconds: float) -> dict[str, ProbeResult]:
         """Return the results of the workers that answer within the timeout."""

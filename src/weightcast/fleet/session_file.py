@@ -12,13 +12,12 @@ from blake3 import blake3
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError
 from weightcast.fleet.messages import SessionRecord
 from weightcast.log.database import open_database
-from weightcast.runtime import get_boot_seconds
+from weightcast.runtime import get_boot_seconds, read_boot_id
 
 logger = logging.getLogger(__name__)
 
 SESSION_FORMAT_VERSION = 1
 SESSION_FILE_NAME = "sessions.sqlite3"
-BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _SCHEMA = """
 CREATE TABLE batches (sequence INTEGER PRIMARY KEY, body BLOB NOT NULL, checksum BLOB NOT NULL);
 """
@@ -38,7 +37,7 @@ class SessionFile:
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / SESSION_FILE_NAME
-        self._boot_id = BOOT_ID_PATH.read_text().strip()
+        self._boot_id = read_boot_id()
         self._database: sqlite3.Connection | None = None
         self._write_times: deque[tuple[float, int]] = deque()  # Boot seconds and batch sequence.
 

@@ -29,6 +29,7 @@ from weightcast.gateway.limits import RoutingLimits
 from weightcast.gateway.worker_link import LinkPool
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 from weightcast.runtime import get_boot_seconds
+from weightcast.tasks import cancel_tasks
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
@@ -81,10 +82,7 @@ class Dispatcher:
 
     async def close(self) -> None:
         self.is_draining = True
-        tasks = [*self._tasks, *self._placement_tasks.values()]
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks([*self._tasks, *self._placement_tasks.values()])
         await self.links.close()
 
     async def start(self, trajectory: Trajectory, session_id: str | None) -> Callable[[], object]:

@@ -22,6 +22,7 @@ from weightcast.errors import (
     RequestRefusedError,
 )
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
+from weightcast.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
@@ -271,10 +272,7 @@ class LinkPool:
                 worker_link.check_liveness()
 
     async def close(self) -> None:
-        tasks = [worker_link.task for worker_link in self._links.values()]
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks(worker_link.task for worker_link in self._links.values())
         await self._session.close()
 
     async def open_socket(self, address: str) -> aiohttp.ClientWebSocketResponse:

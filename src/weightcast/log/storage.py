@@ -11,6 +11,7 @@ from typing import TypeVar
 import msgspec
 from blake3 import blake3
 
+from weightcast.directories import sync_directory
 from weightcast.errors import (
     ChecksumMismatchError,
     ConfigurationError,
@@ -109,11 +110,7 @@ class LogStorage:
     def _sync_parent_directory(self) -> None:
         """Make a new data directory survive a power loss; SQLite syncs only the files in it."""
         with contextlib.suppress(PermissionError):
-            descriptor = os.open(self._path.absolute().parent.parent, os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
+            sync_directory(self._path.absolute().parent.parent)
 
     def _quarantine_files(self) -> None:
         if hasattr(self, "_database"):  # Unless the file failed to open.

@@ -8,10 +8,10 @@ import msgspec
 
 from weightcast.archive.retention import PinHorizon, select_packs_to_drop
 from weightcast.archive.store import ArchiveStore
-from weightcast.archive.threads import run_in_thread
 from weightcast.log.entry import LogEntry
 from weightcast.origin.log_service import LogService
 from weightcast.runtime import get_boot_seconds
+from weightcast.tasks import run_in_thread
 
 logger = logging.getLogger(__name__)
 

@@ -12,7 +12,6 @@ from weightcast.archive.reader import ArchiveReader
 from weightcast.archive.repair import scrub_pack, write_full_copy
 from weightcast.archive.retention import is_full_copy_due
 from weightcast.archive.store import ArchiveStore
-from weightcast.archive.threads import run_all, run_in_thread
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import MIB, ClusterConfig
 from weightcast.errors import NotReadyError, VersionUnavailableError, WeightcastError
@@ -29,6 +28,7 @@ from weightcast.origin.resident_versions import (
 )
 from weightcast.origin.upload_receiver import UploadReceiver
 from weightcast.runtime import wait_for_event
+from weightcast.tasks import run_all, run_in_thread
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.server import Server

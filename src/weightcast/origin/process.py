@@ -7,13 +7,14 @@ import os
 from pathlib import Path
 
 from weightcast.config import ClusterConfig, parse_address
+from weightcast.directories import lock_directory
 from weightcast.errors import ConfigurationError
 from weightcast.log.entry import get_version
 from weightcast.origin.content_service import ContentService
 from weightcast.origin.fleet_service import FleetService
 from weightcast.origin.log_service import LogService
 from weightcast.origin.metrics import report_metrics
-from weightcast.runtime import lock_directory, run_until_stopped
+from weightcast.runtime import run_until_stopped
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
 from weightcast.transport.server import HttpResponse, Server

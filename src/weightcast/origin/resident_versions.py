@@ -6,13 +6,13 @@ from collections.abc import Iterator
 from concurrent.futures import Executor
 from functools import partial
 
-from weightcast.archive.threads import run_in_thread
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.errors import InsufficientSpaceError
 from weightcast.format.available_memory import read_available_memory_bytes
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
+from weightcast.tasks import run_in_thread
 
 SERVED_VERSION_COUNT = 2  # The head, and its predecessor for agents that are still receiving it.
 SPARE_MEMORY_RATIO = 2

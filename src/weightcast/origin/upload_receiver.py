@@ -15,7 +15,6 @@ from weightcast.archive.messages import (
 )
 from weightcast.archive.pack_writer import PackWriter
 from weightcast.archive.store import ArchiveStore
-from weightcast.archive.threads import run_in_thread
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.errors import (
     ChecksumMismatchError,
@@ -35,6 +34,7 @@ from weightcast.origin.resident_versions import (
     ResidentVersions,
 )
 from weightcast.runtime import get_boot_seconds, wait_for_event
+from weightcast.tasks import run_in_thread
 from weightcast.transport.connection import Connection
 from weightcast.transport.router import Role, Router
 

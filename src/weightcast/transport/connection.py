@@ -25,6 +25,7 @@ from weightcast.errors import (
     ProtocolError,
     WeightcastError,
 )
+from weightcast.tasks import start_task
 from weightcast.transport import handshake
 from weightcast.transport.framing import MAX_FRAME_SIZE, FrameDecoder, FrameEncoder
 from weightcast.transport.router import Reply, Role, Router
@@ -189,9 +190,7 @@ class Connection(asyncio.Protocol):
                 raise ProtocolError(f"malformed {name}: {error}") from error
             result = route.handler(self, message)
             if result is not None and inspect.isawaitable(result):
-                task = asyncio.create_task(self._reply_when_done(call_id, name, result))
-                self._handler_tasks.add(task)
-                task.add_done_callback(self._handler_tasks.discard)
+                start_task(self._handler_tasks, self._reply_when_done(call_id, name, result))
             else:
                 self._send_reply(call_id, result)
         except Exception as error:

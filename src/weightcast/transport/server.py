@@ -6,26 +6,25 @@ import logging
 import os
 import socket
 from collections.abc import Callable
+from contextlib import AsyncExitStack
 from http import HTTPStatus
 from typing import NamedTuple, Self
 
-from weightcast.config import ClusterConfig, parse_address
+from weightcast.config import ClusterConfig
 from weightcast.errors import (
     AuthenticationError,
-    ConfigurationError,
     ConnectionFailedError,
     ProtocolError,
     ProtocolVersionError,
 )
 from weightcast.transport import handshake
 from weightcast.transport.bulk import TICKET_PART_SIZE, BulkTicket
-from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, Connection, describe_socket_error
+from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, Connection
+from weightcast.transport.listener import accept_connections
 from weightcast.transport.router import Reply, Role, Router
 
 logger = logging.getLogger(__name__)
 
-LISTEN_BACKLOG = 4096
-MAX_ACCEPT_BATCH_COUNT = 256
 MAX_HTTP_REQUEST_SIZE = 16384
 _TLS_RECORD_MARKER = b"\x16"
 _TLS_HANDSHAKE_FAILURE_ALERT = b"\x15\x03\x03\x00\x02\x02\x28"
@@ -35,19 +34,6 @@ class HttpResponse(NamedTuple):
     status: int
     content_type: str
     body: bytes
-
-
-def open_listener(address: str) -> socket.socket:
-    """Bind and listen, or raise a ConfigurationError that names the cause."""
-    host, port = parse_address(address)
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    try:
-        listener = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
-    except OSError as error:
-        cause = describe_socket_error(error)
-        raise ConfigurationError(f"cannot listen on {address}: {cause}") from error
-    listener.setblocking(False)
-    return listener
 
 
 class Server:
@@ -60,18 +46,15 @@ class Server:
         self.connections: set[Connection] = set()
         self._tls_context = config.tls.server_context if config.tls else None
         self._bulk_waiters: dict[bytes, asyncio.Future[socket.socket]] = {}
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._exit_stack = AsyncExitStack()
 
     async def __aenter__(self) -> Self:
-        self._listener = open_listener(self.address)
-        self._tasks.add(asyncio.create_task(self._accept_forever()))
+        listener = accept_connections(self.address, self._route_socket)
+        await self._exit_stack.enter_async_context(listener)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
-        self._listener.close()
+        await self._exit_stack.aclose()
         for connection in list(self.connections):
             connection.close()
 
@@ -83,25 +66,6 @@ class Server:
         future.add_done_callback(lambda _: self._bulk_waiters.pop(ticket.ticket_id))
         loop.call_later(DIAL_TIMEOUT_SECONDS, future.cancel)
         return ticket, future
-
-    async def _accept_forever(self) -> None:
-        while True:
-            try:
-                self._start_routing(*await asyncio.get_running_loop().sock_accept(self._listener))
-                # With one accept per iteration of a busy loop, the backlog would time out.
-                for _ in range(MAX_ACCEPT_BATCH_COUNT):
-                    self._start_routing(*self._listener.accept())
-            except BlockingIOError:
-                pass
-            except OSError as error:  # For example, the descriptor limit is reached.
-                logger.warning("accept failed: address=%s error=%r", self.address, str(error))
-                await asyncio.sleep(0.1)
-
-    def _start_routing(self, accepted_socket: socket.socket, peer: tuple[str, int]) -> None:
-        accepted_socket.setblocking(False)
-        task = asyncio.create_task(self._route_socket(accepted_socket, f"{peer[0]}:{peer[1]}"))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
 
     async def _route_socket(self, accepted_socket: socket.socket, peer: str) -> None:
         loop = asyncio.get_running_loop()
@@ -123,7 +87,7 @@ class Server:
                         ssl=tls_context,
                     )
                     is_handed_over = True
-        except OSError as error:
+        except (OSError, RuntimeError) as error:  # uvloop's RuntimeError: the peer has left.
             logger.debug("rejected connection: peer=%s error=%r", peer, error)
         finally:
             if not is_handed_over:

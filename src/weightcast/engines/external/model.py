@@ -21,6 +21,7 @@ from weightcast.engines.external.request import ParsedRequest, derive_seed, pars
 from weightcast.engines.external.server_api import Completion, ServerApi
 from weightcast.engines.interface import GenerationRequest, GenerationSink, Model
 from weightcast.runtime import wait_for_event
+from weightcast.tasks import cancel_tasks, start_task
 from weightcast.versions.pin import VersionPin
 
 logger = logging.getLogger(__name__)
@@ -65,9 +66,7 @@ class ExternalModel(Model):
         parsed = parse_request(request, self.api)
         if not self._tasks:
             self._progress_seconds = time.monotonic()
-        task = asyncio.create_task(self._run_request(request, parsed, sink))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        task = start_task(self._tasks, self._run_request(request, parsed, sink))
 
         def cancel_request() -> None:
             task.cancel()  # Closes the connection, which makes the server abort the request.
@@ -85,9 +84,7 @@ class ExternalModel(Model):
                 raise ServerError(f"no request got a token within {timeout_seconds=}")
 
     async def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await cancel_tasks(self._tasks)
 
     async def _confirm_identity(self) -> None:
         """Return after a check that began after this call. Concurrent calls share checks."""

@@ -1,4 +1,4 @@
-"""Blocking work that must not outlive the coroutine that started it."""
+"""Tasks and blocking calls that must not outlive their owner."""
 
 import asyncio
 from collections.abc import Callable, Coroutine, Iterable
@@ -6,6 +6,24 @@ from concurrent.futures import Executor
 from typing import Any, TypeVar
 
 ResultT = TypeVar("ResultT")
+
+
+def start_task(
+    tasks: set[asyncio.Task[None]], operation: Coroutine[Any, Any, None]
+) -> asyncio.Task[None]:
+    """Run `operation` in a task that is a member of `tasks` until it ends."""
+    task = asyncio.create_task(operation)
+    tasks.add(task)
+    task.add_done_callback(tasks.discard)
+    return task
+
+
+async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    """Cancel every task and wait for its end, ignoring its result."""
+    tasks = list(tasks)
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
 
 
 async def wait_uninterrupted(futures: Iterable[asyncio.Future[Any]]) -> None:

@@ -1,0 +1,35 @@
+"""Locking and fsync of data directories."""
+
+import fcntl
+import os
+from pathlib import Path
+
+from weightcast.errors import ConfigurationError
+
+
+def lock_directory(directory: Path) -> int:
+    """Create and lock `directory` until the returned descriptor is closed or the process ends."""
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        descriptor = os.open(directory / "process.lock", os.O_RDWR | os.O_CREAT, 0o600)
+    except OSError as error:
+        raise ConfigurationError(
+            f"cannot use data directory {directory}: {error.strerror}"
+        ) from error
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError as error:
+        os.close(descriptor)
+        raise ConfigurationError(
+            f"data directory {directory} is in use by another process"
+        ) from error
+    return descriptor
+
+
+def sync_directory(directory: Path) -> None:
+    """Make the creation, renaming and removal of the entries of `directory` durable."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

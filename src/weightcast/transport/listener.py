@@ -1,0 +1,68 @@
+"""A listening socket whose connections are accepted in batches.
+
+uvloop's own server accepts one connection per loop iteration, which on a busy loop is a few dozen
+per second, so the backlog times out. See journal/gateway.md.
+"""
+
+import asyncio
+import logging
+import socket
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import asynccontextmanager
+from typing import Any
+
+from weightcast.config import parse_address
+from weightcast.errors import ConfigurationError
+from weightcast.tasks import cancel_tasks, start_task
+from weightcast.transport.connection import describe_socket_error
+
+logger = logging.getLogger(__name__)
+
+LISTEN_BACKLOG = 4096
+MAX_ACCEPT_BATCH_COUNT = 256
+ACCEPT_RETRY_SECONDS = 0.1
+
+# Takes ownership of a non-blocking socket. The second argument is the peer's address.
+SocketHandler = Callable[[socket.socket, str], Coroutine[Any, Any, None]]
+
+
+@asynccontextmanager
+async def accept_connections(address: str, handle_socket: SocketHandler) -> AsyncIterator[None]:
+    """Run `handle_socket` in a task per connection. Leaving the block cancels those tasks."""
+    tasks: set[asyncio.Task[None]] = set()
+
+    def start_handler(accepted_socket: socket.socket, peer: tuple[str, int]) -> None:
+        accepted_socket.setblocking(False)
+        start_task(tasks, handle_socket(accepted_socket, f"{peer[0]}:{peer[1]}"))
+
+    async def accept_forever(listener: socket.socket) -> None:
+        while True:
+            try:
+                start_handler(*await asyncio.get_running_loop().sock_accept(listener))
+                for _ in range(MAX_ACCEPT_BATCH_COUNT):
+                    start_handler(*listener.accept())
+            except BlockingIOError:
+                pass
+            except OSError as error:  # For example, the descriptor limit is reached.
+                logger.warning("accept failed: address=%s error=%r", address, str(error))
+                await asyncio.sleep(ACCEPT_RETRY_SECONDS)
+
+    with _open_listener(address) as listener:
+        start_task(tasks, accept_forever(listener))
+        try:
+            yield
+        finally:
+            await cancel_tasks(tasks)
+
+
+def _open_listener(address: str) -> socket.socket:
+    """Bind and listen, or raise a ConfigurationError that names the cause."""
+    host, port = parse_address(address)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        listener = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
+    except OSError as error:
+        cause = describe_socket_error(error)
+        raise ConfigurationError(f"cannot listen on {address}: {cause}") from error
+    listener.setblocking(False)
+    return listener
