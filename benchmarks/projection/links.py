@@ -5,7 +5,7 @@ import contextlib
 import random
 from collections.abc import Callable, Iterator
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, cast
 from unittest import mock
 
 from benchmarks.projection.events import EventQueue
@@ -55,7 +55,7 @@ class Process(Machine):
     def start_node(self, kind: node.NodeKind, address: str) -> None:
         self.address = address
         self.node: Any = node.BroadcastNode(None, kind, address)  # type: ignore[arg-type]
-        self.links: LinkTable = self.node._links
+        self.links = cast(LinkTable, self.node._links)
         self.on_arrival: Callable[[], object] | None = None
 
     @contextlib.contextmanager
@@ -156,7 +156,10 @@ class Pipe:
         work = costs.chunk_seconds + costs.network_seconds_per_gb * length / GB
         decode_seconds_per_gb = 0.0 if is_raw else costs.delta_decode_seconds_per_gb
         verify_work = (decode_seconds_per_gb + costs.hash_seconds_per_gb) * chunk_size / GB
-        self._pending_job_count = 4 + (receiver.disk is not None)
+        serial_work = costs.serial_hash_seconds_per_gb * chunk_size / GB * (not is_small_delta)
+        self._pending_job_count = 4 + (receiver.disk is not None) + (serial_work > 0)
+        if serial_work:
+            receiver.interpreter_lock.add_job(serial_work, self._complete_job)
         sender.uplink.add_job(length, self._complete_job)
         sender.add_cpu_job(work, self._complete_job)
         receiver.downlink.add_job(length, self._complete_job)

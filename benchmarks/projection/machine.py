@@ -51,6 +51,7 @@ class Machine:
         self.cpu = SharedResource(queue, speed, spec.core_count)
         self.uplink = SharedResource(queue, spec.link_gbit * GB / 8)
         self.downlink = SharedResource(queue, spec.link_gbit * GB / 8)
+        self.interpreter_lock = SharedResource(queue, speed)
         self.disk: SharedResource | None = None
         self.is_running = True
         self.cpu_work = 0.0
@@ -65,6 +66,21 @@ class Machine:
     def add_cpu_job(self, work: float, on_complete: Callback) -> None:
         self.cpu_work += work
         self.cpu.add_job(work, on_complete)
+
+    def process_chunk(
+        self, seconds_per_gb: float, serial_seconds_per_gb: float, on_complete: Callback
+    ) -> None:
+        """Make one pass over a chunk's content, on a core and under the interpreter lock."""
+        chunk_gb, pending_count = self.scenario.chunk_size / GB, 2
+
+        def complete_job() -> None:
+            nonlocal pending_count
+            pending_count -= 1
+            if not pending_count:
+                on_complete()
+
+        self.add_cpu_job(seconds_per_gb * chunk_gb, complete_job)
+        self.interpreter_lock.add_job(serial_seconds_per_gb * chunk_gb, complete_job)
 
     def charge_loop(self, work: float) -> None:
         self._loop_work += work
@@ -109,7 +125,7 @@ class Machine:
 
         def start_decoding() -> None:
             self._busy_decoder_count += 1
-            self.add_cpu_job(seconds_per_gb * self.scenario.chunk_size / GB, finish_decoding)
+            self.process_chunk(seconds_per_gb, costs.serial_decode_seconds_per_gb, finish_decoding)
 
         def finish_decoding() -> None:
             self._busy_decoder_count -= 1

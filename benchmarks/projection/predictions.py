@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from benchmarks.projection.machine import GB
 from benchmarks.projection.scenario import Costs, Faults, MachineSpec, Result, Scenario
 from benchmarks.projection.simulation import simulate_update
+from weightcast.agent.worker_delay import MIN_WAIT_WEIGHT
 from weightcast.config import KIB, MIB
 from weightcast.format.manifest import MAX_CHUNK_SIZE, FileSpec
 from weightcast.publisher.planning import plan_dense_upload
@@ -44,6 +45,7 @@ def predict_cluster(costs: Costs, executor: Executor, host_count: int) -> dict[s
         learner=server,
         round_trip_seconds=0.0025,
         speed_sigma=0.15,
+        wait_weight=MIN_WAIT_WEIGHT,
         costs=costs,
     )
     sparse = replace(dense, chunk_size=4 * MIB, delta_ratio=SPARSE_DELTA_RATIO)
@@ -61,7 +63,7 @@ def project_updates(costs: Costs, executor: Executor) -> list[Projection]:
     targets = [
         _create_target(costs, host_count, size_gb, link_gbit, disk_gb_per_second, is_sparse)
         for host_count, size_gb in ((10_000, 1000), (2000, 140))
-        for link_gbit, disk_gb_per_second, is_sparse in ((100, 7, False), (10, 1, True))
+        for link_gbit, disk_gb_per_second, is_sparse in ((50, 7, False), (10, 1, True))
     ]
     futures = [
         [

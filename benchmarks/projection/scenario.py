@@ -1,5 +1,7 @@
 """The inputs and the result of one simulated update. GB is 10^9 bytes."""
 
+import math
+
 import msgspec
 
 from weightcast.config import MIB
@@ -13,6 +15,9 @@ class Costs(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     delta_decode_seconds_per_gb: float = 0.15  # Per GB of content.
     delta_encode_seconds_per_gb: float = 0.35  # Per GB of content.
     copy_seconds_per_gb: float = 0.1
+    # Hand-overs of the GIL cap a process's rate whatever its cores; these are 1 / that rate.
+    serial_hash_seconds_per_gb: float = 0.0
+    serial_decode_seconds_per_gb: float = 0.0  # The hash included.
     chunk_seconds: float = 100e-6  # At each end of a link.
     message_seconds: float = 20e-6  # At each end of a connection.
     timer_seconds: float = 20e-6
@@ -27,6 +32,10 @@ class Costs(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class MachineSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     core_count: int = 8
     link_gbit: float = 10.0  # Each way.
+
+    def __post_init__(self) -> None:
+        if self.core_count <= 0 or self.link_gbit <= 0:
+            raise ValueError(f"{self} must have a positive core_count and link_gbit")
 
 
 class Faults(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -55,10 +64,32 @@ class Scenario(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Control messages wait behind payloads in a busy sender's queue for at most this long.
     max_queue_seconds: float = 0.004
     speed_sigma: float = 0.0  # Of the logarithm of a host's CPU speed.
+    wait_weight: float = 1.0  # The share of the workers' loss that is charged to the pacer.
     costs: Costs = Costs()
     faults: Faults = Faults()
     timeout_seconds: float = 600.0
     seed: int = 1
+
+    def __post_init__(self) -> None:
+        faults = self.faults
+        positive_values = {
+            "size_bytes": self.size_bytes,
+            "chunk_size": self.chunk_size,
+            "origin_disk_gb_per_second": self.origin_disk_gb_per_second,
+            "host_count": self.host_count,
+        }
+        for name, value in positive_values.items():
+            if value <= 0:
+                raise ValueError(f"{name}={value} must be positive")
+        failed_count = sum(
+            math.ceil(share * self.host_count)
+            for share in (faults.killed_share, faults.paused_share)
+        )
+        slow_count = math.ceil(faults.slow_share * self.host_count)
+        if failed_count + max(slow_count, 1) > self.host_count:
+            raise ValueError(f"{faults} needs more hosts than host_count={self.host_count}")
+        if faults.killed_origin_count + faults.paused_origin_count >= self.origin_count:
+            raise ValueError(f"{faults} leaves none of origin_count={self.origin_count}")
 
     @property
     def chunk_count(self) -> int:

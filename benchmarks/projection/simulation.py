@@ -1,5 +1,6 @@
 """Publishes one version to a simulated fleet, in the roles of publisher, origins and agents."""
 
+import functools
 import gc
 import math
 import random
@@ -160,7 +161,9 @@ class _Simulation:
             upload = learner.node.start_upload(self._data)
         seconds_per_gb = costs.copy_seconds_per_gb + costs.hash_seconds_per_gb
         chunk = EncodedChunk(Encoding.RAW, b"")
+        serial_seconds_per_gb = costs.serial_hash_seconds_per_gb
         if scenario.delta_ratio:
+            serial_seconds_per_gb = 0.0  # Deltas are encoded in separate processes.
             seconds_per_gb += costs.delta_encode_seconds_per_gb
             # The broadcast reads only the length of a payload.
             chunk = EncodedChunk(Encoding.DELTA, range(scenario.payload_size))  # type: ignore[arg-type]
@@ -170,8 +173,8 @@ class _Simulation:
             if finished_index is not None:
                 upload.add_chunk(finished_index, chunk)
             if (index := next(indexes, None)) is not None:
-                work = seconds_per_gb * scenario.chunk_size / GB
-                learner.add_cpu_job(work, lambda: encode_next_chunk(index))
+                on_complete = functools.partial(encode_next_chunk, index)
+                learner.process_chunk(seconds_per_gb, serial_seconds_per_gb, on_complete)
 
         for _ in range(learner.core_count):
             encode_next_chunk()
@@ -191,13 +194,15 @@ class _Simulation:
             download.on_complete = self._handle_durable_origin
             return
         download.on_complete = lambda: self._handle_complete_host(process)
-        if self._costs.worker_loss_ratio:
+        if self._costs.worker_loss_ratio and self._scenario.wait_weight:
             self._sample_worker_loss(process, process.cpu_work)
 
     def _sample_worker_loss(self, host: Process, previous_work: float) -> None:
         cpu_seconds = (host.cpu_work - previous_work) / host.speed / host.core_count
         loss_seconds = self._costs.worker_loss_ratio * min(cpu_seconds, TRANSFER_SAMPLE_SECONDS)
-        host.node.pacer.record_sample(TRANSFER_SAMPLE_SECONDS, loss_seconds)
+        host.node.pacer.record_sample(
+            TRANSFER_SAMPLE_SECONDS, loss_seconds * self._scenario.wait_weight
+        )
         if host not in self._complete_seconds:
             # Work is counted when it is queued, so any excess belongs to later samples.
             sampled_work = min(cpu_seconds, TRANSFER_SAMPLE_SECONDS) * host.speed * host.core_count
