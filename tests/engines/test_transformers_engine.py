@@ -8,13 +8,13 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.cluster import wait_until_async
 from tests.support.host import (
     RecordingSink,
     install_version,
     open_host,
     run_executor,
     wait_for_serving_version,
-    wait_until,
 )
 from tests.support.tiny_model import CONTEXT_LENGTH, read_files, write_tiny_model
 from weightcast.engines.interface import GenerationRequest
@@ -145,7 +145,7 @@ async def test_b1_versions_run_side_by_side_and_share_no_state(
     request = GenerationRequest("a shared prefix " * 20, 30, 3, SAMPLING)
     long_request = GenerationRequest(request.prompt, 3000, 3, SAMPLING)
     long_sink = start_request(executor, long_request)
-    await wait_until(lambda: long_sink.token_ids)
+    await wait_until_async(lambda: long_sink.token_ids)
     await install_version(host, 2, read_files(model_directories[2]))
     await wait_for_serving_version(executor, 2)
     sink = start_request(executor, request)
@@ -188,7 +188,7 @@ async def test_b4_version_with_a_missing_tensor_is_never_served(host, executor, 
     files = read_files(model_directories[2])
     config = json.loads(files["config.json"]) | {"num_hidden_layers": 3}
     await install_version(host, 2, files | {"config.json": json.dumps(config).encode()})
-    await wait_until(lambda: 2 in executor._failures)
+    await wait_until_async(lambda: 2 in executor._failures)
     assert "lacks 9 tensors" in executor._failures[2].message
     assert executor.get_state().serving_version == 1
 

@@ -7,7 +7,8 @@ import pytest
 from openai.types import Completion
 from openai.types.chat import ChatCompletion
 
-from tests.support.host import install_version, open_host, wait_for_serving_version, wait_until
+from tests.support.cluster import wait_until_async
+from tests.support.host import install_version, open_host, wait_for_serving_version
 from weightcast.api.requests import parse_completion_request
 from weightcast.api.responses import ResponseFormatter
 from weightcast.api.trajectory import Trajectory
@@ -122,9 +123,11 @@ async def test_link_fault_repeats_and_loses_nothing(fleet, direction, fault):
     second = await fleet.start_request(prompt="b", max_tokens=300)
     batch = await second.read_all()
     assert (batch.token_ids, batch.logprobs) == (list(range(300)), [-i for i in range(300)])
-    await wait_until(lambda: any(r.prompt == "a" and r.token_ids for r in fleet.engine.requests))
+    await wait_until_async(
+        lambda: any(r.prompt == "a" and r.token_ids for r in fleet.engine.requests)
+    )
     token_count = len(first.token_ids)
-    await wait_until(lambda: len(first.token_ids) > token_count)
+    await wait_until_async(lambda: len(first.token_ids) > token_count)
     assert list(first.token_ids) == list(range(len(first.token_ids)))
     resumed = [request for request in fleet.engine.requests if request.prompt == "a"][-1]
     assert (resumed.version, resumed.pin_age_seconds > 0) == (1, True)
@@ -172,9 +175,9 @@ async def test_request_does_not_continue_on_other_engine_parameters(fleet):
     await trajectory.read_batch(1)
     fleet.engine.parameters = {"engine": "other"}
     fleet.proxy.faults["to_gateway"] = "corrupt"
-    await wait_until(lambda: len(fleet.engine.requests) >= 2)
+    await wait_until_async(lambda: len(fleet.engine.requests) >= 2)
     token_count = len(trajectory.token_ids)
-    await wait_until(lambda: len(fleet.engine.requests) >= 6)
+    await wait_until_async(lambda: len(fleet.engine.requests) >= 6)
     assert len(trajectory.token_ids) == token_count
     assert trajectory.engine_parameters == {"engine": "counting"}
 

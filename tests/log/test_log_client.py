@@ -112,7 +112,7 @@ async def test_long_log_with_the_largest_metadata_is_recovered_and_read_in_pages
     entries = [await appender.append(f"r{index}", metadata) for index in range(entry_count)]
     await origins.stop_origin(0, erase_data=True)
     service = await origins.start_origin(0)
-    await asyncio.wait_for(service.wait_until_active(), 60)
+    await wait_until_async(lambda: service.is_active)
     assert service.head == entries[-1]
     assert await appender.client.read_entries() == entries
 

@@ -43,7 +43,7 @@ async def run_host(origins: LogOrigins):
     host = RecordingHost(origins)
     task = asyncio.create_task(host.follower.run())
     try:
-        await asyncio.wait_for(host.follower.wait_until_started(), 60)
+        await wait_until_async(lambda: host.follower.settings)
         yield host
     finally:
         task.cancel()
@@ -106,7 +106,7 @@ async def test_rolling_restart_keeps_leases_and_does_not_delay_other_publishes(t
             for index in range(3):
                 await origins.stop_origin(index, erase_data=True)
                 service = await origins.start_origin(index)
-                await asyncio.wait_for(service.wait_until_active(), 60)
+                await wait_until_async(lambda service=service: service.is_active)
             await appender.append_until(8)
             with pytest.raises(PublishOutcomeUnknownError, match="leases of silent hosts"):
                 await appender.append("blocked", timeout_seconds=3)

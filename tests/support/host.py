@@ -5,9 +5,10 @@ import contextlib
 import random
 import time
 import uuid
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
 
+from tests.support.cluster import wait_until_async
 from weightcast.agent.host import Host
 from weightcast.engines.interface import Engine
 from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
@@ -17,15 +18,6 @@ from weightcast.format.version_data import VersionData
 from weightcast.log.entry import ClusterSettings, LogEntry
 from weightcast.runtime import get_boot_seconds
 from weightcast.worker.executor import Executor
-
-TIMEOUT_SECONDS = 60.0
-
-
-async def wait_until(predicate: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not predicate():
-        assert time.monotonic() < deadline, f"condition is false after {TIMEOUT_SECONDS} s"
-        await asyncio.sleep(0.005)
 
 
 def encode_safetensors(tensors: Mapping[str, bytes]) -> bytes:
@@ -96,7 +88,7 @@ async def run_executor(directory: Path, engine: Engine, **options) -> AsyncItera
 
 
 async def wait_for_serving_version(executor: Executor, version: int) -> None:
-    await wait_until(
+    await wait_until_async(
         lambda: executor.get_refusal() is None and executor.get_state().serving_version == version
     )
 
@@ -127,5 +119,5 @@ class RecordingSink:
         self.outcome, self.end_seconds = code, time.monotonic()
 
     async def wait_for_outcome(self) -> str | None:
-        await wait_until(lambda: self.outcome)
+        await wait_until_async(lambda: self.outcome)
         return self.outcome

@@ -9,12 +9,12 @@ import numpy
 import pytest
 
 import weightcast
+from tests.support.cluster import wait_until_async
 from tests.support.host import (
     create_files,
     install_version,
     open_admission,
     open_host,
-    wait_until,
 )
 from weightcast.format.safetensors import encode_header
 from weightcast.runtime import get_boot_seconds
@@ -77,11 +77,11 @@ async def test_callbacks_announce_activation_and_eviction(directory, versions):
     versions.add_eviction_callback(evictions.append)
     async with open_host(directory) as host:
         await install_version(host, 1)
-        await wait_until(lambda: activations == [1])
+        await wait_until_async(lambda: activations == [1])
         with versions.pin_current_version():
             await install_version(host, 2)
             eviction = asyncio.create_task(host.evict(1, 500))
-            await wait_until(lambda: evictions and activations == [1, 2])
+            await wait_until_async(lambda: evictions and activations == [1, 2])
             assert evictions[0].version == 1 and not evictions[0].is_urgent
             assert 400 < evictions[0].remaining_seconds <= 500
             assert get_refusal_code(versions.pin_version, 1) == "version_evicted"
@@ -98,7 +98,7 @@ async def test_worker_enforces_the_deadline_without_the_agent(directory, version
         assert get_refusal_code(versions.pin_current_version) == "version_lag_exceeded"
         deadline = get_boot_seconds() + 0.2
         host.set_admission(deadline, "lease_expired")
-    await wait_until(lambda: get_boot_seconds() > deadline)
+    await wait_until_async(lambda: get_boot_seconds() > deadline)
     assert get_refusal_code(versions.pin_current_version) == "lease_expired"
     with versions.pin_version(1) as pin:  # In-flight work needs no lease.
         assert pin.is_valid()

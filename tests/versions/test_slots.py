@@ -9,13 +9,13 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.cluster import wait_until_async
 from tests.support.host import (
     create_files,
     create_manifest,
     ignore_release,
     install_version,
     open_host,
-    wait_until,
 )
 from weightcast.agent.host import Host
 from weightcast.errors import ConfigurationError, PinRevokedError
@@ -145,7 +145,7 @@ async def test_pin_survives_an_agent_restart(tmp_path):
         async with open_host(tmp_path) as host:
             await install_version(host, 2)
             eviction = asyncio.create_task(host.evict(1, 0.01))
-            await wait_until(lambda: host.get_state().versions[0].pin_count == 1)
+            await wait_until_async(lambda: host.get_state().versions[0].pin_count == 1)
             assert not (await asyncio.wait([eviction], timeout=0.4))[0]
             pin.check()
             pin.release()

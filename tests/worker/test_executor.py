@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from tests.support.cluster import wait_until_async
 from tests.support.host import (
     RecordingSink,
     create_files,
@@ -15,7 +16,6 @@ from tests.support.host import (
     open_host,
     run_executor,
     wait_for_serving_version,
-    wait_until,
 )
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.standin import StandinEngine, StandinWeights, compute_tokens
@@ -60,7 +60,7 @@ def assert_matches_version(token_ids: list[int], version: int) -> None:
 
 async def test_b3_request_keeps_its_version_across_activations(host, executor):
     old_generation, old_sink = start_request(executor)
-    await wait_until(lambda: len(old_sink.token_ids) >= 10)
+    await wait_until_async(lambda: len(old_sink.token_ids) >= 10)
     entry = await install_version(host, 2)
     new_generation, new_sink = start_request(executor, 20)  # Before the notice has arrived.
     later_turn, turn_sink = start_request(executor, 20, version=1, digest=old_generation.digest)
@@ -70,7 +70,7 @@ async def test_b3_request_keeps_its_version_across_activations(host, executor):
     assert_matches_version(old_sink.token_ids, 1)
     assert_matches_version(turn_sink.token_ids, 1)
     assert_matches_version(new_sink.token_ids, 2)
-    await wait_until(lambda: [item.pin_count for item in host.get_state().versions] == [1, 0])
+    await wait_until_async(lambda: [item.pin_count for item in host.get_state().versions] == [1, 0])
 
 
 async def test_steps_are_paced(executor):
@@ -131,7 +131,7 @@ async def test_eviction_staggers_handoffs_and_aborts_others_only_when_urgent(hos
     await install_version(host, 2)
     start_seconds = time.monotonic()
     eviction = asyncio.create_task(host.evict(1, 1.0))
-    await wait_until(lambda: movable[0].outcome)
+    await wait_until_async(lambda: movable[0].outcome)
     assert get_error_code(executor, version=1) == "version_evicted"
     for sink in movable:
         assert await sink.wait_for_outcome() == "version_evicted"
@@ -146,7 +146,7 @@ async def test_eviction_staggers_handoffs_and_aborts_others_only_when_urgent(hos
 
 async def test_request_that_fits_in_the_window_is_not_handed_off(host, executor):
     sinks = [start_request(executor, 100, can_hand_off=True)[1] for _ in range(30)]
-    await wait_until(lambda: all(sink.token_ids for sink in sinks))
+    await wait_until_async(lambda: all(sink.token_ids for sink in sinks))
     await install_version(host, 2)
     await host.evict(1, 100.0)
     assert {sink.outcome for sink in sinks} == {"length"}
@@ -154,7 +154,7 @@ async def test_request_that_fits_in_the_window_is_not_handed_off(host, executor)
 
 async def test_no_token_is_emitted_from_a_revoked_slot(host, executor):
     _, sink = start_request(executor)
-    await wait_until(lambda: sink.token_ids)
+    await wait_until_async(lambda: sink.token_ids)
     await install_version(host, 2)
     # What a worker finds when it continues after SIGSTOP: no notice yet, and other content.
     resident = host._residents[1]
@@ -179,7 +179,9 @@ async def test_drain_hands_off_and_lets_direct_requests_finish(host, executor):
     await executor.drain(60.0)
     assert (movable.outcome, direct.outcome) == ("worker_lost", "length")
     assert get_error_code(executor) == get_error_code(executor, version=1) == "not_ready"
-    await wait_until(lambda: [worker.is_draining for worker in host.get_state().workers] == [True])
+    await wait_until_async(
+        lambda: [worker.is_draining for worker in host.get_state().workers] == [True]
+    )
 
 
 async def test_unusable_version_is_refused_with_its_cause(host, executor):
@@ -208,7 +210,7 @@ async def test_b5_request_survives_an_agent_restart(tmp_path, is_directory_lost)
                 host.activate(5)
                 open_admission(host)
             await wait_for_serving_version(executor, 5)
-            await wait_until(lambda: host.get_state().workers)
+            await wait_until_async(lambda: host.get_state().workers)
             outcomes = {"length", "version_evicted"} if is_directory_lost else {"length"}
             assert await sink.wait_for_outcome() in outcomes
             assert_matches_version(sink.token_ids, 5)

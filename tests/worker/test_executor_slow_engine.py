@@ -5,13 +5,13 @@ from collections import defaultdict
 
 import pytest
 
+from tests.support.cluster import wait_until_async
 from tests.support.host import (
     RecordingSink,
     install_version,
     open_host,
     run_executor,
     wait_for_serving_version,
-    wait_until,
 )
 from weightcast.engines.interface import Engine, GenerationRequest, Model
 from weightcast.engines.standin import StandinEngine
@@ -66,7 +66,7 @@ def start_request(executor, max_tokens: int = 1 << 20, **fields):
 async def serve_version(host, engine, executor, version: int) -> None:
     engine.load_gates[version].set()
     await wait_for_serving_version(executor, version)
-    await wait_until(
+    await wait_until_async(
         lambda: any(worker.serving_version == version for worker in host.get_state().workers)
     )
 
@@ -82,11 +82,11 @@ async def test_lease_covers_the_version_that_the_engine_serves(tmp_path, host):
     engine, lease_versions = GatedEngine(), [1]
     host.add_lease_callback(lease_versions.append)
     async with run_executor(tmp_path, engine) as executor:
-        await wait_until(lambda: "loading version=1" in str(executor.get_refusal()))
+        await wait_until_async(lambda: "loading version=1" in str(executor.get_refusal()))
         await serve_version(host, engine, executor, 1)
         for version in (2, 3):
             await install_version(host, version)
-            await wait_until(lambda: 2 in engine.models)
+            await wait_until_async(lambda: 2 in engine.models)
             assert (start_request(executor)[0].version, lease_versions) == (1, [1])
         # A lease on version 1 would now block version 5, so the host stops covering it.
         await install_version(host, 4)
@@ -96,7 +96,7 @@ async def test_lease_covers_the_version_that_the_engine_serves(tmp_path, host):
         await serve_version(host, engine, executor, 2)
         await serve_version(host, engine, executor, 4)
         assert 3 not in engine.models
-        await wait_until(lambda: lease_versions == [1, 2, 4])
+        await wait_until_async(lambda: lease_versions == [1, 2, 4])
 
 
 async def test_restarted_worker_never_admits_a_version_loaded_for_a_resumption(tmp_path, host):
@@ -105,7 +105,7 @@ async def test_restarted_worker_never_admits_a_version_loaded_for_a_resumption(t
         await serve_version(host, slow_engine, slow_executor, 1)
         await install_version(host, 2)
         async with run_executor(tmp_path, engine) as executor:
-            await wait_until(lambda: 2 in engine.models)
+            await wait_until_async(lambda: 2 in engine.models)
             _, sink = start_request(executor, 3, version=1)
             engine.load_gates[1].set()
             assert await sink.wait_for_outcome() == "length"
@@ -149,7 +149,7 @@ async def test_b5_failed_engine_admits_nothing_until_it_has_reloaded(tmp_path, h
         failed_model = engine.models[1]
         failed_model.has_failed.set()
         assert await sink.wait_for_outcome() == "worker_lost"
-        await wait_until(lambda: engine.models.get(1) not in (None, failed_model))
+        await wait_until_async(lambda: engine.models.get(1) not in (None, failed_model))
         assert "the server exited" in str(executor.get_refusal())
         await serve_version(host, engine, executor, 1)
 
@@ -158,5 +158,5 @@ async def test_load_that_hangs_times_out(tmp_path, host):
     engine = GatedEngine()
     engine.load_timeout_seconds = 0.05
     async with run_executor(tmp_path, engine) as executor:
-        await wait_until(lambda: "load_timeout_seconds=0.05" in str(executor.get_refusal()))
+        await wait_until_async(lambda: "load_timeout_seconds=0.05" in str(executor.get_refusal()))
         await serve_version(host, engine, executor, 1)

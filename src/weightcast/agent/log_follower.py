@@ -45,15 +45,8 @@ class LogFollower:
         self._on_admission = on_admission
         self._serving_version = 0
         self._holder: LeaseHolder | None = None
-        self._started = asyncio.Event()
         self._renewal_requested = asyncio.Event()
         origins.router.add(LogNotice, self._handle_notice)
-
-    async def wait_until_started(self) -> ClusterSettings:
-        """Return once the first head is read, also if the log is empty."""
-        await self._started.wait()
-        assert self.settings is not None
-        return self.settings
 
     def set_serving_version(self, version: int) -> None:
         """Report the lowest version that new requests can get, after it is activated."""
@@ -74,7 +67,6 @@ class LogFollower:
             self._on_admission,
         )
         holder.set_serving_version(self._serving_version)
-        self._started.set()
         self._advance_head(head)
         for origin in self._origins:
             origin.add_connect_callback(lambda connection: connection.send(WatchLog()))

@@ -49,7 +49,6 @@ class FleetView:
         self._unconfirmed_addresses: set[str] = set()
         self._confirmation_deadline = 0.0
         self._host_callbacks: list[Callable[[str, HostReport | None], object]] = []
-        self._updated = asyncio.Event()
 
     def add_host_callback(self, callback: Callable[[str, HostReport | None], object]) -> None:
         """Call `callback(address, report)` for each change; `report` is None if the host left."""
@@ -59,10 +58,6 @@ class FleetView:
         async with asyncio.TaskGroup() as tasks:
             for index in range(len(self._origins)):
                 tasks.create_task(self._poll_origin(index))
-
-    async def wait_for_update(self, timeout_seconds: float) -> bool:
-        """Return whether an origin sent an update, maybe an empty one, in `timeout_seconds`."""
-        return await wait_for_event(self._updated, timeout_seconds)
 
     async def request_version(self, version: int) -> bool:
         """Ask for a holder of `version`; repeat about once a second while waiting for it.
@@ -140,8 +135,6 @@ class FleetView:
         is_complete = update.summary.is_settled and time.monotonic() > self._confirmation_deadline
         while is_complete and self._unconfirmed_addresses:
             self._set_host(self._unconfirmed_addresses.pop(), None)
-        self._updated.set()
-        self._updated = asyncio.Event()
 
     def _set_host(self, address: str, report: HostReport | None) -> None:
         if report == self.hosts.get(address):

@@ -74,7 +74,6 @@ class LogService:
         self._announced_request = 0
         self._chosen_callbacks: list[Callable[[LogEntry], object]] = []
         self._watchers: set[Connection] = set()
-        self._activated = asyncio.Event()
         self._repair_requested = asyncio.Event()
         self._logged_wait_cause = ""
         for fleet_type in _FLEET_REQUEST_TYPES:
@@ -121,9 +120,6 @@ class LogService:
     def add_chosen_callback(self, callback: Callable[[LogEntry], object]) -> None:
         """Call `callback` in order, while active, for each entry after those found on disk."""
         self._chosen_callbacks.append(callback)
-
-    async def wait_until_active(self) -> None:
-        await self._activated.wait()
 
     async def run(self) -> None:
         await self._repair_forever(Quorum(await self._recover()))
@@ -179,7 +175,6 @@ class LogService:
             replica.head_version,
             replica.acceptor.epoch,
         )
-        self._activated.set()
         self._notify_watchers(self._watchers)
         self._announce_changes()
         return settings

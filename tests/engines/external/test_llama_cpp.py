@@ -11,7 +11,7 @@ import pytest
 import weightcast
 from tests.support.cluster import find_marked_processes, wait_until_async
 from tests.support.external_engine import complete_request, run_external_executor, start_request
-from tests.support.host import install_version, open_host, wait_for_serving_version, wait_until
+from tests.support.host import install_version, open_host, wait_for_serving_version
 from tests.support.http_api import get_token_ids, open_http_api
 from tests.support.tiny_gguf import find_llama_server, write_tiny_gguf
 
@@ -145,14 +145,14 @@ async def test_b5_killed_server_is_replaced(tmp_path, host, executor, list_serve
     _, sink = start_request(executor, PROMPT, 8)
     os.kill(pid, signal.SIGKILL)
     assert await sink.wait_for_outcome() == "worker_lost"
-    await wait_until(lambda: list_servers() not in ([], [pid]))
+    await wait_until_async(lambda: list_servers() not in ([], [pid]))
     await wait_for_serving_version(executor, 5)
     assert (await complete_request(executor, PROMPT, 8)).logprobs == expected.logprobs
 
 
 async def test_version_that_the_server_cannot_load_gets_no_request(tmp_path, host, executor):
     await install_version(host, 1, {"model.gguf": b"GGUF" + bytes(100)})
-    await wait_until(lambda: "exit_status=1" in str(executor.get_refusal()))
+    await wait_until_async(lambda: "exit_status=1" in str(executor.get_refusal()))
     await install_model(host, executor, 2, write_tiny_gguf(tmp_path / "2", 2))
 
 
@@ -179,7 +179,7 @@ async def test_stream_survives_a_publish_and_a_killed_worker(tmp_path, start_clu
             await publish_version(2)
             (worker,) = await api.find_busy_workers()
             worker.kill()
-            await wait_until(lambda: len(list_servers()) == 2)  # Its servers end with it.
+            await wait_until_async(lambda: len(list_servers()) == 2)  # Its servers end with it.
             for pid in set(old_servers) & set(list_servers()):
                 os.kill(pid, signal.SIGCONT)
             events = await stream.read()

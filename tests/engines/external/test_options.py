@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.cluster import find_marked_processes
+from tests.support.cluster import find_marked_processes, wait_until_async
 from tests.support.external_engine import complete_request, run_external_executor
-from tests.support.host import install_version, open_host, wait_for_serving_version, wait_until
+from tests.support.host import install_version, open_host, wait_for_serving_version
 from tests.support.mock_server import compute_output, create_weights, encode_files
 from weightcast.engines.registry import EngineOptions, ServerOptions, create_engine, open_recomputer
 from weightcast.errors import ConfigurationError
@@ -70,5 +70,5 @@ async def test_server_that_never_answers_is_killed_with_its_children(tmp_path, m
     options = {"server_type": "vllm", "command": command, "load_timeout_seconds": 0.3}
     async with open_host(tmp_path) as host, run_external_executor(tmp_path, **options) as executor:
         await install_version(host, 1)
-        await wait_until(lambda: "load_timeout_seconds" in str(executor.get_refusal()))
-    await wait_until(lambda: not find_marked_processes(f"TEST_MARKER={tmp_path}"))
+        await wait_until_async(lambda: "load_timeout_seconds" in str(executor.get_refusal()))
+    await wait_until_async(lambda: not find_marked_processes(f"TEST_MARKER={tmp_path}"))

@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
+from tests.support.cluster import wait_until_async
 from tests.support.external_engine import complete_request, run_external_executor, start_request
-from tests.support.host import install_version, open_host, wait_for_serving_version, wait_until
+from tests.support.host import install_version, open_host, wait_for_serving_version
 from tests.support.mock_server import (
     TENSOR_NAMES,
     MockServer,
@@ -57,7 +58,7 @@ async def check_output(executor, seed: int, **fields) -> None:
 
 
 async def wait_for_refusal(executor, cause: str) -> None:
-    await wait_until(lambda: cause in str(executor.get_refusal()))
+    await wait_until_async(lambda: cause in str(executor.get_refusal()))
     with pytest.raises(RequestRefusedError):
         start_request(executor, PROMPT, 1)
     assert executor.get_state().serving_version == 0
@@ -105,7 +106,7 @@ async def test_b2_adapters_with_equal_file_names_stay_distinct(host, server, ope
         await wait_for_serving_version(executor, 1)
         server.step_interval_seconds = 0.001
         _, sink = start_request(executor, PROMPT, 1 << 20)
-        await wait_until(lambda: sink.token_ids)
+        await wait_until_async(lambda: sink.token_ids)
         await install_version(host, 2, encode_files(create_weights(2), "adapter_config.json"))
         await wait_for_serving_version(executor, 2)
         await check_output(executor, 2)
@@ -115,7 +116,7 @@ async def test_b2_adapters_with_equal_file_names_stay_distinct(host, server, ope
         assert sink.outcome is None
         await host.evict(1, 0.0)
         assert sink.token_ids == compute_output(create_weights(1), PROMPT, len(sink.token_ids))[0]
-        await wait_until(lambda: len(server.adapters) == 2)
+        await wait_until_async(lambda: len(server.adapters) == 2)
         assert "unrelated" in server.adapters
 
 
@@ -179,7 +180,7 @@ async def test_b5_new_worker_never_serves_the_initial_checkpoint(host, server, o
     await install_weights(host, 5)
     server.reload_fault = "hang"
     async with open_executor() as executor:
-        await wait_until(lambda: server.reload_count)
+        await wait_until_async(lambda: server.reload_count)
         await wait_for_refusal(executor, "loading version=5")
         server.reload_gate.set()
         await wait_for_serving_version(executor, 5)
@@ -194,12 +195,12 @@ async def test_b5_restart_between_health_checks_yields_no_token(
     async with open_executor() as executor:
         await serve_weights(host, executor, 5)
         running = [start_request(executor, PROMPT, 1 << 20)[1] for _ in range(8)]
-        await wait_until(lambda: all(sink.token_ids for sink in running))
+        await wait_until_async(lambda: all(sink.token_ids for sink in running))
         server.restart()
         later = [start_request(executor, PROMPT, 4)[1] for _ in range(8)]
         assert {await sink.wait_for_outcome() for sink in running + later} == {"worker_lost"}
         assert not any(sink.token_ids for sink in later)
-        await wait_until(lambda: server.reload_count == 2)
+        await wait_until_async(lambda: server.reload_count == 2)
         await wait_for_serving_version(executor, 5)
         await check_output(executor, 5)
 
@@ -234,9 +235,9 @@ async def test_b6_drain_aborts_nothing_and_a_forced_abort_is_reported(host, serv
         await serve_weights(host, executor, 1)
         server.step_gate.clear()
         sinks = [start_request(executor, PROMPT, 200)[1] for _ in range(16)]
-        await wait_until(lambda: len(server.running_requests) == 16)
+        await wait_until_async(lambda: len(server.running_requests) == 16)
         await install_weights(host, 2)
-        await wait_until(executor.get_refusal)
+        await wait_until_async(executor.get_refusal)
         server.step_gate.set()
         await wait_for_serving_version(executor, 2)
         expected = ("length", compute_output(create_weights(1), PROMPT, 200)[0])
@@ -244,7 +245,7 @@ async def test_b6_drain_aborts_nothing_and_a_forced_abort_is_reported(host, serv
         assert server.abort_count == 0
 
         _, sink = start_request(executor, PROMPT, 1 << 20)
-        await wait_until(lambda: sink.token_ids)
+        await wait_until_async(lambda: sink.token_ids)
         server.abort_requests()
         assert await sink.wait_for_outcome() == "worker_lost"
         await check_output(executor, 2)
@@ -255,7 +256,7 @@ async def test_requests_are_handed_off_before_the_reload(host, server, open_exec
     async with open_executor() as executor:
         await serve_weights(host, executor, 1)
         _, sink = start_request(executor, PROMPT, 1 << 20, can_hand_off=True)
-        await wait_until(lambda: sink.token_ids)
+        await wait_until_async(lambda: sink.token_ids)
         await serve_weights(host, executor, 2)
         assert (sink.outcome, executor.get_state().handoff_count) == ("version_evicted", 1)
         assert sink.token_ids == compute_output(create_weights(1), PROMPT, len(sink.token_ids))[0]
@@ -268,7 +269,7 @@ async def test_b20_failed_reload_serves_neither_version(host, server, open_execu
         await install_weights(host, 2)
         eviction = asyncio.create_task(host.evict(1, 0.01))
         await wait_for_refusal(executor, "returned status=")
-        await wait_until(lambda: server.reload_count >= 3)
+        await wait_until_async(lambda: server.reload_count >= 3)
         assert set(server.was_previous_directory_present) == {True}
         assert len(server.completion_bodies) == 1
         server.reload_fault = None
@@ -282,7 +283,7 @@ async def test_b20_hanging_reload_is_never_overtaken(host, server, open_executor
     server.reload_fault = "hang"
     await install_weights(host, 2)
     async with open_executor(load_timeout_seconds=1.0) as executor:
-        await wait_until(lambda: server.reload_count == 1)
+        await wait_until_async(lambda: server.reload_count == 1)
         await wait_for_refusal(executor, "load_timeout_seconds")
         server.reload_fault = None
         await install_weights(host, 3)
@@ -319,7 +320,9 @@ async def test_server_that_stops_generating_is_reloaded(host, server, open_execu
 async def test_reload_group_holds_its_version_until_its_next_turn(host, server, open_executor):
     async with open_executor(reload_group="1/5") as executor:
         await serve_weights(host, executor, 1)
-        await wait_until(lambda: [w for w in host.get_state().workers if w.serving_version == 1])
+        await wait_until_async(
+            lambda: [w for w in host.get_state().workers if w.serving_version == 1]
+        )
         for version in range(2, 6):
             await install_weights(host, version)
             await check_output(executor, 1, version=1)
