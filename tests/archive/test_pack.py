@@ -15,7 +15,12 @@ from weightcast.archive.repair import scrub_pack, write_full_copy
 from weightcast.archive.retention import PinHorizon, select_packs_to_drop
 from weightcast.archive.store import ArchiveStore
 from weightcast.config import MIB
-from weightcast.errors import ChecksumMismatchError, ConfigurationError, InsufficientSpaceError
+from weightcast.errors import (
+    ChecksumMismatchError,
+    ConfigurationError,
+    InsufficientSpaceError,
+    NotReadyError,
+)
 from weightcast.format.codec import decode_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.parallel import hash_all_chunks
@@ -173,6 +178,20 @@ async def test_failed_fsync_leaves_no_pack(tmp_path, monkeypatch):
         await write_full_copy(store, create_random_version(MIB))
 
     assert (store.packs, list(store.directory.iterdir())) == ({}, [])
+
+
+async def test_descriptor_limit_does_not_mark_a_pack_as_corrupt(tmp_path, monkeypatch):
+    def fail_open(*arguments: object) -> int:
+        raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+
+    store, data = open_store(tmp_path), create_random_version(MIB)
+    await write_full_copy(store, data)
+
+    with monkeypatch.context() as patch, pytest.raises(NotReadyError, match="Too many open files"):
+        patch.setattr(os, "open", fail_open)
+        await store.read_chunk_digests(data.update_id)
+
+    assert store.is_rebuildable(data.update_id)
 
 
 async def test_packs_of_format_1_stay_readable(tmp_path):

@@ -1,6 +1,7 @@
 """One origin's directory of packs: the catalog, the byte limit and verified reads."""
 
 import contextlib
+import errno
 import logging
 import shutil
 import threading
@@ -20,6 +21,7 @@ from weightcast.errors import (
     ChecksumMismatchError,
     ConnectionFailedError,
     InsufficientSpaceError,
+    NotReadyError,
     VersionUnavailableError,
 )
 from weightcast.format.manifest import Manifest
@@ -31,6 +33,7 @@ logger = logging.getLogger(__name__)
 PACK_SUFFIX = ".pack"
 DISK_THREAD_COUNT = 8
 MAX_FREE_SPACE_RESERVE_BYTES = 256 * MIB  # Left for the manifest log, which shares the disk.
+_RESOURCE_ERROR_NUMBERS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # The pack is not at fault.
 
 ResultT = TypeVar("ResultT")
 
@@ -183,6 +186,8 @@ class ArchiveStore:
             return await run_in_thread(executor, open_and_read, interrupt)
         except (OSError, ChecksumMismatchError) as error:
             self.get_pack(update_id)  # Raises if the pack was dropped meanwhile.
+            if isinstance(error, OSError) and error.errno in _RESOURCE_ERROR_NUMBERS:
+                raise NotReadyError(f"cannot read the pack of {update_id=}: {error}") from error
             self._mark_corrupt(pack, str(error))
             raise ChecksumMismatchError(f"the pack of {update_id=} is corrupt: {error}") from error
 
