@@ -31,13 +31,16 @@ def test_printed_settings_publish_and_generate_until_sigterm(tmp_path, monkeypat
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     ip_address = LoopbackNetwork().local_host.ip_address
     command = [*WEIGHTCAST_COMMAND, "cluster", "up", "--agent-count=1", "--workers-per-agent=2"]
-    command += ["--json", f"--ip-address={ip_address}"]
+    environment_path = tmp_path / "cluster.env"
+    command += ["--json", f"--ip-address={ip_address}", f"--environment-file={environment_path}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as launcher:
         try:
             description = json.loads(launcher.stdout.readline())
             variables = description["environment"]
             for name, value in variables.items():
                 monkeypatch.setenv(name, value)
+                assert f"export {name}={value}\n" in environment_path.read_text()
+            assert environment_path.stat().st_mode & 0o777 == 0o600
             with weightcast.Publisher() as publisher:
                 published = publisher.publish({"weight": np.arange(1000)})
             request = urllib.request.Request(
@@ -56,6 +59,16 @@ def test_printed_settings_publish_and_generate_until_sigterm(tmp_path, monkeypat
     assert launcher.returncode == 0
     wait_until(lambda: not find_marked_processes(f"TMPDIR={tmp_path}"))
     assert directories and not any(directory.exists() for directory in directories)
+
+
+def test_environment_file_that_is_not_a_regular_file_is_refused_and_kept(tmp_path):
+    os.mkfifo(path := tmp_path / "pipe")
+    command = [*WEIGHTCAST_COMMAND, "cluster", "up", f"--environment-file={path}"]
+
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+
+    assert result.returncode == 1 and "not a regular file" in result.stderr
+    assert path.is_fifo()
 
 
 def test_start_failure_shows_the_process_and_its_message(start_cluster):

@@ -1,8 +1,10 @@
 """`weightcast cluster up`."""
 
+import os
 import shlex
 import signal
 import sys
+import tempfile
 import time
 from pathlib import Path
 from typing import Annotated
@@ -10,8 +12,24 @@ from typing import Annotated
 import typer
 
 from weightcast.cli.options import JsonOption, LogDirectoryOption
+from weightcast.errors import ConfigurationError
 
 run_cluster = typer.Typer(help="Run a cluster on this machine.", no_args_is_help=True)
+
+
+def check_replaceable(path: Path) -> None:
+    """Refuse a device, a pipe or a link such as /dev/stdout, which would be replaced by a file."""
+    if path.is_symlink() or (path.exists() and not path.is_file()):
+        raise ConfigurationError(f"--environment-file {path} exists and is not a regular file")
+    if not os.access(path.parent, os.W_OK):
+        raise ConfigurationError(f"--environment-file {path} is not in a writable directory")
+
+
+def write_private_file(path: Path, text: str) -> None:
+    """`path` appears with mode 0600 and all of `text`, so a script can wait for its existence."""
+    with tempfile.NamedTemporaryFile("w", dir=path.parent, delete=False) as file:
+        file.write(text)
+    os.replace(file.name, path)
 
 
 @run_cluster.command("up")
@@ -39,8 +57,9 @@ def start_cluster(
     import json
 
     from weightcast.cluster.local import ClusterSpec, LocalCluster, describe_exit
-    from weightcast.errors import ConfigurationError
 
+    if environment_file is not None:
+        check_replaceable(environment_file)
     try:
         extra_arguments = shlex.split(worker_arguments)
     except ValueError as error:
@@ -67,9 +86,7 @@ def start_cluster(
             f"export {name}={shlex.quote(text)}\n" for name, text in variables.items()
         )
         if environment_file is not None:
-            environment_file.unlink(missing_ok=True)
-            environment_file.touch(mode=0o600, exist_ok=False)
-            environment_file.write_text(exports)
+            write_private_file(environment_file, exports)
         if json_output:
             processes = [
                 {"name": process.name, "address": process.address, "pid": process.pid}
