@@ -1,0 +1,73 @@
+# Projection
+
+## Problem
+
+A run on 1,000 machines is expensive, and 10,000 hosts or a 1 TB model cannot be had at all. A
+formula gives the link bound, but says nothing about windows, timeouts, pacing or faults.
+
+## What we read
+
+The broadcast's source, and the rates in `delta-codec.md`, `archive.md` and the research notes
+(0.21 CPU-s per GB to receive over TCP). `server_costs.json` takes the per-core rates from the
+2-core, 4 GiB column of `delta-codec.md`, and the ceilings from its 8-core, 4 GiB column.
+
+## Decisions
+
+**Run the drivers too, not only the state machines.** Offer batching, acknowledgement on relay and
+relay before decoding live in `Supply` and `Download`. A copy of them in the simulator would drift,
+and its tests would pass whatever production did. The simulator instead gives `BroadcastNode` another
+clock, loop, link set and chunk store. The cost is speed, 0.2 ms per chunk delivered in a small fleet
+and 0.6 ms at 10,000 hosts, and a dependency on a few module-level names.
+
+**A chunk uses both links and both CPUs at once.** Stages in series would double each hop's latency,
+which TCP does not. Each resource is shared equally, so a window that is too large shows as latency.
+
+**A ceiling per process.** Per-core rates times 8 cores would give 14 GB/s of decoding and hashing.
+The measured total is 3.2 GB/s, and that sets the projections. It was measured on a busy machine and
+before deltas were applied block by block, so the sparse projections may be pessimistic.
+
+**Few chunks of the real size, not 64 huge ones.** The timeouts are absolute, so chunks of 15 GB
+would trigger them all. Scaling a 64-chunk run instead overstates the time 1.2 to 2.5 times. The
+projection adds the steady rate of a small fleet, and reports both.
+
+## Calibration
+
+The first fit took the costs per byte, chunk and message, and of decoding, from four unpaced runs; its
+errors were within 16%. The second started from those costs, added three runs that differ in the
+pacer's wait weight, and refitted the costs per byte and chunk and the workers' loss ratio.
+
+The loss is modelled as proportional to the transfer's CPU time per core, and that fits poorly: at
+weight 0.5 the simulated pacer barely acts (2.53 s against 2.47 s unpaced), while the real one took
+3.05 s. Real waits probably come in bursts. A provisional prediction, which assumed a ratio of 0.15
+at weight 1, gave 11.0 s dense and 1.4 s sparse; the recorded one uses the production weight of 0.6.
+
+## Simulated results
+
+These results and the projections use the broadcast of commit `4210232`.
+
+With journal rates and no fitting, 32 hosts at 1 Gbit/s took 2.38 s for 256 MiB. Network namespaces
+on one busy machine measured 2.69 to 2.75 s, so the simulator was 13% optimistic.
+
+**Liveness.** 251 random fleets of 2 to 80 hosts all finished, with up to 60% of the hosts killed or
+paused, seed hosts first, one origin lost, and round trips up to 80 ms. On links of 100 Mbit/s,
+origins sent up to 2.3 copies with no origin lost, as receivers pulled from them needlessly;
+`30823ac` targets that.
+
+**Constants.** The slowest host over the link bound, for 32 hosts at 200 Mbit/s and 64 MiB; slow
+hosts upload at a quarter of the rate. Ranges are over two or three seeds. No change won clearly.
+
+| Change | No faults | 2 slow hosts | 2 slow seed hosts | 2 slow, 1 killed, 1 paused |
+|---|---|---|---|---|
+| None | 1.24 | 1.30-1.33 | 1.37-1.42 | 1.29-1.37 |
+| Minimum window 1, not 2 | 1.22 | 1.24-1.30 | 1.36-1.43 | 1.28-1.34 |
+| Seeding window 16, not 48 | 1.24 | 1.27-1.33 | 1.36-1.46 | 1.29-1.36 |
+| 16 seed hosts, not 8 | 1.23 | 1.28-1.49 | 1.29-1.41 | 1.32-1.60 |
+| 4 seed hosts | 1.38 | 1.38-1.43 | 2.22-2.28 | 1.38-1.64 |
+
+**The pacer decides the result on one-core hosts.** On 48 of them, with the costs of the first
+calibration:
+
+| Inference time lost per CPU second of transfer | 0 | 0.1 | 0.3 | 0.6 |
+|---|---|---|---|---|
+| Dense, s | 4.7 | 6.0 | 21 | 22 |
+| Sparse, s | 0.9 | 1.0 | 2.7 | 5.4 |
