@@ -85,7 +85,11 @@ def test_origin_is_asked_only_in_a_stall_and_the_publisher_only_for_the_remainde
     schedule.handle_offer("origin", 0b011, SourceRank.FALLBACK, 0.0)
     schedule.handle_offer("publisher", 0b111, SourceRank.PUBLISHER, 0.0)
     assert schedule.plan_requests(0.0, UNLIMITED) == {"relay": 0b001}
-    assert schedule.plan_requests(3.0, UNLIMITED) == {"origin": 0b010, "publisher": 0b100}
+    first_requests = schedule.plan_requests(3.0, UNLIMITED)
+    ((source, mask),) = first_requests.items()  # The fallback window starts at one chunk.
+    schedule.handle_chunk(source, mask.bit_length() - 1, 3.01)
+    requests = first_requests | schedule.plan_requests(3.01, UNLIMITED)
+    assert requests == {"origin": 0b010, "publisher": 0b100}
 
 
 def test_paced_download_does_not_count_as_stalled():
