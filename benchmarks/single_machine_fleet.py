@@ -3,7 +3,7 @@
     python benchmarks/single_machine_fleet.py --host-count 500 [BENCH_OPTION...]
 
 It starts the cluster on loopback and drives it with `weightcast bench`, which receives the
-remaining options. A host needs about 90 MiB and 30 threads besides its slots; mind kernel.pid_max.
+remaining options. A host needs 75 to 90 MiB and 30 threads besides its slots; mind kernel.pid_max.
 """
 
 import argparse
@@ -22,7 +22,8 @@ from weightcast.cluster.process import ServerProcess
 from weightcast.config import KIB
 
 SAMPLE_SECONDS = 5.0
-STEP_INTERVAL_SECONDS = 0.2
+STEP_INTERVAL_SECONDS = 1.0
+HOST_CORE_SHARE = 0.8  # Beside 1,000 busy processes, an origin would get 3% of a core.
 
 
 def read_cpu_seconds(processes: list[ServerProcess]) -> float:
@@ -68,7 +69,10 @@ def main() -> int:
     parser.add_argument("--log-directory", type=Path)
     options, bench_arguments = parser.parse_known_args()
     pacing_argument = f"--step-interval-seconds={STEP_INTERVAL_SECONDS}"
+    cores = sorted(os.sched_getaffinity(0))
+    host_core_count = int(HOST_CORE_SHARE * len(cores))
     spec = ClusterSpec(
+        host_cores=cores[:host_core_count],
         agent_count=options.host_count,
         workers_per_agent=options.workers_per_host,
         gateway_count=2,
@@ -89,11 +93,12 @@ def main() -> int:
         groups |= {"agents": cluster.agents, "workers": cluster.workers}
         groups |= {"gateways": cluster.gateways}
         command = [
-            *(*WEIGHTCAST_COMMAND, "bench", pacing_argument, "--model-mib=8"),
+            *(*WEIGHTCAST_COMMAND, "bench", pacing_argument, "--model-mib=2"),
             "--gateways=" + ",".join(gateway.address for gateway in cluster.gateways),
             "--workers=" + ",".join(worker.address for worker in cluster.workers),
             *bench_arguments,
         ]
+        os.sched_setaffinity(0, cores[host_core_count:])  # The learner and the load inherit it.
         bench = subprocess.Popen(
             command, env=cluster.environment, process_group=cluster.reaper.process_group
         )
