@@ -10,11 +10,12 @@ from unittest import mock
 
 from benchmarks.projection.events import EventQueue
 from benchmarks.projection.machine import GB, DecoderPool, Machine
-from weightcast.broadcast import download, node, supply
+from weightcast.broadcast import decoders, download, node, supply
 from weightcast.broadcast.links import Interest
 from weightcast.broadcast.messages import SourceRank
 from weightcast.broadcast.pipes import SMALL_DELTA_RATIO, Arrival, Outcome
 from weightcast.format.encoding import EncodedChunk, Encoding
+from weightcast.format.parallel import MAX_THREAD_COUNT
 
 _RAW_CHUNK = EncodedChunk(Encoding.RAW, b"")
 
@@ -239,12 +240,13 @@ def replace_io(queue: EventQueue, generator: random.Random) -> Iterator[None]:
     with (
         mock.patch.multiple(node, LinkSet=LinkTable, ChunkStore=Store),
         mock.patch.multiple(supply, time=clock),
+        # Machine applies its own core count.
+        mock.patch.multiple(decoders, get_thread_count=lambda: MAX_THREAD_COUNT),
         mock.patch.multiple(
             download,
             time=clock,
             random=SimpleNamespace(Random=lambda: generator),
-            get_thread_count=lambda: 1 << 16,  # Machine applies its own core count.
-            _get_decoder_pool=DecoderPool,
+            get_decoder_pool=DecoderPool,
         ),
     ):
         yield

@@ -35,6 +35,7 @@ class DecodeFuture:
 
 class DecoderPool(NamedTuple):
     thread_count: int
+    uses_processes: bool
 
 
 class Machine:

@@ -121,6 +121,32 @@ def test_gaps_longer_than_16_bits_round_trip():
     assert get_payload_size(transfer_file(words, base, chunk_size=16 * MIB)) < 100
 
 
+@pytest.mark.parametrize("fraction", [0.15, 0.9, None], ids=["sparse", "dense", "compressed"])
+def test_decoding_memory_does_not_grow_with_the_chunk(fraction):
+    words = generate_bf16_words(8 * MIB)
+    base = create_version_data({"w": words.tobytes()}, 16 * MIB)
+    content = perturb_words(words, fraction or 0).tobytes()
+    source, target = (create_version_data({"w": c}, 16 * MIB) for c in (content, bytes(16 * MIB)))
+    chunk = encode_chunk(source, 0, base if fraction else None, compress=True)
+    assert chunk.encoding == (Encoding.DELTA if fraction else Encoding.COMPRESSED)
+    tracemalloc.start()
+    try:
+        assert decode_and_hash_chunk(chunk, target, 0, base) == hash_chunk(source.get_chunk(0))
+        assert tracemalloc.get_traced_memory()[1] < 10 * MIB
+    finally:
+        tracemalloc.stop()
+
+
+def test_truncated_frame_of_a_large_plane_is_rejected():
+    target = create_version_data({"w": bytes(2 * MIB)}, 2 * MIB)
+    parameters = zstandard.ZstdCompressionParameters(window_log=17)
+    plane = bytes(random.Random(0).choices(range(16), k=MIB))
+    frame = zstandard.ZstdCompressor(compression_params=parameters).compress(plane)[:-1000]
+    payload = b"\x02" + 2 * (len(frame).to_bytes(4, "little") + frame)
+    with pytest.raises(ChecksumMismatchError):
+        decode_chunk(EncodedChunk(Encoding.COMPRESSED, payload), target, 0, None)
+
+
 def test_concatenated_deltas_apply_as_a_chain_and_in_place():
     steps = [generate_bf16_words(100_001)]
     for seed, fraction in enumerate([0.01, 0.0, 0.9, 0.02]):

@@ -1,22 +1,15 @@
 """How many bytes each kind of update uploads, and that origins rebuild it exactly."""
 
-import contextlib
-import os
-import signal
 import sys
-from pathlib import Path
 
 import numpy
 import pytest
 import safetensors.numpy
 
 from tests.support.cluster import wait_until
-from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
+from tests.support.weights import generate_bf16_words
 from weightcast import Publisher, SchemaChangeError
 from weightcast.config import MIB
-from weightcast.format.codec import encode_chunk
-from weightcast.format.digest import hash_chunk
-from weightcast.publisher import encoder_pool
 from weightcast.publisher.link_meter import LinkMeter, LinkState
 
 
@@ -96,31 +89,6 @@ def test_dense_update_is_compressed_only_on_a_slow_link(
     assert (publish_model(model) < 0.8 * get_size(model)) == is_compressed
 
 
-def test_encoder_processes_agree_with_the_thread_and_may_die_or_hang(monkeypatch):
-    monkeypatch.setattr(encoder_pool, "REPLY_TIMEOUT_SECONDS", 2)
-    base_words = generate_bf16_words(3 * MIB + 1)
-    words = perturb_words(base_words, 0.01)
-    words[2 * MIB :] = generate_bf16_words(MIB + 1, seed=9)
-    data, base = (create_version_data({"w": w.tobytes()}, 4 * MIB) for w in (words, base_words))
-    with contextlib.closing(encoder_pool.EncoderPool()) as pool:
-        assert pool.encode_chunk(data, 0, base) is None
-        pool.start_processes(3)
-        wait_until(lambda: pool.count_ready_processes() == 3)
-        killed, paused, healthy = (encoder.process for encoder in pool._encoders)
-        killed.kill()
-        paused.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, paused.pid, os.WSTOPPED)
-        for index in (0, 1):
-            chunk = pool.encode_chunk(data, index, base)
-            assert chunk == encode_chunk(data, index, base, compress=False)
-            assert data.get_chunk_digest(index) == hash_chunk(data.get_chunk(index))
-        maps_path = Path(f"/proc/{healthy.pid}/maps")
-        assert "memfd:weightcast" in maps_path.read_text()
-        pool.retain_files([*data.files])
-        wait_until(lambda: "memfd:weightcast" not in maps_path.read_text())
-    assert None not in [process.poll() for process in (killed, paused, healthy)]
-
-
 def test_large_model_is_encoded_by_processes_that_end_with_the_publisher(fetch_version):
     words = numpy.tile(generate_bf16_words(MIB), 33)
     switch_interval = sys.getswitchinterval()
@@ -133,7 +101,7 @@ def test_large_model_is_encoded_by_processes_that_end_with_the_publisher(fetch_v
             words[step::101] += 1
             publisher.publish_async({"w": words}).result()
         assert publisher.uploaded_bytes - initial_bytes < 0.05 * words.nbytes
-    assert None not in [encoder.process.poll() for encoder in pool._encoders]
+    assert pool._parent_process.poll() == 0  # It exits after all of its children.
     assert sys.getswitchinterval() == switch_interval
     actual = safetensors.numpy.load_file(fetch_version(4) / "model.safetensors")
     assert numpy.array_equal(actual["w"], words)

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Protocol
 
+from weightcast.broadcast import decoders
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.codec import decode_and_hash_chunk
 from weightcast.format.digest import DIGEST_SIZE, hash_chunk
@@ -40,6 +41,14 @@ class ChunkStore:
         self._reserved_indexes: set[int] = set()
         self._users: dict[object, StoreUser | None] = {}  # None for one that never blocks.
         self._condition = threading.Condition()
+        self._uses_processes = (
+            base is not None
+            and base.manifest.files == data.manifest.files
+            and decoders.uses_processes(data.manifest)
+        )
+        # Also for a version without a base, since a sparse one usually follows.
+        if not is_complete and decoders.uses_processes(data.manifest):
+            decoders.decoder_processes.start_processes(decoders.count_decoders(data.manifest))
 
     @contextlib.contextmanager
     def use_files(self, user: StoreUser | None) -> Iterator[bool]:
@@ -100,7 +109,7 @@ class ChunkStore:
         try:
             with self.use_files(None) as is_open:
                 if is_open:
-                    self.write_chunk(index, chunk, self.data.get_chunk_digest(index))
+                    self._rebuild_chunk(index, chunk, self.data.get_chunk_digest(index))
         finally:
             with self._condition:
                 self._reserved_indexes.remove(index)
@@ -108,21 +117,6 @@ class ChunkStore:
     def verify_chunk(self, index: int, chunk: EncodedChunk, digest: bytes) -> None:
         """Check the content that the writer of a claimed chunk has put in the files."""
         self._accept_chunk(index, chunk, digest, hash_chunk(self.data.get_chunk(index)))
-
-    def _accept_chunk(
-        self, index: int, chunk: EncodedChunk, digest: bytes, actual_digest: bytes
-    ) -> None:
-        if actual_digest != digest:
-            raise ChecksumMismatchError(f"chunk {index=} does not match digest={digest.hex()}")
-        if not self._is_trusted(index, digest):
-            raise ChecksumMismatchError(f"chunk {index=} is not the committed content")
-        self.data.set_chunk_digest(index, digest)
-        if self._on_chunk is not None:
-            self._on_chunk(index, chunk)
-        with self._condition:
-            if not self._is_trusted(index, digest):
-                raise ChecksumMismatchError(f"the trusted digest of chunk {index=} has changed")
-            self._is_verified[index] = True
 
     def is_verified(self, index: int) -> bool:
         return bool(self._is_verified[index])
@@ -168,6 +162,31 @@ class ChunkStore:
                 for token in tokens.intersection(self._users):
                     if (user := self._users[token]) is not None:
                         user.interrupt()
+
+    def _rebuild_chunk(self, index: int, chunk: EncodedChunk, digest: bytes) -> None:
+        base, actual_digest = self.base, None
+        if self._uses_processes and base is not None:
+            processes = decoders.decoder_processes
+            actual_digest = processes.rebuild_chunk(chunk.payload, self.data, index, base)
+        if actual_digest is None:
+            self.write_chunk(index, chunk, digest)
+        else:
+            self._accept_chunk(index, chunk, digest, actual_digest)
+
+    def _accept_chunk(
+        self, index: int, chunk: EncodedChunk, digest: bytes, actual_digest: bytes
+    ) -> None:
+        if actual_digest != digest:
+            raise ChecksumMismatchError(f"chunk {index=} does not match digest={digest.hex()}")
+        if not self._is_trusted(index, digest):
+            raise ChecksumMismatchError(f"chunk {index=} is not the committed content")
+        self.data.set_chunk_digest(index, digest)
+        if self._on_chunk is not None:
+            self._on_chunk(index, chunk)
+        with self._condition:
+            if not self._is_trusted(index, digest):
+                raise ChecksumMismatchError(f"the trusted digest of chunk {index=} has changed")
+            self._is_verified[index] = True
 
     def _is_free(self, index: int) -> bool:
         is_busy = index in self._writers or index in self._reserved_indexes

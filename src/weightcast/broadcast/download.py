@@ -6,8 +6,8 @@ import logging
 import random
 import time
 from collections.abc import Callable, Collection
-from concurrent.futures import ThreadPoolExecutor
 
+from weightcast.broadcast.decoders import count_decoders, get_decoder_pool, uses_processes
 from weightcast.broadcast.links import SourceLink
 from weightcast.broadcast.masks import pack_mask
 from weightcast.broadcast.messages import (
@@ -22,17 +22,11 @@ from weightcast.broadcast.pacing import Pacer
 from weightcast.broadcast.pipes import Arrival, Outcome
 from weightcast.broadcast.schedule import ChunkSchedule
 from weightcast.broadcast.supply import Supply
-from weightcast.config import MIB
 from weightcast.errors import VersionUnavailableError
-from weightcast.format.parallel import get_thread_count
 
 logger = logging.getLogger(__name__)
 
 TICK_SECONDS = 0.02
-# Decoding a chunk takes the GIL a fixed number of times, so only large chunks feed many threads.
-CHUNK_SIZE_PER_DECODER = 2 * MIB
-
-_get_decoder_pool = functools.cache(lambda count: ThreadPoolExecutor(count, "decoder"))
 
 
 class Download:
@@ -59,6 +53,8 @@ class Download:
         self._loop = asyncio.get_running_loop()
         self._schedule: ChunkSchedule[SourceLink] | None = None
         self._raw_required = 0  # Chunks that failed once, possibly because of the base.
+        manifest = self.store.data.manifest
+        self._decoder_pool = get_decoder_pool(count_decoders(manifest), uses_processes(manifest))
         self._decoding_count = 0
         self._is_planning_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
@@ -159,11 +155,9 @@ class Download:
                 link.connection.send(StopChunks(self._update_id))
 
     def _start_decoding(self, arrival: Arrival) -> None:
-        useful_count = max(self.store.data.manifest.chunk_size // CHUNK_SIZE_PER_DECODER, 2)
-        pool = _get_decoder_pool(min(useful_count, get_thread_count()))
         self._decoding_count += 1
         self._loop.run_in_executor(
-            pool, self.store.write_reserved_chunk, arrival.chunk_index, arrival.chunk
+            self._decoder_pool, self.store.write_reserved_chunk, arrival.chunk_index, arrival.chunk
         ).add_done_callback(functools.partial(self._finish_decoding, arrival.chunk_index))
 
     def _finish_decoding(self, index: int, result: asyncio.Future[None]) -> None:

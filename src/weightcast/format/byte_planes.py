@@ -7,6 +7,8 @@ byte is not. A plane is stored as a 4-byte length, then a zstd frame or, if no l
 import struct
 import threading
 from bisect import bisect_left
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy
@@ -25,10 +27,12 @@ _DISTINCT_COUNTS = [
 _ALL_BYTES = bytes(range(256))
 _MAX_USEFUL_RATIO = 0.92
 _MIN_SAMPLED_PLANE_LENGTH = 1 << 16
+BATCH_LENGTH = 1 << 18  # Values decoded at a time, so that memory does not grow with the chunk.
+_WINDOW_LOG = 17
 # Weights have almost no repeated strings, so the match search is minimal and Huffman coding does
 # the work. Runs of one byte are still found.
 _PARAMETERS = zstandard.ZstdCompressionParameters(
-    strategy=zstandard.STRATEGY_FAST, hash_log=6, min_match=7, window_log=17
+    strategy=zstandard.STRATEGY_FAST, hash_log=6, min_match=7, window_log=_WINDOW_LOG
 )
 
 
@@ -71,16 +75,23 @@ def encode_planes(values: NDArray[Any], plane_count: int) -> list[bytes | memory
     return parts
 
 
-def decode_planes(reader: PayloadReader, plane_count: int, output: NDArray[Any]) -> None:
-    """Fill `output` with the values that `encode_planes` encoded."""
-    planes = [_read_plane(reader, len(output)) for _ in range(plane_count)]
-    # Widening and shifting are vectorized; strided byte stores are not.
-    high_part = planes.pop()
-    if not planes:
-        numpy.copyto(output, high_part)
-    for plane in reversed(planes):
-        numpy.left_shift(high_part, 8, out=output, dtype=output.dtype)
-        high_part = numpy.bitwise_or(output, plane, out=output)
+class PlaneDecoder:
+    """Decodes the `value_count` values that `encode_planes` encoded, in consecutive batches."""
+
+    def __init__(self, reader: PayloadReader, plane_count: int, value_count: int) -> None:
+        self._planes = [_open_plane(reader, value_count) for _ in range(plane_count)]
+
+    def read_values(self, output: NDArray[Any]) -> None:
+        for start in range(0, len(output), BATCH_LENGTH):
+            batch = output[start : start + BATCH_LENGTH]
+            planes = [numpy.frombuffer(read(len(batch)), numpy.uint8) for read in self._planes]
+            # Widening and shifting are vectorized; strided byte stores are not.
+            high_part = planes.pop()
+            if not planes:
+                numpy.copyto(batch, high_part)
+            for plane in reversed(planes):
+                numpy.left_shift(high_part, 8, out=batch, dtype=batch.dtype)
+                high_part = numpy.bitwise_or(batch, plane, out=batch)
 
 
 def skip_planes(reader: PayloadReader, plane_count: int) -> None:
@@ -118,15 +129,25 @@ def _read_stored_plane(reader: PayloadReader) -> memoryview:
     return reader.read_bytes(*_LENGTH.unpack(reader.read_bytes(_LENGTH.size)))
 
 
-def _read_plane(reader: PayloadReader, length: int) -> NDArray[numpy.uint8]:
+def _open_plane(reader: PayloadReader, length: int) -> Callable[[int], bytes | memoryview]:
+    """Return a function that returns the given number of the plane's next bytes."""
     stored = _read_stored_plane(reader)
     if len(stored) == length:
-        return numpy.frombuffer(stored, numpy.uint8)
+        return PayloadReader(stored).read_bytes
     try:
         # The declared size determines the allocation, so it is checked first.
-        if length == 0 or (declared_length := zstandard.frame_content_size(stored)) != length:
+        if length == 0 or zstandard.frame_content_size(stored) != length:
             raise ChecksumMismatchError(f"a plane does not have the expected {length=}")
-        plane = _contexts.decompressor.decompress(stored, declared_length)
+        if length <= BATCH_LENGTH:
+            return PayloadReader(_contexts.decompressor.decompress(stored, length)).read_bytes
     except zstandard.ZstdError as error:
         raise ChecksumMismatchError(f"a plane does not decompress: {error}") from error
-    return numpy.frombuffer(plane, numpy.uint8)
+    decompressor = zstandard.ZstdDecompressor(max_window_size=1 << _WINDOW_LOG)
+    return partial(_read_stream, decompressor.stream_reader(stored))
+
+
+def _read_stream(stream: zstandard.ZstdDecompressionReader, length: int) -> memoryview:
+    try:
+        return PayloadReader(stream.read(length)).read_bytes(length)
+    except zstandard.ZstdError as error:
+        raise ChecksumMismatchError(f"a plane does not decompress: {error}") from error

@@ -9,7 +9,7 @@ from weightcast.errors import ChecksumMismatchError
 from weightcast.format import delta
 from weightcast.format.byte_planes import (
     PayloadReader,
-    decode_planes,
+    PlaneDecoder,
     encode_planes,
     estimate_plane_ratio,
     sample_values,
@@ -91,7 +91,6 @@ def decode_and_hash_chunk(
         and base is not None
         and base is not target
         and target.manifest.base_extents is None
-        and delta.is_single_sparse_patch(chunk.payload, len(content))
     ):
         base_content = _get_range(base, *target.layout.locate_chunk(index))
         # A block and its base should fit the L2 cache, but each block releases the GIL twice.
@@ -169,5 +168,5 @@ def _decompress_chunk(reader: PayloadReader, content: memoryview) -> None:
     if width not in _VALUE_TYPES:
         raise ChecksumMismatchError(f"a compressed chunk has the invalid value {width=}")
     values = numpy.frombuffer(content, _VALUE_TYPES[width], len(content) // width)
-    decode_planes(reader, width, values)
+    PlaneDecoder(reader, width, len(values)).read_values(values)
     content[values.nbytes :] = reader.read_bytes(len(content) - values.nbytes)

@@ -18,8 +18,9 @@ from numpy.typing import NDArray
 
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.byte_planes import (
+    BATCH_LENGTH,
     PayloadReader,
-    decode_planes,
+    PlaneDecoder,
     encode_planes,
     estimate_plane_ratio,
     sample_values,
@@ -91,32 +92,40 @@ def apply_delta(reader: PayloadReader, content: memoryview) -> None:
     raise ChecksumMismatchError(f"a delta has more than {MAX_PATCH_COUNT} patches")
 
 
-def is_single_sparse_patch(payload: bytes | memoryview, content_length: int) -> bool:
-    """Return whether `rebuild_blocks` can apply `payload`, as it can nearly every sparse delta."""
-    reader = PayloadReader(payload)
-    kind, gap_plane_count, change_count, *byte_range = _HEADER.unpack(
-        reader.read_bytes(_HEADER.size)
-    )
-    if kind != _Kind.SPARSE or byte_range != [0, content_length] or content_length % 8:
-        return False
-    skip_planes(reader, gap_plane_count + 2 if change_count else 0)
-    return reader.is_at_end
-
-
 def rebuild_blocks(
     payload: bytes | memoryview, base_content: memoryview, content: memoryview, block_size: int
 ) -> Iterator[memoryview]:
-    """Copy and patch one block of `content` at a time, and yield it while it is in the cache."""
+    """Copy and patch one block of `content` at a time, and yield it while it is in the cache.
+
+    A chain, or a patch with many changes, yields all of `content` as one block.
+    """
     reader = PayloadReader(payload)
+    if not _is_short_sparse_patch(payload, len(content)):
+        numpy.frombuffer(content, numpy.uint8)[:] = numpy.frombuffer(base_content, numpy.uint8)
+        apply_delta(reader, content)
+        yield content
+        return
     _, gap_plane_count, change_count, _, _ = _HEADER.unpack(reader.read_bytes(_HEADER.size))
     words, base_words = _split_words(content)[0], _split_words(base_content)[0]
-    indexes, differences = _read_changes(reader, len(words), gap_plane_count, change_count)
+    [(indexes, differences)] = _read_changes(reader, len(words), gap_plane_count, change_count)
     bounds = range(0, len(words) + block_size // 2, block_size // 2)
     change_bounds = indexes.searchsorted(bounds).tolist()
     for (start, end), (first, last) in zip(pairwise(bounds), pairwise(change_bounds), strict=True):
         words[start:end] = base_words[start:end]
         numpy.add.at(words, indexes[first:last], differences[first:last])
         yield content[2 * start : 2 * end]
+
+
+def _is_short_sparse_patch(payload: bytes | memoryview, content_length: int) -> bool:
+    """Return whether `payload` is one patch, over the whole content, with one batch of changes."""
+    reader = PayloadReader(payload)
+    kind, gap_plane_count, change_count, offset, length = _HEADER.unpack(
+        reader.read_bytes(_HEADER.size)
+    )
+    if (kind, offset, length) != (_Kind.SPARSE, 0, content_length) or length % 8:
+        return False
+    skip_planes(reader, gap_plane_count + 2 if change_count else 0)
+    return reader.is_at_end and change_count <= BATCH_LENGTH
 
 
 def _split_words(content: memoryview) -> tuple[Words, memoryview]:
@@ -186,12 +195,16 @@ def _apply_patch(reader: PayloadReader, content: memoryview) -> None:
     if kind == _Kind.LITERAL:
         tail = content[offset : offset + length]
     elif kind == _Kind.DENSE:
-        differences = numpy.empty_like(words)
-        decode_planes(reader, 4, differences.view(numpy.uint32))
-        differences -= _BIAS
-        words += differences
+        decoder = PlaneDecoder(reader, 4, len(words) // 2)
+        for start in range(0, len(words), 2 * BATCH_LENGTH):
+            batch = words[start : start + 2 * BATCH_LENGTH]
+            differences = numpy.empty_like(batch)
+            decoder.read_values(differences.view(numpy.uint32))
+            differences -= _BIAS
+            batch += differences
     elif kind == _Kind.SPARSE:
-        numpy.add.at(words, *_read_changes(reader, len(words), gap_plane_count, change_count))
+        for changes in _read_changes(reader, len(words), gap_plane_count, change_count):
+            numpy.add.at(words, *changes)
     else:
         raise ChecksumMismatchError(f"a patch has the invalid {kind=}")
     tail[:] = reader.read_bytes(len(tail))
@@ -199,20 +212,27 @@ def _apply_patch(reader: PayloadReader, content: memoryview) -> None:
 
 def _read_changes(
     reader: PayloadReader, word_count: int, gap_plane_count: int, change_count: int
-) -> tuple[NDArray[numpy.int64], Words]:
-    """Return the ascending indexes and the differences of a sparse patch."""
+) -> Iterator[tuple[NDArray[numpy.int64], Words]]:
+    """Yield the ascending indexes and the differences of a sparse patch, in one or more batches."""
     if change_count == 0:
-        return numpy.empty(0, numpy.int64), numpy.empty(0, numpy.uint16)
+        yield numpy.empty(0, numpy.int64), numpy.empty(0, numpy.uint16)
+        return
     if change_count > word_count or not 1 <= gap_plane_count <= 4:
         raise ChecksumMismatchError(
             f"invalid patch: {gap_plane_count=} {change_count=} {word_count=}"
         )
-    gaps = numpy.empty(change_count, numpy.uint32)
-    decode_planes(reader, gap_plane_count, gaps)
-    indexes = gaps.cumsum(dtype=numpy.int64)
-    if indexes[-1] >= word_count:
-        raise ChecksumMismatchError(f"a patch changes word {indexes[-1]} of {word_count}")
-    differences = numpy.empty(change_count, numpy.uint16)
-    decode_planes(reader, 2, differences)
-    differences -= _BIAS
-    return indexes, differences
+    gap_decoder = PlaneDecoder(reader, gap_plane_count, change_count)
+    difference_decoder = PlaneDecoder(reader, 2, change_count)
+    last_index = 0
+    for start in range(0, change_count, BATCH_LENGTH):
+        gaps = numpy.empty(min(BATCH_LENGTH, change_count - start), numpy.uint32)
+        gap_decoder.read_values(gaps)
+        indexes = gaps.cumsum(dtype=numpy.int64)
+        if last_index:
+            indexes += last_index
+        if (last_index := indexes[-1]) >= word_count:
+            raise ChecksumMismatchError(f"a patch changes word {last_index} of {word_count}")
+        differences = numpy.empty(len(gaps), numpy.uint16)
+        difference_decoder.read_values(differences)
+        differences -= _BIAS
+        yield indexes, differences

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import mmap
 import os
+from collections.abc import Callable
 from pathlib import Path
 
 from weightcast.errors import InsufficientSpaceError
@@ -15,6 +16,7 @@ class MappedFile:
     def __init__(self, descriptor: int, size: int) -> None:
         self.descriptor = descriptor
         self.size = size
+        self.close_callbacks: set[Callable[[MappedFile], None]] = set()
         try:
             os.ftruncate(descriptor, size)
             if size:
@@ -52,6 +54,8 @@ class MappedFile:
             ) from error
 
     def close(self) -> None:
+        while self.close_callbacks:
+            self.close_callbacks.pop()(self)
         # While a slice of `view` is alive, the mapping stays valid and is unmapped with the slice.
         with contextlib.suppress(BufferError):
             self.view.release()

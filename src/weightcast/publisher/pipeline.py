@@ -5,10 +5,10 @@ from enum import Enum, auto
 
 from weightcast.config import MIB
 from weightcast.format.codec import encode_chunk
+from weightcast.format.codec_pool import CodecPool
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import MIN_CHUNK_SIZE
 from weightcast.format.parallel import MAX_CODING_THREAD_COUNT, run_in_parallel
-from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_meter import LinkMeter
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE
@@ -44,7 +44,7 @@ class UploadPipeline:
         upload: OriginUpload,
         request: PublishRequest,
         link_meter: LinkMeter,
-        encoders: EncoderPool,
+        encoders: CodecPool,
     ) -> None:
         self._snapshot = snapshot
         self._base = base

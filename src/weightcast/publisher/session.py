@@ -8,10 +8,10 @@ import msgspec
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.errors import PublishOutcomeUnknownError, RankFailedError
+from weightcast.format.codec_pool import CodecPool
 from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.format.parallel import get_thread_count
 from weightcast.log.entry import LogEntry
-from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_meter import LinkMeter
 from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_digest
 from weightcast.publisher.loop_thread import LoopThread
@@ -35,7 +35,7 @@ class PublishSession:
         self._base: Snapshot | None = None
         self._upload: OriginUpload | None = None
         self._pipeline: UploadPipeline | None = None
-        self._encoders = EncoderPool()
+        self._encoders = CodecPool()
         self._loop = LoopThread()
         try:
             self._loop.call(lambda: self._connect(config))
@@ -59,8 +59,6 @@ class PublishSession:
         """Takes ownership of `snapshot`: it becomes the base, or its files are released."""
         if self._base is not None and self._base.headers == snapshot.headers:
             snapshot.schema = self._base.schema  # Saves building it and comparing it.
-        base_files = self._base.data.files if self._base else ()
-        self._encoders.retain_files([*snapshot.data.files, *base_files])
         try:
             with self._log.record_fencing():
                 state = self._group.run_on_leader(

@@ -1,0 +1,53 @@
+"""The threads and processes that rebuild chunks from small deltas."""
+
+import functools
+from collections.abc import Callable
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from typing import Any, TypeVar
+
+from weightcast.config import GIB, MIB
+from weightcast.format.codec_pool import CodecPool
+from weightcast.format.manifest import Manifest
+from weightcast.format.parallel import get_thread_count
+
+# Decoding a chunk takes the GIL a fixed number of times, so only large chunks feed many threads.
+CHUNK_SIZE_PER_THREAD = 2 * MIB
+# Processes cost memory and a second set of page tables. See journal/large-models.md.
+MIN_SIZE_FOR_PROCESSES = 1 * GIB
+MIN_PROCESS_COUNT = 3
+
+ResultT = TypeVar("ResultT")
+
+decoder_processes = CodecPool()  # They end with this process.
+
+
+class _PartitionedExecutor(Executor):
+    """One thread per decoder process. The first argument of a task is its chunk index."""
+
+    def __init__(self, thread_count: int) -> None:
+        self._executors = [ThreadPoolExecutor(1, "decoder") for _ in range(thread_count)]
+
+    def submit(self, fn: Callable[..., ResultT], /, *args: Any, **kwargs: Any) -> Future[ResultT]:
+        index: int = args[0]
+        return self._executors[index % len(self._executors)].submit(fn, *args, **kwargs)
+
+
+def uses_processes(manifest: Manifest) -> bool:
+    return (
+        manifest.total_size >= MIN_SIZE_FOR_PROCESSES
+        and manifest.base_extents is None
+        and get_thread_count() >= MIN_PROCESS_COUNT
+    )
+
+
+def count_decoders(manifest: Manifest) -> int:
+    if uses_processes(manifest):
+        return get_thread_count()
+    return min(max(manifest.chunk_size // CHUNK_SIZE_PER_THREAD, 2), get_thread_count())
+
+
+@functools.cache
+def get_decoder_pool(thread_count: int, is_partitioned: bool) -> Executor:
+    if is_partitioned:
+        return _PartitionedExecutor(thread_count)
+    return ThreadPoolExecutor(thread_count, "decoder")

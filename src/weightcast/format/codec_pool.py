@@ -1,0 +1,203 @@
+"""Processes that encode and rebuild sparse chunks outside the caller's interpreter.
+
+A sparse chunk takes dozens of short calls that each release the GIL. Threads therefore stop scaling
+at four, and every call waits for a learner that is running Python code. See journal/publisher.md.
+The processes are only an optimization: without them, the calling thread does the same work.
+"""
+
+import contextlib
+import logging
+import os
+import select
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import threading
+
+from weightcast.format import codec_process
+from weightcast.format.codec_process import READY, REPLY, REQUEST, Operation
+from weightcast.format.encoding import EncodedChunk, Encoding
+from weightcast.format.mapped_file import MappedFile
+from weightcast.format.version_data import VersionData
+from weightcast.transport.bulk import receive_exactly
+
+logger = logging.getLogger(__name__)
+
+REPLY_TIMEOUT_SECONDS = 5
+_SOCKET_BUFFER_SIZE = 1 << 20
+
+_Reply = tuple[bytes, memoryview]  # Digest and payload.
+
+
+class _Channel:
+    """The connection to one process. Hold `lock` to use it."""
+
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self.pid: int | None = None  # Set while the process is usable.
+        self._socket, self.child_socket = socket.socketpair()
+        for end in (self._socket, self.child_socket):
+            end.setblocking(True)
+            end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SOCKET_BUFFER_SIZE)
+        # A kernel timeout, unlike `settimeout`, adds no system call to each transfer.
+        timeout = struct.pack("ll", REPLY_TIMEOUT_SECONDS, 0)
+        for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
+            self._socket.setsockopt(socket.SOL_SOCKET, option, timeout)
+
+    def check_ready(self) -> bool:
+        if self.pid is None:
+            with contextlib.suppress(OSError, struct.error):
+                (self.pid,) = READY.unpack(self._socket.recv(READY.size, socket.MSG_DONTWAIT))
+        return self.pid is not None
+
+    def call(
+        self,
+        operation: Operation,
+        files: list[MappedFile],
+        byte_range: tuple[int, int] = (0, 0),
+        payload: bytes | memoryview = b"",
+    ) -> _Reply | None:
+        """Return None on any failure. Afterwards the process no longer accesses the range."""
+        if not self.check_ready():
+            return None
+        try:
+            request = REQUEST.pack(operation, *byte_range, len(payload))
+            descriptors = [file.descriptor for file in files]
+            socket.send_fds(self._socket, [request], descriptors)
+            if payload:
+                self._socket.sendall(payload)
+            is_success, digest, payload_length = REPLY.unpack(self._receive_bytes(REPLY.size))
+            return (digest, self._receive_bytes(payload_length)) if is_success else None
+        except BaseException as error:
+            pid = self.pid
+            self.close()  # A reply that arrives later would be taken for another chunk's.
+            if not isinstance(error, OSError):
+                raise
+            logger.warning("codec process failed: pid=%d error=%r", pid, error)
+            return None
+
+    def close(self) -> None:
+        pid, self.pid = self.pid, None
+        if pid is not None:
+            # The socket hangs up when the process exits. Until then, `pid` is not reused.
+            poller = select.poll()
+            poller.register(self._socket, select.POLLHUP)
+            if not poller.poll(0):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+                poller.poll(1000 * REPLY_TIMEOUT_SECONDS)
+        self._socket.close()
+
+    def _receive_bytes(self, length: int) -> memoryview:
+        buffer = memoryview(bytearray(length))
+        receive_exactly(self._socket, buffer)
+        return buffer
+
+
+class CodecPool:
+    """Thread-safe. `target` and `base` must have the same files in every call.
+
+    Chunk `index` prefers process `index % process_count`, which already has its pages mapped.
+    """
+
+    def __init__(self) -> None:
+        self._channels: list[_Channel] = []
+        self._parent_process: subprocess.Popen[bytes] | None = None
+
+    def start_processes(self, process_count: int) -> None:
+        """Return at once; each process is used as soon as it is ready. Later calls do nothing."""
+        if self._channels or getattr(sys, "frozen", False):
+            return
+        environment = {k: v for k, v in os.environ.items() if not k.startswith("WEIGHTCAST_")}
+        environment |= {"PYTHONPATH": os.pathsep.join(sys.path), "OPENBLAS_NUM_THREADS": "1"}
+        try:
+            self._channels = [_Channel() for _ in range(process_count)]
+            descriptors = [channel.child_socket.fileno() for channel in self._channels]
+            self._parent_process = subprocess.Popen(
+                [sys.executable, "-P", "-m", codec_process.__name__, *map(str, descriptors)],
+                pass_fds=descriptors,  # A process exits when the other end of its socket closes.
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL,
+                env=environment,
+                process_group=0,  # Ctrl-C is for the caller to handle.
+            )
+        except (OSError, TypeError) as error:  # An embedded interpreter has no sys.executable.
+            logger.info("cannot start the codec processes: error=%r", error)
+        for channel in self._channels:
+            channel.child_socket.close()
+
+    def count_ready_processes(self) -> int:
+        return sum(channel.check_ready() for channel in self._channels)
+
+    def encode_chunk(
+        self, target: VersionData, index: int, base: VersionData
+    ) -> EncodedChunk | None:
+        """Set the chunk's digest and return its sparse delta or its raw content.
+
+        Returns None if no process is available.
+        """
+        channels = self._channels
+        for attempt in range(len(channels)):
+            channel = channels[(index + attempt) % len(channels)]
+            if not channel.lock.acquire(blocking=False):
+                continue
+            try:
+                reply = self._process_chunk(channel, Operation.ENCODE, target, index, base)
+            finally:
+                channel.lock.release()
+            if reply is not None:
+                digest, payload = reply
+                target.set_chunk_digest(index, digest)
+                if payload:
+                    return EncodedChunk(Encoding.DELTA, payload)
+                return EncodedChunk(Encoding.RAW, target.get_chunk(index))
+        return None
+
+    def rebuild_chunk(
+        self, payload: bytes | memoryview, target: VersionData, index: int, base: VersionData
+    ) -> bytes | None:
+        """Write the chunk from `base` and the delta in `payload`, and return its digest.
+
+        Returns None if the chunk's process is not available, or if `payload` is malformed.
+        """
+        if not self._channels:
+            return None
+        channel = self._channels[index % len(self._channels)]
+        with channel.lock:
+            reply = self._process_chunk(channel, Operation.REBUILD, target, index, base, payload)
+        return None if reply is None else reply[0]
+
+    def close(self) -> None:
+        has_forked = self.count_ready_processes() > 0
+        for channel in self._channels:
+            with channel.lock:
+                channel.close()
+        if (parent_process := self._parent_process) is not None:
+            if not has_forked:
+                parent_process.kill()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                parent_process.wait(REPLY_TIMEOUT_SECONDS)
+
+    def _process_chunk(
+        self,
+        channel: _Channel,
+        operation: Operation,
+        target: VersionData,
+        index: int,
+        base: VersionData,
+        payload: bytes | memoryview = b"",
+    ) -> _Reply | None:
+        file_index, offset, length = target.layout.locate_chunk(index)
+        files = [target.files[file_index], base.files[file_index]]
+        for file in files:
+            file.close_callbacks.add(self._unmap_file)
+        return channel.call(operation, files, (offset, length), payload)
+
+    def _unmap_file(self, file: MappedFile) -> None:
+        """A mapping in another process would keep the memory of a closed file allocated."""
+        for channel in self._channels:
+            with channel.lock:
+                channel.call(Operation.UNMAP, [file])

@@ -1,0 +1,89 @@
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
+from weightcast.config import MIB
+from weightcast.format import codec_pool
+from weightcast.format.codec import encode_chunk
+from weightcast.format.digest import hash_chunk
+
+PROCESS_COUNT = 3
+
+
+@pytest.fixture
+def pool(monkeypatch):
+    monkeypatch.setattr(codec_pool, "REPLY_TIMEOUT_SECONDS", 2)
+    with contextlib.closing(codec_pool.CodecPool()) as pool:
+        pool.start_processes(PROCESS_COUNT)
+        wait_until(lambda: pool.count_ready_processes() == PROCESS_COUNT)
+        yield pool
+    assert pool._parent_process.poll() == 0  # It exits after all of its children.
+
+
+@pytest.fixture
+def versions():
+    """A base, its successor, and a target. The last of three chunks is dense."""
+    base_words = generate_bf16_words(5 * MIB + 1)
+    words = perturb_words(base_words, 0.01)
+    words[4 * MIB :] = generate_bf16_words(MIB + 1, seed=9)
+    contents = (base_words.tobytes(), words.tobytes(), bytes(words.nbytes))
+    return [create_version_data({"w": content}, 4 * MIB) for content in contents]
+
+
+def get_process_state(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+    return None
+
+
+def pause_process(pid):
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: get_process_state(pid) == "T")
+
+
+def test_pool_without_processes_declines(versions):
+    base, source, target = versions
+    assert codec_pool.CodecPool().encode_chunk(source, 0, base) is None
+    assert codec_pool.CodecPool().rebuild_chunk(b"", target, 0, base) is None
+
+
+def test_encoding_agrees_with_the_thread_when_processes_die_or_hang(pool, versions):
+    base, source, _ = versions
+    os.kill(pool._channels[0].pid, signal.SIGKILL)
+    pause_process(pool._channels[1].pid)
+    for index in range(3):
+        chunk = pool.encode_chunk(source, index, base)
+        assert chunk == encode_chunk(source, index, base, compress=False)
+        assert source.get_chunk_digest(index) == hash_chunk(source.get_chunk(index))
+    assert pool.count_ready_processes() == 1
+
+
+def test_malformed_delta_is_declined_and_the_process_stays_usable(pool, versions):
+    base, source, target = versions
+    payload = encode_chunk(source, 1, base, compress=False).payload
+    assert pool.rebuild_chunk(payload[:-1], target, 1, base) is None
+    assert pool.rebuild_chunk(payload, target, 1, base) == hash_chunk(source.get_chunk(1))
+    assert bytes(target.get_chunk(1)) == bytes(source.get_chunk(1))
+
+
+def test_hung_process_cannot_write_after_its_timeout(pool, versions):
+    base, source, target = versions
+    pause_process(pid := pool._channels[0].pid)
+    payload = encode_chunk(source, 0, base, compress=False).payload
+    assert pool.rebuild_chunk(payload, target, 0, base) is None
+    wait_until(lambda: get_process_state(pid) in (None, "Z"))
+    assert bytes(target.get_chunk(0)) == bytes(4 * MIB)
+
+
+def test_closing_a_file_unmaps_it_in_the_processes(pool, versions):
+    base, source, _ = versions
+    pool.encode_chunk(source, 0, base)
+    maps_path = Path(f"/proc/{pool._channels[0].pid}/maps")
+    assert maps_path.read_text().count("memfd:weightcast") == 2
+    source.files[0].close()
+    assert maps_path.read_text().count("memfd:weightcast") == 1
