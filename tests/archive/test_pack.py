@@ -1,10 +1,12 @@
 """The stored format, the store's byte limit and the retention rule, without a cluster."""
 
+import asyncio
 import errno
 import os
 import random
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -26,6 +28,7 @@ from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.parallel import hash_all_chunks
 from weightcast.format.version_data import VersionData
 from weightcast.origin import resident_versions
+from weightcast.origin.archive_retention import ArchiveRetention
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures" / "format-1"
 
@@ -250,3 +253,32 @@ def test_base_is_dropped_only_with_all_its_dependents(
     dropped = select_packs_to_drop(bases, sizes, candidates, set(protected), excess_bytes)
 
     assert "".join(dropped) == expected
+
+
+async def test_failed_write_keeps_no_view_of_the_version(tmp_path):
+    """A view in the error's traceback would keep the whole version in memory."""
+    data = create_random_version(2 * MIB)
+    store = open_store(tmp_path, limit_bytes=MIB)
+    mapping = data.files[0].view.obj
+
+    with pytest.raises(InsufficientSpaceError) as raised:
+        await write_full_copy(store, data)
+    data.files[0].close()
+
+    assert mapping.closed, raised.traceback
+
+
+async def test_concurrent_writers_drop_old_packs_when_the_freed_space_runs_out(tmp_path):
+    """An upload and a full copy each find space for one version before either writes."""
+    store = open_store(tmp_path, limit_bytes=7 * MIB)
+    log = SimpleNamespace(is_active=True, head=None, settings=None, get_undecided_entries=list)
+    retention = ArchiveRetention(log, store, get_resident_ids=list)
+    versions = [create_random_version(2 * MIB) for _ in range(4)]
+    for data in versions[:2]:
+        await write_full_copy(store, data)
+    await retention.free_space(2 * MIB)
+
+    await asyncio.gather(*(write_full_copy(store, data) for data in versions[2:]))
+
+    assert store.packs.keys() == {data.update_id for data in versions[1:]}
+    assert store.used_bytes <= store.limit_bytes

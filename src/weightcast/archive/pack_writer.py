@@ -5,6 +5,7 @@ import contextlib
 import errno
 import os
 import threading
+import traceback
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -128,6 +129,7 @@ class PackWriter:
             return summary
         except Exception as error:
             self._stop()
+            traceback.clear_frames(error.__traceback__)  # Their views keep the version mapped.
             with contextlib.suppress(OSError):
                 self._partial_path.unlink()
             if not isinstance(error, OSError):

@@ -1,16 +1,17 @@
 """One origin's directory of packs: the catalog, the byte limit and verified reads."""
 
+import asyncio
 import contextlib
 import errno
 import logging
 import shutil
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from weightcast.archive.messages import PackSummary
 from weightcast.archive.pack import ArchivedChunk, PackFile
@@ -32,6 +33,7 @@ logger = logging.getLogger(__name__)
 
 PACK_SUFFIX = ".pack"
 DISK_THREAD_COUNT = 8
+FREE_SPACE_TIMEOUT_SECONDS = 60.0
 MAX_FREE_SPACE_RESERVE_BYTES = 256 * MIB  # Left for the manifest log, which shares the disk.
 _RESOURCE_ERROR_NUMBERS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # The pack is not at fault.
 
@@ -56,7 +58,10 @@ class ArchiveStore:
         self.directory = directory
         self.packs: dict[str, StoredPack] = {}
         self.executor = ThreadPoolExecutor(DISK_THREAD_COUNT, thread_name_prefix="archive")
+        # Drops packs until that many bytes fit, if it may. A write that does not fit waits for it.
+        self.free_space: Callable[[int], Coroutine[Any, Any, None]] | None = None
         self._on_corruption = on_corruption
+        self._removed_pack_count = 0
         self._writers: dict[PackWriter, Manifest] = {}
         self._space_lock = threading.Lock()
         directory.mkdir(mode=0o700, exist_ok=True)
@@ -119,7 +124,8 @@ class ArchiveStore:
     def create_writer(self, manifest: Manifest) -> PackWriter:
         assert not self.is_writing(manifest.update_id), f"{manifest.update_id=} has a writer"
         path = self._get_path(manifest.update_id)
-        writer = PackWriter(path, manifest, self._take_space, self._finish_writer)
+        take_space = partial(self._take_space, asyncio.get_running_loop())
+        writer = PackWriter(path, manifest, take_space, self._finish_writer)
         self._writers[writer] = manifest
         return writer
 
@@ -127,6 +133,7 @@ class ArchiveStore:
         """The packs leave the catalog before the first suspension, so no accept relies on one."""
         removed = {update_id: self.packs.pop(update_id) for update_id in update_ids}
         self._release_space(sum(pack.size for pack in removed.values()))
+        self._removed_pack_count += len(removed)
         # Renamed at once, so that a new writer of the same upload cannot lose its file below.
         trash_paths = []
         for update_id in removed:
@@ -217,19 +224,27 @@ class ArchiveStore:
             except OSError as error:
                 logger.error("skipping unreadable pack: path=%s error=%r", path, error.strerror)
 
-    def _take_space(self, byte_count: int) -> None:
-        with self._space_lock:
-            if byte_count <= self.available_bytes:
-                self.used_bytes += byte_count
-                return
-            if self.limit_bytes > self._capacity_bytes:
-                cause = f"its file system is full (used_bytes={self.used_bytes}); free some space"
-            else:
-                cause = (
-                    f"the versions that requests may still pin and this upload exceed "
-                    f"limit_bytes={self.limit_bytes}; raise --archive-limit-bytes or publish "
-                    "less often"
-                )
+    def _take_space(self, loop: asyncio.AbstractEventLoop, byte_count: int) -> None:
+        """Runs on a writer's thread. Another writer can take the space that was freed for it."""
+        previous_count = None
+        while True:
+            with self._space_lock:
+                if byte_count <= self.available_bytes:
+                    self.used_bytes += byte_count
+                    return
+            if self.free_space is None or self._removed_pack_count == previous_count:
+                break
+            previous_count = self._removed_pack_count
+            freeing = asyncio.run_coroutine_threadsafe(self.free_space(byte_count), loop)
+            with contextlib.suppress(TimeoutError):
+                freeing.result(FREE_SPACE_TIMEOUT_SECONDS)
+        if self.limit_bytes > self._capacity_bytes:
+            cause = f"its file system is full (used_bytes={self.used_bytes}); free some space"
+        else:
+            cause = (
+                f"the versions that requests may still pin and this upload exceed "
+                f"limit_bytes={self.limit_bytes}; raise --archive-limit-bytes or publish less often"
+            )
         raise InsufficientSpaceError(f"no space in the archive {self.directory}: {cause}")
 
     def _release_space(self, byte_count: int) -> None:

@@ -43,6 +43,7 @@ class ArchiveRetention:
         self._proposed: dict[str, LogEntry] = {}
         self._marks_path = store.directory / MARKS_FILE_NAME
         self._saved_marks: RetentionMarks | None = None
+        store.free_space = self.free_space
 
     def get_version(self, update_id: str) -> int | None:
         """Return the committed version whose entry names `update_id`."""
