@@ -40,12 +40,12 @@ results = []
 
 
 def publish(publisher, weights, **options):
-    initial_bytes = publisher.uploaded_bytes
+    initial_bytes = publisher.encoded_bytes
     try:
         outcome = publisher.publish_async(weights, **options).result().version
     except weightcast.WeightcastError as error:
         outcome = f"{type(error).__name__}: {error}"
-    results.append({"outcome": outcome, "uploaded_bytes": publisher.uploaded_bytes - initial_bytes})
+    results.append({"outcome": outcome, "encoded_bytes": publisher.encoded_bytes - initial_bytes})
 
 
 def train_one_step():

@@ -42,8 +42,8 @@ def test_ranks_upload_their_parts_and_agree_on_every_outcome(fetch_version, tmp_
         assert "'replica' has different values on ranks 0 and 1" in unequal["outcome"]
         assert "'bad' has type list" in malformed["outcome"]
         assert renamed["outcome"].startswith("SchemaChangeError")
-        assert 0.2 * total_size < first["uploaded_bytes"] < 0.8 * total_size
-        assert second["uploaded_bytes"] < 0.05 * total_size
+        assert 0.2 * total_size < first["encoded_bytes"] < 0.8 * total_size
+        assert second["encoded_bytes"] < 0.05 * total_size
 
     expected, actual = {}, {}
     for path in tmp_path.glob("expected*"):

@@ -1,4 +1,4 @@
-"""How many bytes each kind of update uploads, and that origins rebuild it exactly."""
+"""The encoded size of each kind of update, and that origins rebuild it exactly."""
 
 import sys
 
@@ -39,16 +39,16 @@ def get_size(model):
 
 @pytest.fixture
 def publish_model(fetch_version):
-    """Publish, compare the archived copy with the model, and return the bytes uploaded."""
+    """Publish, compare the archived copy with the model, and return its encoded size."""
 
     def publish(model, wrap=dict, **options):
-        initial_bytes = publisher.uploaded_bytes
+        initial_bytes = publisher.encoded_bytes
         published = publisher.publish(wrap(model.items()), **options)
         actual = safetensors.numpy.load_file(fetch_version(published.version) / "model.safetensors")
         assert {n: a.tobytes() for n, a in actual.items()} == {
             n: a.tobytes() for n, a in model.items()
         }
-        return publisher.uploaded_bytes - initial_bytes
+        return publisher.encoded_bytes - initial_bytes
 
     with Publisher() as publisher:
         yield publish
@@ -96,11 +96,12 @@ def test_large_model_is_encoded_by_processes_that_end_with_the_publisher(fetch_v
         publisher.publish({"w": words})
         pool = publisher._session._encoders
         wait_until(pool.count_ready_processes)
-        initial_bytes = publisher.uploaded_bytes
+        initial_bytes = publisher.encoded_bytes
         for step in range(1, 4):
             words[step::101] += 1
             publisher.publish_async({"w": words}).result()
-        assert publisher.uploaded_bytes - initial_bytes < 0.05 * words.nbytes
+        assert publisher.encoded_bytes - initial_bytes < 0.05 * words.nbytes
+        assert publisher.uploaded_bytes >= publisher.encoded_bytes
     assert pool._parent_process.poll() == 0  # It exits after all of its children.
     assert sys.getswitchinterval() == switch_interval
     actual = safetensors.numpy.load_file(fetch_version(4) / "model.safetensors")

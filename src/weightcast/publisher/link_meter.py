@@ -27,25 +27,25 @@ class LinkMeter:
         self._get_uploaded_bytes = get_uploaded_bytes
         self._get_seconds = get_seconds
         self._initial_bytes = get_uploaded_bytes()
-        self._added_bytes = 0
+        self.added_bytes = 0
         self._samples: deque[tuple[float, int]] = deque()
         self._lock = threading.Lock()
 
     def add_payload(self, length: int) -> None:
         with self._lock:
-            self._added_bytes += length
+            self.added_bytes += length
 
     def get_backlog_size(self) -> int:
-        return self._added_bytes - (self._get_uploaded_bytes() - self._initial_bytes)
+        return self.added_bytes - (self._get_uploaded_bytes() - self._initial_bytes)
 
     def get_sent_fraction(self) -> float:
         sent_bytes = self._get_uploaded_bytes() - self._initial_bytes
-        return min(1.0, sent_bytes / max(1, self._added_bytes))
+        return min(1.0, sent_bytes / max(1, self.added_bytes))
 
     def read_state(self) -> LinkState:
         with self._lock:
             now, sent_bytes = self._get_seconds(), self._get_uploaded_bytes() - self._initial_bytes
-            backlog_size = self._added_bytes - sent_bytes
+            backlog_size = self.added_bytes - sent_bytes
             if sent_bytes == 0:
                 return LinkState(backlog_size, 0.0, False)
             self._samples.append((now, sent_bytes))

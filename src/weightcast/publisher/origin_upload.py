@@ -71,7 +71,7 @@ class OriginUpload:
         if self._failure is not None:
             raise self._failure
         if not request.remaining_seconds:
-            raise request.make_timeout_error(self._describe_origins())
+            raise request.create_timeout_error(self._describe_origins())
 
     async def wait_until_durable(self, request: PublishRequest, timeout_seconds: float) -> bool:
         """Return whether a majority has stored the upload within `timeout_seconds`."""

@@ -71,8 +71,13 @@ class Publisher:
         self._is_closed = False
 
     @property
+    def encoded_bytes(self) -> int:
+        """The size of the chunks after encoding, over all publishes."""
+        return self._session.encoded_bytes
+
+    @property
     def uploaded_bytes(self) -> int:
-        """The bytes of chunks sent to the origins so far, over all publishes."""
+        """The bytes sent so far. A chunk that a slow origin delays is also sent to the others."""
         return self._session.uploaded_bytes
 
     def get_uploaded_fraction(self) -> float:
@@ -161,7 +166,7 @@ class Publisher:
         if os.getpid() != self._process_id:
             raise ConfigurationError("a Publisher cannot be used after fork; create a new one")
         if not self._publish_lock.acquire(timeout=request.remaining_seconds):
-            raise request.make_timeout_error("the previous publish has not finished")
+            raise request.create_timeout_error("the previous publish has not finished")
         try:
             if self._is_closed:
                 raise ConfigurationError("this Publisher is closed")

@@ -66,7 +66,7 @@ class PublishRequest:
         if self._has_default_timeout:
             self.timeout_seconds += total_size / DEFAULT_MIN_BYTES_PER_SECOND
 
-    def make_timeout_error(self, cause: str) -> OperationTimeoutError:
+    def create_timeout_error(self, cause: str) -> OperationTimeoutError:
         return OperationTimeoutError(
             f"nothing was published within timeout_seconds={self.timeout_seconds:g}: {cause}"
         )

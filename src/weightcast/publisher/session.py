@@ -31,6 +31,7 @@ class PublishSession:
     """Owns the connections, the epoch, and the base: a snapshot that the log is known to name."""
 
     def __init__(self, config: ClusterConfig, group: RankGroup) -> None:
+        self.encoded_bytes = 0
         self._group = group
         self._base: Snapshot | None = None
         self._upload: OriginUpload | None = None
@@ -114,6 +115,7 @@ class PublishSession:
             digest = self._compute_digest(snapshot, pipeline.load_chunks, request)
             self._loop.call_soon(upload.set_digest, digest)
             self._group.run_on_all(pipeline.add_deferred_chunks, None, request)
+            self.encoded_bytes += link_meter.added_bytes
 
             def wait_until_durable() -> bool:
                 return self._loop.run(upload.wait_until_durable(request, RANK_CHECK_SECONDS))

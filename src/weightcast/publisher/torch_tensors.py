@@ -53,8 +53,8 @@ def describe_content(tensor: Any) -> Segment:
 class HostSegment(msgspec.Struct, gc=False):
     """A range of a CPU storage.
 
-    `Tensor.numpy()` would forbid resizing the storage for good, which breaks FSDP, and DLPack costs
-    more per tensor than copying a small one.
+    `Tensor.numpy()` would permanently forbid resizing the storage, which breaks FSDP, and DLPack
+    costs more per tensor than copying a small one.
     """
 
     storage: Any
