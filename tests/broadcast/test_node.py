@@ -115,11 +115,13 @@ async def relay_versions(swarm, version_count):
     return origins[0], versions
 
 
-async def test_laggard_applies_a_chain_of_deltas(swarm):
+async def test_lagging_node_applies_a_chain_of_deltas(swarm):
     source, versions = await relay_versions(swarm, 4)
-    laggard = await swarm.add_node(sources=[source])
-    await assert_downloaded(versions[3], swarm.start_download(laggard, versions[3], versions[0]))
-    assert laggard.downloaded_bytes < versions[3].manifest.total_size / 10
+    lagging_node = await swarm.add_node(sources=[source])
+    await assert_downloaded(
+        versions[3], swarm.start_download(lagging_node, versions[3], versions[0])
+    )
+    assert lagging_node.downloaded_bytes < versions[3].manifest.total_size / 10
 
 
 async def test_wrong_base_content_falls_back_to_raw_chunks(swarm):

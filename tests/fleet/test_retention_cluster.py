@@ -78,7 +78,7 @@ async def read_buffered_lines(reader):
 
 
 async def run_endless_requests(api, last_version, stream_count):
-    """Pin every version below `last_version` for good; return the outcomes by version."""
+    """Pin every version below `last_version` indefinitely; return the outcomes by version."""
     streams = {}
     for version in range(1, last_version):
         streams[version] = await open_streams(api, stream_count)
@@ -136,8 +136,8 @@ async def test_version_is_reloaded_when_its_last_holder_dies(start_api):
     for process in (holder, *cluster.get_agent_workers(holder), cluster.origins[0]):
         process.kill()
     assert [await read_outcome(stream, 1) for stream in streams] == [None] * 3
-    survivors = [agent for agent in cluster.agents if agent is not holder]
-    assert sum(1 in list_resident_versions(agent) for agent in survivors) == 1
+    other_agents = [agent for agent in cluster.agents if agent is not holder]
+    assert sum(1 in list_resident_versions(agent) for agent in other_agents) == 1
 
 
 async def test_idle_session_keeps_its_version_resident_until_it_is_deleted(start_api):

@@ -128,9 +128,13 @@ class Simulation(Scheduler):
                 self._crash_origin(index)
         elif kind == "partition":
             names = [f"origin{index}" for index in indexes]
-            victim = self.random.choice([*names, "publisher", "host0", "host1"])
+            isolated_name = self.random.choice([*names, "publisher", "host0", "host1"])
             others = [*names, "publisher", "reader", "host0", "host1", "host2"]
-            links = [link for other in others for link in [(victim, other), (other, victim)]]
+            links = [
+                link
+                for other in others
+                for link in [(isolated_name, other), (other, isolated_name)]
+            ]
             cut = {link for link in links if link[0] != link[1] and self.random.random() < 0.7}
             self._cut_links |= cut
             self._schedule(

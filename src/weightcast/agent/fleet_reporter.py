@@ -140,7 +140,7 @@ class FleetReporter:
         host_counts = [other.host_count for other in self._summaries if other is not None]
         self._host_count = max(host_counts, default=self._host_count)
         selected_index = select_origin(self._summaries)
-        # With no origin answering in time, the last one is still the best guess.
+        # If no origin answers in time, the previous selection stays.
         if selected_index is not None and selected_index != self._selected_index:
             logger.debug("selected planner: origin=%s", self._origins[selected_index].address)
             previous_index, self._selected_index = self._selected_index, selected_index

@@ -88,7 +88,7 @@ class RetentionController:
             state = self._host.get_state()
             versions = {resident.version for resident in state.versions}
             if finishing := [t for t, v in self._evicted_versions.items() if v not in versions]:
-                await asyncio.wait(finishing)  # The version is gone and its slot is about to be.
+                await asyncio.wait(finishing)  # The version is removed; its slot is free next.
             elif candidates := rank_eviction_candidates(state, self._plan, is_urgent=True):
                 cost, resident = candidates[0]
                 self.urgent_eviction_counts[cost.name.lower()] += 1

@@ -73,7 +73,7 @@ class DirectAppender:
         self._end_run()
         offset = self.size
         self._vectors.append(content)
-        self._grow(len(content))
+        self._increase_size(len(content))
         if self.pending_bytes >= MAX_WRITE_BYTES or len(self._vectors) >= MAX_VECTOR_COUNT:
             self.flush()
         return offset
@@ -85,7 +85,7 @@ class DirectAppender:
             piece = remaining[: COPY_BUFFER_SIZE - self._run_end]
             self._buffer[self._run_end : self._run_end + len(piece)] = piece
             self._run_end += len(piece)
-            self._grow(len(piece))
+            self._increase_size(len(piece))
             remaining = remaining[len(piece) :]
             if self._run_end == COPY_BUFFER_SIZE:
                 self.flush()
@@ -116,8 +116,8 @@ class DirectAppender:
             self._buffer[self._run_end : end] = bytes(padding_size)
             self._vectors.append(self._buffer[self._run_start : end])
             self._run_start = self._run_end = end
-            self._grow(padding_size)
+            self._increase_size(padding_size)
 
-    def _grow(self, byte_count: int) -> None:
+    def _increase_size(self, byte_count: int) -> None:
         self.size += byte_count
         self.pending_bytes += byte_count

@@ -53,9 +53,10 @@ class AuditReport(msgspec.Struct):
             self.findings.append(finding)
 
     def format_summary(self) -> str:
+        version_noun = "version" if self.version_count == 1 else "versions"
         summary = (
             f"{self.verified_count:,} verified ({self.verified_token_count:,} tokens, "
-            f"{self.version_count:,} versions), {self.mismatched_count:,} mismatched"
+            f"{self.version_count:,} {version_noun}), {self.mismatched_count:,} mismatched"
         )
         for count, description in (
             (self.unavailable_count, "no longer archived"),

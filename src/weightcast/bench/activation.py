@@ -49,8 +49,10 @@ class ActivationTimer:
         self, kind: UpdateKind, faults: RelayFaults | None = None
     ) -> VersionResult:
         """Publish the learner's prepared update. `faults` are injected halfway."""
-        victims = await faults.select_victims(self._session) if faults else []
-        workers = [worker for worker in self._target.healthy_workers if worker not in victims]
+        faulty_workers = await faults.select_faulty_agents(self._session) if faults else []
+        workers = [
+            worker for worker in self._target.healthy_workers if worker not in faulty_workers
+        ]
         timeout_seconds = self._workload.activation_timeout_seconds
         message = PublishUpdate(self._workload.is_publish_blocking, timeout_seconds)
         cross_zone_bytes = self._read_cross_zone_bytes()
@@ -88,7 +90,7 @@ class ActivationTimer:
                 self._read_cross_zone_bytes() - cross_zone_bytes
             ) / size_bytes
         if faults:
-            result.recovery_seconds = await self._measure_recovery(faults, victims, timing)
+            result.recovery_seconds = await self._measure_recovery(faults, faulty_workers, timing)
         else:
             self._references[kind] = result
         return result
@@ -102,13 +104,15 @@ class ActivationTimer:
         return await faults.inject_faults(self._session, expected_bytes, timeout_seconds)
 
     async def _measure_recovery(
-        self, faults: RelayFaults, victims: Sequence[str], timing: PublishTiming
+        self, faults: RelayFaults, faulty_workers: Sequence[str], timing: PublishTiming
     ) -> float:
         restoration = PublishTiming(timing.version, timing.digest, time.monotonic(), 0.0, 0.0)
-        faults.restore_victims()
-        async with ActivationProbes(self._target.config, victims, timing.version) as probes:
+        faults.restore_faulty_agents()
+        async with ActivationProbes(self._target.config, faulty_workers, timing.version) as probes:
             replies = await probes.collect_results(self._workload.activation_timeout_seconds)
-        seconds = await self._verify_replies(restoration, victims, replies, probes.last_errors)
+        seconds = await self._verify_replies(
+            restoration, faulty_workers, replies, probes.last_errors
+        )
         return max(seconds.values())
 
     async def _verify_replies(

@@ -81,7 +81,7 @@ def serve_calls(message_type: Any, handle_message: Callable[[Any], Awaitable[obj
                 reply = Reply(error=str(error))
             sys.stdout.buffer.write(msgspec.json.encode(reply) + b"\n")
             sys.stdout.buffer.flush()
-        os._exit(0)  # The driver is gone, so nothing in flight has a reader.
+        os._exit(0)  # The driver has exited, so nothing in flight has a reader.
 
     raise_descriptor_limit()
     uvloop.run(answer_messages())

@@ -21,7 +21,7 @@ from weightcast.errors import ConfigurationError, ConnectionFailedError
 FAULT_LEASE_SECONDS = 8.0
 SLOW_UPLOAD_FACTOR = 0.25
 DOWNLOAD_METRIC_NAME = "weightcast_agent_downloaded_bytes"
-POLL_INTERVAL_SECONDS = 0.005  # Only victims are polled.
+POLL_INTERVAL_SECONDS = 0.005  # Only faulty agents are polled.
 
 
 def select_agents(
@@ -30,7 +30,7 @@ def select_agents(
     return generator.sample(cluster.agents, math.ceil(share * len(cluster.agents)))
 
 
-def slow_relays(cluster: LocalCluster, share: float, seed: int) -> list[ServerProcess]:
+def throttle_relays(cluster: LocalCluster, share: float, seed: int) -> list[ServerProcess]:
     """Cap the upload of a share of hosts for the whole run. Their workers count as healthy."""
     agents = select_agents(cluster, share, random.Random(f"slow relays {seed}"))
     for agent in agents:
@@ -52,20 +52,20 @@ class RelayFaults:
         self._share = share
         self._random = random.Random(f"failed relays {seed}")
         self._actions = itertools.cycle(["killed", "paused"])
-        self._victims: dict[ServerProcess, str] = {}
+        self._faulty_agents: dict[ServerProcess, str] = {}
         self._initial_bytes: dict[ServerProcess, float] = {}
 
-    async def select_victims(self, session: aiohttp.ClientSession) -> list[str]:
-        """Draw the next victims and return their workers' addresses."""
+    async def select_faulty_agents(self, session: aiohttp.ClientSession) -> list[str]:
+        """Draw the next faulty agents and return their workers' addresses."""
         agents = select_agents(self._cluster, self._share, self._random)
-        self._victims = dict(zip(agents, self._actions, strict=False))
+        self._faulty_agents = dict(zip(agents, self._actions, strict=False))
         self._initial_bytes = {a: await self._read_downloaded_bytes(session, a) for a in agents}
         return [w.address for agent in agents for w in self._cluster.get_agent_workers(agent)]
 
     async def inject_faults(
         self, session: aiohttp.ClientSession, expected_bytes: float, timeout_seconds: float
     ) -> list[str]:
-        """Signal each victim once it has half of `expected_bytes`, or else at the timeout."""
+        """Signal each faulty agent once it has half of `expected_bytes`, or else at the timeout."""
         deadline = time.monotonic() + timeout_seconds
 
         async def inject_fault(agent: ServerProcess, action: str) -> str:
@@ -77,15 +77,15 @@ class RelayFaults:
             agent.send_signal(signal.SIGKILL if action == "killed" else signal.SIGSTOP)
             return f"{agent.name} {action} at {share:.0%} of the transfer"
 
-        return await asyncio.gather(*itertools.starmap(inject_fault, self._victims.items()))
+        return await asyncio.gather(*itertools.starmap(inject_fault, self._faulty_agents.items()))
 
-    def restore_victims(self) -> None:
-        for agent, action in self._victims.items():
+    def restore_faulty_agents(self) -> None:
+        for agent, action in self._faulty_agents.items():
             if action == "killed":
                 agent.restart()
             else:
                 agent.resume()
-        self._victims = {}
+        self._faulty_agents = {}
 
     async def _read_downloaded_bytes(
         self, session: aiohttp.ClientSession, agent: ServerProcess

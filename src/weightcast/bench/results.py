@@ -44,7 +44,7 @@ class VersionResult(msgspec.Struct, kw_only=True):
     upload_copies: float  # The learner's upload divided by the model's size.
     cross_zone_copies: float | None = None
     faults: list[str] = []
-    recovery_seconds: float | None = None  # From restoring the victims until they serve it.
+    recovery_seconds: float | None = None  # From restoring faulty agents until they serve it.
 
 
 class UpdateSummary(msgspec.Struct, frozen=True, kw_only=True):

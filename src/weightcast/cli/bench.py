@@ -120,7 +120,7 @@ def run_bench(
     import uvloop
 
     from weightcast.bench.driver import BenchDriver, Progress
-    from weightcast.bench.faults import FAULT_LEASE_SECONDS, RelayFaults, slow_relays
+    from weightcast.bench.faults import FAULT_LEASE_SECONDS, RelayFaults, throttle_relays
     from weightcast.bench.report import create_console, describe_version, print_report
     from weightcast.bench.target import describe_local_cluster, describe_running_cluster
     from weightcast.cluster.local import ClusterSpec, LocalCluster
@@ -173,7 +173,7 @@ def run_bench(
             cluster = stack.enter_context(LocalCluster(spec))
             if other_cores := os.sched_getaffinity(0) - set(spec.host_cores):
                 os.sched_setaffinity(0, other_cores)
-            for agent in slow_relays(cluster, slow_relay_share, seed):
+            for agent in throttle_relays(cluster, slow_relay_share, seed):
                 report_progress(f"{agent.name} uploads at a quarter rate")
             faults = RelayFaults(cluster, failed_relay_share, seed) if failed_relay_share else None
             target = describe_local_cluster(cluster)

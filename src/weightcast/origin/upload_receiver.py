@@ -41,7 +41,7 @@ from weightcast.transport.router import Role, Router
 logger = logging.getLogger(__name__)
 
 BASE_TIMEOUT_SECONDS = 1.0  # For a base that is still arriving; without it, chunks come in full.
-STALL_TIMEOUT_SECONDS = 5.0  # Applies once the publisher is gone or an entry names the upload.
+STALL_TIMEOUT_SECONDS = 5.0  # Applies once the publisher disconnects or an entry names the upload.
 IDLE_TIMEOUT_SECONDS = 600.0
 EXPIRY_INTERVAL_SECONDS = 0.5
 
