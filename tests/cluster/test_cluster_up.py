@@ -9,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import trustme
 
 import weightcast
 from tests.support.cluster import find_marked_processes, list_cluster_directories, wait_until
@@ -59,6 +60,29 @@ def test_printed_settings_publish_and_generate_until_sigterm(tmp_path, monkeypat
     assert launcher.returncode == 0
     wait_until(lambda: not find_marked_processes(f"TMPDIR={tmp_path}"))
     assert directories and not any(directory.exists() for directory in directories)
+
+
+def test_tls_variables_apply_to_the_cluster(tmp_path):
+    ip_address = LoopbackNetwork().local_host.ip_address
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(ca_path := tmp_path / "ca.pem")
+    identity = authority.issue_cert(ip_address).private_key_and_cert_chain_pem
+    identity.write_to_path(identity_path := tmp_path / "server.pem")
+    environment = os.environ | {
+        "WEIGHTCAST_TLS_CA_FILE": str(ca_path),
+        "WEIGHTCAST_TLS_CERTIFICATE_FILE": str(identity_path),
+    }
+    command = [*WEIGHTCAST_COMMAND, "cluster", "up", "--agent-count=1", "--origin-count=1"]
+    command += ["--json", f"--ip-address={ip_address}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as launcher:
+        try:
+            variables = json.loads(launcher.stdout.readline())["environment"]
+            command = [*WEIGHTCAST_COMMAND, "versions", "--json"]
+            output = subprocess.check_output(command, env=environment | variables)
+        finally:
+            launcher.terminate()
+    assert variables["WEIGHTCAST_GATEWAY_URL"].startswith("https://")
+    assert json.loads(output) == []
 
 
 def test_environment_file_that_is_not_a_regular_file_is_refused_and_kept(tmp_path):

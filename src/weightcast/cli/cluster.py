@@ -12,6 +12,7 @@ from typing import Annotated
 import typer
 
 from weightcast.cli.options import JsonOption, LogDirectoryOption
+from weightcast.config import load_config
 from weightcast.errors import ConfigurationError
 
 run_cluster = typer.Typer(help="Run a cluster on this machine.", no_args_is_help=True)
@@ -75,6 +76,7 @@ def start_cluster(
             *("--engine", engine, "--step-interval-seconds", str(step_interval_seconds)),
             *extra_arguments,
         ),
+        tls=load_config(origins=()).tls,
         ip_address=ip_address,
         log_directory=log_directory,
     )
