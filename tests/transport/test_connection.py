@@ -1,11 +1,15 @@
 import asyncio
+import contextlib
 import dataclasses
+import gc
 import random
+import socket
 
 import aiohttp
 import msgspec
 import pytest
 import trustme
+import uvloop
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -21,6 +25,7 @@ from weightcast.errors import (
     ProtocolError,
     PublisherFencedError,
 )
+from weightcast.tasks import cancel_tasks
 from weightcast.transport import handshake
 from weightcast.transport.connection import Connection, Empty, dial
 from weightcast.transport.framing import MAX_FRAME_SIZE, FrameDecoder, FrameEncoder
@@ -28,6 +33,7 @@ from weightcast.transport.persistent import PersistentConnection
 from weightcast.transport.router import Role, Router
 from weightcast.transport.server import HttpResponse, Server
 
+TLS_FAILURE_ALERT = b"\x15\x03\x03\x00\x02\x02\x28"
 CONFIG = ClusterConfig((), "fleet-token-for-tests", "publish-token-for-tests")
 
 
@@ -137,6 +143,27 @@ async def test_same_port_answers_http(address):
         for path, expected_status in (("/health?x=1", 200), ("/other", 404)):
             async with session.get(f"http://{address}{path}") as response:
                 assert response.status == expected_status
+
+
+@pytest.mark.parametrize("iteration_count", range(10))
+def test_dial_that_is_cancelled_as_its_tls_handshake_fails_logs_nothing(
+    address, caplog, iteration_count
+):
+    async def cancel_dial(listener: socket.socket) -> None:
+        config = dataclasses.replace(CONFIG, tls=TlsConfig())
+        task = asyncio.create_task(dial(address, config, Role.FLEET))
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+            with contextlib.suppress(BlockingIOError), listener.accept()[0] as accepted_socket:
+                accepted_socket.sendall(TLS_FAILURE_ALERT)
+        await cancel_tasks([task])
+
+    with socket.create_server(parse_address(address)) as listener:
+        listener.setblocking(False)
+        uvloop.run(cancel_dial(listener))
+    gc.collect()
+
+    assert "never retrieved" not in caplog.text
 
 
 async def test_tls_refuses_wrong_and_missing_certificates(address, tmp_path):

@@ -233,7 +233,13 @@ async def dial(
     try:
         async with asyncio.timeout(DIAL_TIMEOUT_SECONDS):
             loop = asyncio.get_running_loop()
-            await loop.create_connection(lambda: connection, host, port, ssl=tls_context)
+            transport, _ = await loop.create_connection(lambda: connection, host, port)
+            # With `ssl=` above, uvloop logs a traceback if a cancellation meets a failed handshake.
+            if tls_context and not transport.is_closing():
+                connection.transport = cast(
+                    asyncio.Transport,
+                    await loop.start_tls(transport, connection, tls_context, server_hostname=host),
+                )
     except ssl.SSLError as error:
         raise AuthenticationError(f"TLS handshake with {address} failed: {error}") from error
     except OSError as error:
