@@ -1,0 +1,83 @@
+# Fault testing
+
+## Problem
+
+The promises P1-P8 concern the whole system, and each part had been tested only by its author. The
+harness in `tests/faults/` was written separately, from the design and the public interface. It runs
+real processes, and judges them only by what clients sent and received.
+
+## Decisions
+
+| Choice | Reason |
+|---|---|
+| The checker has its own engine, weights and safetensors reader | A bug shared with `weightcast audit` would otherwise cancel out |
+| Weights are a function of two integers, and the log maps a version to its `request_id` | A history stays small (about 450 bytes per request) and can be checked on another machine |
+| One clock, on the driver | A request is admitted after it is sent, so "sent after X was seen" proves P3 and P5 violations without synchronized clocks or tolerances |
+| Health comes from the fault schedule | The system's own membership view would excuse its own mistakes |
+| Learners are separate processes | They can be killed, paused and partitioned. A crash point counts calls and replies, so new protocol steps are covered without a list |
+| Packets are corrupted by nftables on veth devices | The test kernel has no netem, and veth does not verify TCP checksums, so the byte reaches the process |
+| Safety mechanisms are patched out by a wrapper entry point | The product has no switch that could be left on |
+| P7 is reported but enforced only on request | On a busy machine the ratio is noise: 0.35 to 0.94 across campaigns |
+
+Recomputing tokens on four threads gained little: a run with 4.0 million tokens took about 250 s in
+all, and one with 3.7 million on one thread about 270 s, under different load. The checker uses one.
+
+## Failures found in the system
+
+No run showed a wrong token, a lost or changed version, a version that decreased, or admission beyond
+the lag. The failures were of progress. Each is fixed.
+
+| Found by | Failure | Cause | Regression test |
+|---|---|---|---|
+| Reading, before the first run | A corrupt byte between worker and gateway could change a token (P1) | Their link was authenticated, but its frames had no MAC | `corrupt_packets_change_no_output` |
+| Scenario | An acknowledged session expired when all origins restarted | Sessions were only in memory | `whole_cluster_restart_keeps_the_log_and_sessions` |
+| Scenario | A traceback on SIGTERM of an origin during a publish | Handlers outlived the archive's thread pool | `origin_and_gateway_faults` |
+| Campaign, after 105 and after 15 faults | A restarted agent never served again, and logged nothing (P4) | It adopted three versions with no current one. Only versions older than the current one could be evicted, so the head never got a slot | `agent_restarts_behind_the_head_with_every_slot_pinned` |
+| Campaign | Requests were aborted while 3 of 7 hosts retained versions that no client had used for 30 to 110 s (P8) | Sessions that no client held stayed open and outranked running requests. The first guess was a refused creation, and a test confirmed that case. The run itself had no loss of quorum at that time: there the planning origin had restarted and missed the deletions | `refused_sessions_hold_no_slot` |
+| Reading, while tracing that | A deleted session could run again (P6) | An origin that had missed the deletion and an empty one formed a majority | The checker's session rule |
+| Scenario, intermittently | The only request in a 6-host fleet was aborted for lack of a slot (P8) | Demand for a version lasted 3 s after its request had ended, and a refusal took 1.5 s, so hosts reloaded versions for requests that were already aborted | `publish_burst` |
+| Scenario | An origin that started on a full disk never refilled its archive | The default archive limit was computed once, at start | `restart_on_full_disks` |
+| Campaign, and a scenario on 4 cores | An assertion failed in an origin: the upload "has a writer" | A refill began between an upload's check and its creation of the writer | `whole_cluster_restart_keeps_the_log_and_sessions` |
+| Scenario, on 4 cores | One flipped byte stopped an origin at every start | A corrupt SQLite `user_version` was taken for a newer format | `origin_starts_with_a_corrupt_database_header` |
+
+The stuck agent is the lesson: every scenario passed with it, because none restarted an agent at a
+moment when all three slots were full. The random campaign reached that state within minutes, twice.
+
+## Failures of the tests
+
+| Test | Mistake | Replacement |
+|---|---|---|
+| The P8 rule | It reported 12 aborts in three runs. It counted pins only at the instant of the abort, and omitted direct requests and aborted requests whose version the client never saw. All of these occupy slots | It counts them, and takes the peak over the last second, since the planner learns by heartbeat. Sessions whose creation got no response count too. This is a weaker rule; it then found both P8 failures above |
+| `slot_is_needed_while_a_request_runs` | It expected one long request to be evicted, but a host may retain one old version forever | Five requests on five versions |
+| `paused_worker_emits_nothing_from_a_revoked_slot` | On 4 busy cores, its 6 s request ended before the pause | Requests that never end |
+
+## Runs
+
+Measured on a 32-core AMD EPYC virtual machine shared with other jobs (load average 10 to 60; over
+600 during part of the last two). Every random campaign is listed. The schedule depends on the seed; the interleaving does not repeat.
+
+| Seed | Origins, hosts, model | Faults | Finished outputs | Result |
+|---|---|---|---|---|
+| 1 | 3, 8, 4 MiB | 105 | 48,063 | Stuck agent; sessions that held slots |
+| 2 | 3, 8, 4 MiB | 15 | 22,049 | Stuck agent; outputs not checked |
+| 3 | 3, 8, 4 MiB | 82 | 21,424 | Clean, on a copy with a workaround for the stuck agent |
+| 4 | 5, 6, 16 MiB | 86 | 29,850 | The same |
+| 5 | 3, 8, 4 MiB | 218 | 101,351 | No violation; the "has a writer" assertion |
+| 6 | 3, 10, 64 MiB | 107 | 36,458 | Clean |
+| 7 | 5, 10, 4 MiB | 128 | 72,033 | Clean |
+| 8 | 3, 8, 4 MiB | 210 | 103,479 | Clean |
+| 9 | 3, 5, 24 MiB | 126 | 35,183 | Clean |
+| 1 | 3, 8, 4 MiB | 248 | 101,510 | Clean, at commit 4210232 |
+| 11 | 5, 10, 64 MiB | 108 | 64,989 | Clean, at the same commit |
+
+The host-failure schedule ran twice; `docs/guarantees.md` has the second, worse run. The first had
+maxima of 4.0 s (kill), 7.2 s (pause) and 7.5 s (partition). Their worst throughput windows during an
+update were 43% and 53% of steady state, with saturated workers, faults every 12 s and other jobs on
+the same cores. A run without faults (paced inference, 4 hosts, 64 MiB, load average 10) gave 88%.
+Only that last figure is a usable check of P7, and it is a single run.
+
+## Not covered
+
+Power loss and clock steps, which need separate machines; TLS; `weightcast.Client`; engines other than
+the stand-in; an archive at its limit; more than one zone. In campaigns the P8 rule is lenient: a
+publish every 0.7 s often pins more versions than the fleet has slots, and then any abort is accepted.
