@@ -1,0 +1,124 @@
+"""Samples the resources of every process in a fault harness from /proc, and detects growth."""
+
+import json
+import os
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from itertools import pairwise
+from pathlib import Path
+from statistics import median
+from typing import Any
+
+from tests.faults.harness import MIB, Harness
+from tests.faults.injector import list_files
+
+WINDOW_COUNT = 5
+DATABASE_ALLOWANCE_MIB = 16  # Beside an origin's archive: two SQLite files and their WALs.
+# Metric -> (absolute, relative).
+GROWTH_TOLERANCES = {
+    "private_mib": (1.0, 0.05),
+    "shared_mib": (1.0, 0.05),
+    "descriptor_count": (4.0, 0.05),
+    "thread_count": (2.0, 0.0),
+    "mapping_count": (10.0, 0.0),
+    "directory_mib": (1.0, 0.05),
+    "file_count": (4.0, 0.0),
+}
+
+
+def measure_process(pid: int) -> dict[str, float]:
+    directory = Path(f"/proc/{pid}")
+    status = dict(line.split(":", 1) for line in (directory / "status").read_text().splitlines())
+    times = (directory / "stat").read_text().rpartition(")")[2].split()[11:13]
+    return {
+        "private_mib": int(status["RssAnon"].split()[0]) / 1024,
+        "shared_mib": int(status["RssShmem"].split()[0]) / 1024,
+        "descriptor_count": len(os.listdir(directory / "fd")),
+        "thread_count": int(status["Threads"]),
+        "mapping_count": (directory / "maps").read_bytes().count(b"\n"),
+        "cpu_seconds": sum(map(int, times)) / os.sysconf("SC_CLK_TCK"),
+    }
+
+
+def measure_directory(directory: Path) -> dict[str, float]:
+    sizes = {}
+    for path in list_files(directory):
+        with suppress(FileNotFoundError):
+            status = path.stat()
+            sizes[status.st_ino] = status.st_blocks * 512
+    return {"directory_mib": sum(sizes.values()) / MIB, "file_count": len(sizes)}
+
+
+def measure_cluster(harness: Harness) -> dict[str, dict[str, float]]:
+    """Return the metrics by process name. The harness reports a process that has exited."""
+    metrics = {}
+    with suppress(OSError, KeyError):
+        metrics["publisher"] = measure_process(harness.recorder.training.learner.process.pid)
+    for process in harness.cluster.processes:
+        with suppress(OSError, KeyError):
+            metrics[process.name] = measure_process(process.pid)
+            if process.data_directory is not None:
+                metrics[process.name] |= measure_directory(process.data_directory)
+    return metrics
+
+
+@contextmanager
+def sample_resources(harness: Harness, path: Path, interval_seconds: float) -> Iterator[None]:
+    stop = threading.Event()
+
+    def write_samples() -> None:
+        with path.open("w", buffering=1) as file:
+            while not stop.wait(interval_seconds):
+                sample = {
+                    "unix_seconds": time.time(),
+                    "version": harness.recorder.training.head_version,
+                    "processes": measure_cluster(harness),
+                }
+                file.write(json.dumps(sample) + "\n")
+
+    sampler = threading.Thread(target=write_samples)
+    sampler.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        sampler.join()
+
+
+def compute_window_medians(values: list[float]) -> list[float]:
+    bounds = [len(values) * index // WINDOW_COUNT for index in range(WINDOW_COUNT + 1)]
+    return [round(median(values[start:end]), 1) for start, end in pairwise(bounds)]
+
+
+def summarize_samples(path: Path, archive_limit_mib: int) -> tuple[dict[str, Any], list[str]]:
+    """Return each role's highest window medians and peak, and a message for each growth.
+
+    The first half of a run is warm-up: slots and thread pools fill. Growth is a rise from the
+    second or third window to the last. An archive grows by design, but only to its limit.
+    """
+    series: dict[tuple[str, str], dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+    for line in path.read_text().splitlines():
+        for name, metrics in json.loads(line)["processes"].items():
+            role = name.rpartition("-")[2].rstrip("0123456789")
+            for metric in metrics.keys() & GROWTH_TOLERANCES:
+                series[role, metric][name].append(metrics[metric])
+    summary: dict[str, Any] = defaultdict(dict)
+    messages = []
+    for (role, metric), values_by_name in sorted(series.items()):
+        rows = [
+            compute_window_medians(v) for v in values_by_name.values() if len(v) >= WINDOW_COUNT
+        ]
+        medians = [max(column) for column in zip(*rows, strict=True)]
+        peak = max(max(values) for values in values_by_name.values())
+        summary[role][metric] = {"window_medians": medians, "peak": round(peak, 1)}
+        baseline = max(medians[1 : WINDOW_COUNT // 2 + 1])
+        absolute_tolerance, relative_tolerance = GROWTH_TOLERANCES[metric]
+        if role == "origin" and metric in ("directory_mib", "file_count"):
+            if metric == "directory_mib" and peak > archive_limit_mib + DATABASE_ALLOWANCE_MIB:
+                messages.append(f"an origin's directory has {peak=:.1f} MiB, {archive_limit_mib=}")
+        elif medians[-1] > baseline * (1 + relative_tolerance) + absolute_tolerance:
+            messages.append(f"{metric} of {role=} grew: window_medians={medians}")
+    return summary, messages

@@ -1,0 +1,27 @@
+"""The growth detection of the soak benchmark."""
+
+import json
+
+import pytest
+
+from benchmarks.resource_usage import summarize_samples
+
+
+@pytest.mark.parametrize(
+    ("name", "metric", "values", "is_growth"),
+    [
+        ("agent3", "private_mib", [36.4, 40.3, 43.1, 46.7, 50.4], True),
+        ("agent3", "private_mib", [20.0, 37.1, 37.2, 37.7, 37.5], False),
+        ("agent3-worker0", "thread_count", [3, 3, 3, 5, 7], True),
+        ("origin2", "shared_mib", [12, 12, 12, 12, 16], True),
+        ("origin2", "directory_mib", [10, 40, 70, 100, 130], False),
+        ("origin2", "directory_mib", [10, 130, 200, 130, 130], True),
+    ],
+)
+def test_growth_is_reported_after_the_warm_up(tmp_path, name, metric, values, is_growth):
+    path = tmp_path / "samples.jsonl"
+    path.write_text("\n".join(json.dumps({"processes": {name: {metric: v}}}) for v in values))
+
+    _, messages = summarize_samples(path, archive_limit_mib=128)
+
+    assert len(messages) == is_growth
