@@ -48,7 +48,7 @@ def test_only_hosts_that_missed_several_heartbeats_are_silent():
     assert roster.find_silent_hosts(4) == ["h1:1", "h2:1"]
 
 
-def test_survivors_of_a_shrunken_fleet_keep_their_long_interval():
+def test_remaining_hosts_of_a_reduced_fleet_keep_their_long_interval():
     roster = create_roster(10_000)
     assert roster.find_silent_hosts(0) == []
     for index in range(1, 10_000):

@@ -25,7 +25,7 @@ def create_report(index, version, refusal_code="", zone=""):
     return HostReport(f"host{index}:7000", zone, state)
 
 
-def test_two_thousand_workers_fit_on_one_screen_with_the_laggard_first():
+def test_two_thousand_workers_fit_on_one_screen_with_the_lagging_host_first():
     reports = [create_report(index, 20) for index in range(999)]
     reports.append(create_report(999, 15, "version_lag_exceeded", zone="[/red]\x1b[2J"))
     settings, summary = ClusterSettings("id", 60, 900), RosterSummary(1000, True)

@@ -63,7 +63,7 @@ async def test_host_admits_nothing_below_the_head_that_it_read_at_start(tmp_path
             await host.serve_version(2)
 
 
-async def test_connected_laggard_stops_admitting_and_does_not_delay_the_publish(tmp_path):
+async def test_connected_lagging_host_stops_admitting_and_does_not_delay_the_publish(tmp_path):
     async with run_log_origins(tmp_path) as origins, run_host(origins) as host:
         appender = await Appender(origins).take_over()
         await appender.append_until(1)
