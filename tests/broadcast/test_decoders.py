@@ -24,8 +24,9 @@ async def test_large_version_is_rebuilt_by_processes_or_else_by_threads(killed_c
         return decode(chunk, target, index, base)
 
     monkeypatch.setattr(chunk_store, "decode_and_hash_chunk", decode_on_thread)
-    monkeypatch.setattr(decoders, "decoder_processes", pool := CodecPool())
+    monkeypatch.setattr(decoders, "decoder_processes", pool := CodecPool(is_background=True))
     monkeypatch.setattr(decoders, "get_thread_count", lambda: PROCESS_COUNT)
+    monkeypatch.setattr(decoders, "PROCESSES_PER_CORE", 1)
     monkeypatch.setattr(decoders, "MIN_SIZE_FOR_PROCESSES", 4 * MIB)
     async with Swarm() as swarm:
         swarm.enter_context(contextlib.closing(pool))
@@ -41,6 +42,8 @@ async def test_large_version_is_rebuilt_by_processes_or_else_by_threads(killed_c
             os.kill(pool._channels[1].pid, signal.SIGKILL)
         upload_chunks(source.start_upload(version), version, base)
         await assert_downloaded(version, download)
+        source.serve(dense_version := swarm.create_version(3, size=8 * MIB))
+        await assert_downloaded(dense_version, swarm.start_download(agent, dense_version))
     weight_indexes = version.layout.get_file_chunks(2)
     expected_indexes = {i for i in weight_indexes if killed_count and i % PROCESS_COUNT == 1}
     assert set(thread_indexes) & set(weight_indexes) == expected_indexes

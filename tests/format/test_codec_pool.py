@@ -71,6 +71,12 @@ def test_malformed_delta_is_declined_and_the_process_stays_usable(pool, versions
     assert bytes(target.get_chunk(1)) == bytes(source.get_chunk(1))
 
 
+def test_hashing_agrees_with_the_thread(pool, versions):
+    data = versions[0]
+    for index in range(3):
+        assert pool.hash_chunk(data, index) == hash_chunk(data.get_chunk(index))
+
+
 def test_hung_process_cannot_write_after_its_timeout(pool, versions):
     base, source, target = versions
     pause_process(pid := pool._channels[0].pid)

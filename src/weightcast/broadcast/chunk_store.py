@@ -41,14 +41,8 @@ class ChunkStore:
         self._reserved_indexes: set[int] = set()
         self._users: dict[object, StoreUser | None] = {}  # None for one that never blocks.
         self._condition = threading.Condition()
-        self._uses_processes = (
-            base is not None
-            and base.manifest.files == data.manifest.files
-            and decoders.uses_processes(data.manifest)
-        )
-        # Also for a version without a base, since a sparse one usually follows.
-        if not is_complete and decoders.uses_processes(data.manifest):
-            decoders.decoder_processes.start_processes(decoders.count_decoders(data.manifest))
+        self._processes = None if is_complete else decoders.start_processes(data.manifest)
+        self._has_same_files = base is not None and base.manifest.files == data.manifest.files
 
     @contextlib.contextmanager
     def use_files(self, user: StoreUser | None) -> Iterator[bool]:
@@ -116,7 +110,7 @@ class ChunkStore:
 
     def verify_chunk(self, index: int, chunk: EncodedChunk, digest: bytes) -> None:
         """Check the content that the writer of a claimed chunk has put in the files."""
-        self._accept_chunk(index, chunk, digest, hash_chunk(self.data.get_chunk(index)))
+        self._accept_chunk(index, chunk, digest, self._hash_chunk(index))
 
     def is_verified(self, index: int) -> bool:
         return bool(self._is_verified[index])
@@ -163,11 +157,14 @@ class ChunkStore:
                     if (user := self._users[token]) is not None:
                         user.interrupt()
 
+    def _hash_chunk(self, index: int) -> bytes:
+        digest = None if self._processes is None else self._processes.hash_chunk(self.data, index)
+        return digest or hash_chunk(self.data.get_chunk(index))
+
     def _rebuild_chunk(self, index: int, chunk: EncodedChunk, digest: bytes) -> None:
         base, actual_digest = self.base, None
-        if self._uses_processes and base is not None:
-            processes = decoders.decoder_processes
-            actual_digest = processes.rebuild_chunk(chunk.payload, self.data, index, base)
+        if self._processes is not None and base is not None and self._has_same_files:
+            actual_digest = self._processes.rebuild_chunk(chunk.payload, self.data, index, base)
         if actual_digest is None:
             self.write_chunk(index, chunk, digest)
         else:

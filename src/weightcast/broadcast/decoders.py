@@ -1,4 +1,4 @@
-"""The threads and processes that rebuild chunks from small deltas."""
+"""The threads and processes that rebuild chunks from small deltas, and hash large versions."""
 
 import functools
 from collections.abc import Callable
@@ -14,11 +14,12 @@ from weightcast.format.parallel import get_thread_count
 CHUNK_SIZE_PER_THREAD = 2 * MIB
 # Processes cost memory and a second set of page tables. See journal/large-models.md.
 MIN_SIZE_FOR_PROCESSES = 1 * GIB
-MIN_PROCESS_COUNT = 3
+MIN_CORES_FOR_PROCESSES = 3
+PROCESSES_PER_CORE = 2  # One runs while the other waits for its next chunk.
 
 ResultT = TypeVar("ResultT")
 
-decoder_processes = CodecPool()  # They end with this process.
+decoder_processes = CodecPool(is_background=True)  # They end with this process.
 
 
 class _PartitionedExecutor(Executor):
@@ -36,14 +37,22 @@ def uses_processes(manifest: Manifest) -> bool:
     return (
         manifest.total_size >= MIN_SIZE_FOR_PROCESSES
         and manifest.base_extents is None
-        and get_thread_count() >= MIN_PROCESS_COUNT
+        and get_thread_count() >= MIN_CORES_FOR_PROCESSES
     )
 
 
 def count_decoders(manifest: Manifest) -> int:
     if uses_processes(manifest):
-        return get_thread_count()
+        return PROCESSES_PER_CORE * get_thread_count()
     return min(max(manifest.chunk_size // CHUNK_SIZE_PER_THREAD, 2), get_thread_count())
+
+
+def start_processes(manifest: Manifest) -> CodecPool | None:
+    """Return the processes if the version should use them. They may not be ready yet."""
+    if not uses_processes(manifest):
+        return None
+    decoder_processes.start_processes(count_decoders(manifest))
+    return decoder_processes
 
 
 @functools.cache

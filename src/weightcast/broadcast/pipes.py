@@ -17,6 +17,7 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from weightcast.broadcast.chunk_store import ChunkStore
+from weightcast.broadcast.payload_buffers import receive_payload
 from weightcast.errors import ChecksumMismatchError, ProtocolError, WeightcastError
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import MAX_CHUNK_COUNT, MAX_CHUNK_SIZE
@@ -219,18 +220,17 @@ class ReceivingPipe(Pipe):
             raise ProtocolError(f"a chunk header has {length=} and encoding={encoding_value}")
         store = self._find_store(update_id.hex())
         if store is None or index >= store.data.layout.chunk_count:
-            receive_exactly(bulk_socket, memoryview(bytearray(length)))
-            return
+            with receive_payload(bulk_socket, length):
+                return
         chunk = EncodedChunk(_ENCODINGS[encoding_value], b"")
         try:
             is_raw = chunk.encoding is Encoding.RAW
             if is_raw and self._receive_in_place(bulk_socket, store, index, length, digest):
                 outcome = Outcome.VERIFIED
             else:
-                payload = memoryview(bytearray(length))
-                receive_exactly(bulk_socket, payload)
-                chunk = EncodedChunk(chunk.encoding, payload)
-                outcome = self._store_payload(store, index, chunk, digest, payload_digest)
+                with receive_payload(bulk_socket, length) as payload:
+                    chunk = EncodedChunk(chunk.encoding, payload)
+                    outcome = self._store_payload(store, index, chunk, digest, payload_digest)
         except ChecksumMismatchError as error:
             logger.warning("rejected chunk: update_id=%s error=%r", update_id.hex(), str(error))
             outcome = Outcome.FAILED

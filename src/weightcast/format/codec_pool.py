@@ -1,4 +1,4 @@
-"""Processes that encode and rebuild sparse chunks outside the caller's interpreter.
+"""Processes that encode, rebuild and hash chunks outside the caller's interpreter.
 
 A sparse chunk takes dozens of short calls that each release the GIL. Threads therefore stop scaling
 at four, and every call waits for a learner that is running Python code. See journal/publisher.md.
@@ -26,7 +26,14 @@ from weightcast.transport.bulk import receive_exactly
 logger = logging.getLogger(__name__)
 
 REPLY_TIMEOUT_SECONDS = 5
+BACKGROUND_NICENESS = 10
 _SOCKET_BUFFER_SIZE = 1 << 20
+_CHILD_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",  # The program forks.
+    # Otherwise glibc returns each chunk's arrays to the kernel, and the next chunk faults them in.
+    "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(8 << 20),
+}
 
 _Reply = tuple[bytes, memoryview]  # Digest and payload.
 
@@ -65,9 +72,9 @@ class _Channel:
         try:
             request = REQUEST.pack(operation, *byte_range, len(payload))
             descriptors = [file.descriptor for file in files]
-            socket.send_fds(self._socket, [request], descriptors)
-            if payload:
-                self._socket.sendall(payload)
+            sent_length = socket.send_fds(self._socket, [request, payload], descriptors)
+            if sent_length < len(request) + len(payload):
+                self._socket.sendall(payload[sent_length - len(request) :])
             is_success, digest, payload_length = REPLY.unpack(self._receive_bytes(REPLY.size))
             return (digest, self._receive_bytes(payload_length)) if is_success else None
         except BaseException as error:
@@ -102,7 +109,9 @@ class CodecPool:
     Chunk `index` prefers process `index % process_count`, which already has its pages mapped.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_background: bool = False) -> None:
+        """With `is_background`, the processes do not preempt the thread that wakes them."""
+        self._is_background = is_background
         self._channels: list[_Channel] = []
         self._parent_process: subprocess.Popen[bytes] | None = None
 
@@ -111,7 +120,7 @@ class CodecPool:
         if self._channels or getattr(sys, "frozen", False):
             return
         environment = {k: v for k, v in os.environ.items() if not k.startswith("WEIGHTCAST_")}
-        environment |= {"PYTHONPATH": os.pathsep.join(sys.path), "OPENBLAS_NUM_THREADS": "1"}
+        environment |= {"PYTHONPATH": os.pathsep.join(sys.path), **_CHILD_ENVIRONMENT}
         try:
             self._channels = [_Channel() for _ in range(process_count)]
             descriptors = [channel.child_socket.fileno() for channel in self._channels]
@@ -124,6 +133,12 @@ class CodecPool:
                 env=environment,
                 process_group=0,  # Ctrl-C is for the caller to handle.
             )
+            if self._is_background:
+                with contextlib.suppress(OSError):  # A sandbox may forbid it.
+                    os.sched_setscheduler(
+                        self._parent_process.pid, os.SCHED_BATCH, os.sched_param(0)
+                    )
+                    os.setpriority(os.PRIO_PROCESS, self._parent_process.pid, BACKGROUND_NICENESS)
         except (OSError, TypeError) as error:  # An embedded interpreter has no sys.executable.
             logger.info("cannot start the codec processes: error=%r", error)
         for channel in self._channels:
@@ -145,7 +160,7 @@ class CodecPool:
             if not channel.lock.acquire(blocking=False):
                 continue
             try:
-                reply = self._process_chunk(channel, Operation.ENCODE, target, index, base)
+                reply = self._process_chunk(channel, Operation.ENCODE, [target, base], index)
             finally:
                 channel.lock.release()
             if reply is not None:
@@ -163,12 +178,11 @@ class CodecPool:
 
         Returns None if the chunk's process is not available, or if `payload` is malformed.
         """
-        if not self._channels:
-            return None
-        channel = self._channels[index % len(self._channels)]
-        with channel.lock:
-            reply = self._process_chunk(channel, Operation.REBUILD, target, index, base, payload)
-        return None if reply is None else reply[0]
+        return self._compute_digest(Operation.REBUILD, [target, base], index, payload)
+
+    def hash_chunk(self, data: VersionData, index: int) -> bytes | None:
+        """Returns None if the chunk's process is not available."""
+        return self._compute_digest(Operation.HASH, [data], index)
 
     def close(self) -> None:
         has_forked = self.count_ready_processes() > 0
@@ -181,17 +195,30 @@ class CodecPool:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 parent_process.wait(REPLY_TIMEOUT_SECONDS)
 
+    def _compute_digest(
+        self,
+        operation: Operation,
+        versions: list[VersionData],
+        index: int,
+        payload: bytes | memoryview = b"",
+    ) -> bytes | None:
+        if not self._channels:
+            return None
+        channel = self._channels[index % len(self._channels)]
+        with channel.lock:
+            reply = self._process_chunk(channel, operation, versions, index, payload)
+        return None if reply is None else reply[0]
+
     def _process_chunk(
         self,
         channel: _Channel,
         operation: Operation,
-        target: VersionData,
+        versions: list[VersionData],
         index: int,
-        base: VersionData,
         payload: bytes | memoryview = b"",
     ) -> _Reply | None:
-        file_index, offset, length = target.layout.locate_chunk(index)
-        files = [target.files[file_index], base.files[file_index]]
+        file_index, offset, length = versions[0].layout.locate_chunk(index)
+        files = [version.files[file_index] for version in versions]
         for file in files:
             file.close_callbacks.add(self._unmap_file)
         return channel.call(operation, files, (offset, length), payload)

@@ -20,12 +20,13 @@ from weightcast.format.digest import DIGEST_SIZE, LEAF_SIZE, hash_blocks, hash_c
 class Operation(IntEnum):
     ENCODE = 1  # The reply's payload is the chunk's sparse delta, or empty.
     REBUILD = 2  # The request's payload is the chunk's delta.
-    UNMAP = 3
+    HASH = 3
+    UNMAP = 4
 
 
 READY = struct.Struct("<I")  # The process ID.
 # Operation, offset and length of a chunk, and length of the payload that follows. It carries the
-# descriptors of the chunk's file and of its base, or of the one file to unmap.
+# descriptors of the chunk's file and, to encode or rebuild, of its base.
 REQUEST = struct.Struct("<BQII")
 REPLY = struct.Struct(f"<?{DIGEST_SIZE}sI")  # Success, digest, length of the payload that follows.
 _MADV_POPULATE_READ = 22
@@ -34,11 +35,11 @@ _MADV_POPULATE_READ = 22
 class _Mapping:
     def __init__(self, descriptor: int) -> None:
         self._mapping = mmap.mmap(descriptor, 0)
-        self._populated_offsets: set[int] = set()
+        self._populated_ranges: set[tuple[int, int]] = set()
 
     def get_range(self, offset: int, length: int) -> memoryview:
-        if offset not in self._populated_offsets:
-            self._populated_offsets.add(offset)
+        if (offset, length) not in self._populated_ranges:
+            self._populated_ranges.add((offset, length))
             with contextlib.suppress(OSError):  # Before Linux 5.14, each page faults instead.
                 self._mapping.madvise(_MADV_POPULATE_READ, offset, length)
         return memoryview(self._mapping)[offset : offset + length]
@@ -74,7 +75,10 @@ class _Server:
         if operation == Operation.UNMAP:
             self._mappings.pop(_identify_file(descriptors[0]), None)
             return b"", b""
-        content, base = (self._get_mapping(item).get_range(offset, length) for item in descriptors)
+        content = self._get_mapping(descriptors[0]).get_range(offset, length)
+        if operation == Operation.HASH:
+            return hash_chunk(content), b""
+        base = self._get_mapping(descriptors[1]).get_range(offset, length)
         if operation == Operation.REBUILD:
             return hash_blocks(rebuild_blocks(payload, base, content, LEAF_SIZE)), b""
         delta = encode_sparse_delta(content, base) or b""

@@ -17,7 +17,7 @@ from weightcast.publisher.source import FileSegment, MemorySegment, SourceFile, 
 from weightcast.runtime import raise_descriptor_limit
 
 _WEIGHT_SUFFIXES = (SAFETENSORS_SUFFIX, ".index.json", ".bin", ".gguf", ".onnx", ".pt", ".pth")
-_MANY_FILES_COUNT = 64  # Each file takes five descriptors: its own, and two for each snapshot.
+MANY_FILES_COUNT = 64  # Each file takes five descriptors: its own, and two for each snapshot.
 
 
 class InputFiles:
@@ -66,7 +66,7 @@ class InputFiles:
     def _open_file(self, name: str, path: Path) -> SourceFile:
         if not stat.S_ISREG(path.stat().st_mode):
             raise InvalidWeightsError(f"{path} is neither a regular file nor a directory")
-        if len(self._opened) == _MANY_FILES_COUNT:
+        if len(self._opened) == MANY_FILES_COUNT:
             raise_descriptor_limit()
         descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
         status = os.fstat(descriptor)

@@ -83,12 +83,16 @@ def choose_chunk_size(
     words, base_words = samples.view(numpy.uint16)
     if 2 * numpy.count_nonzero(words != base_words) > MAX_SPARSE_UPDATE_FRACTION * sampled_length:
         return manifest
+    return msgspec.structs.replace(manifest, chunk_size=get_sparse_chunk_size(manifest))
+
+
+def get_sparse_chunk_size(manifest: Manifest) -> int:
     chunk_size = max(manifest.chunk_size, SPARSE_CHUNK_SIZE)
     while (
         chunk_size < MAX_CHUNK_SIZE and manifest.total_size >= 2 * chunk_size * SPARSE_CHUNK_COUNT
     ):
         chunk_size *= 2
-    return msgspec.structs.replace(manifest, chunk_size=chunk_size)
+    return chunk_size
 
 
 def _list_ranges(

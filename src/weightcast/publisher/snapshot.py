@@ -19,12 +19,13 @@ from weightcast.format.manifest import ChunkLayout, ChunkRange, FileSpec, Manife
 from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.format.safetensors import Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
-from weightcast.publisher.input_files import InputFiles
+from weightcast.publisher.input_files import MANY_FILES_COUNT, InputFiles
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, Base, plan_dense_upload
 from weightcast.publisher.source import Source
 from weightcast.publisher.spool import Spool, unmap_pages
 from weightcast.publisher.tensor_files import build_shard_files, collect_tensors, split_into_shards
 from weightcast.publisher.validation import check_model_layout
+from weightcast.runtime import raise_descriptor_limit
 
 
 def open_source(weights: Any, extra_files: Any, input_files: InputFiles, spool: Spool) -> Source:
@@ -59,6 +60,8 @@ class Snapshot:
         self.local_file_indexes = [
             index for index, file in enumerate(source.files) if file.is_local
         ]
+        if len(source.files) > MANY_FILES_COUNT:  # Tensors of 1 TiB make 257 files.
+            raise_descriptor_limit()
         manifest = plan_dense_upload(source.file_specs)
         # The files that other ranks upload take no memory here.
         local_specs = (FileSpec(file.name, file.length * file.is_local) for file in source.files)
