@@ -3,6 +3,7 @@
 import pytest
 
 from tests.faults.harness import MIB, Harness, StartScenario
+from tests.faults.history import Completion, get_time
 from tests.faults.injector import DiskState
 from tests.faults.recorder import wait_until
 
@@ -133,3 +134,40 @@ def test_origin_starts_with_a_corrupt_database_header(start_scenario: StartScena
                 file.write(b"\xff")
     harness.wait_for_archives()
     harness.assert_promises_kept()
+
+
+def test_worker_that_starts_before_its_agent_resumes_nothing_on_unverified_files(
+    start_scenario: StartScenario,
+):
+    harness = start_scenario(seed=29, agent_count=1)
+    recorder, agent, worker = harness.recorder, *harness.cluster.agents, *harness.cluster.workers
+    interrupted, future = harness.start_request(worker, 300)
+
+    def resume_request() -> Completion:
+        completion = Completion(
+            address=worker.address,
+            prompt=interrupted.prompt,
+            seed=interrupted.seed,
+            max_tokens=interrupted.max_tokens,
+            is_stream=True,
+            start=get_time(),
+            resumed_version=interrupted.version,
+            resumed_token_ids=interrupted.token_ids,
+        )
+        recorder.run_coroutine(recorder.client.send_completion(completion, future.result()))
+        return completion
+
+    with harness.injector.kill(agent, worker):
+        # As after a power loss: slots are not fsynced, so a record can outlast its weights.
+        for path in agent.data_directory.rglob("*.safetensors"):
+            with path.open("r+b") as file:
+                file.seek(MIB)
+                file.write(bytes(2 * MIB))
+        worker.start()
+        harness.cluster.wait_until_listening([worker])
+        early_resumption = resume_request()
+    wait_until(lambda: harness.run_request(worker).labels, "the worker served again")
+    late_resumption = resume_request()
+    harness.assert_promises_kept()
+    assert early_resumption.error_code == "version_unavailable", early_resumption
+    assert late_resumption.outcome == "finished", late_resumption

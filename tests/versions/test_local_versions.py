@@ -218,3 +218,14 @@ async def test_pins_vanish_with_a_killed_process(directory, loader):
         loader.kill()
         await host.evict(1, 500)
         assert host.revocation_count == 0
+
+
+async def test_stored_version_cannot_be_pinned_until_an_agent_has_verified_it(directory):
+    async with open_host(directory) as host:
+        await install_version(host, 1)
+    with weightcast.LocalVersions(directory) as versions:
+        assert get_refusal_code(versions.pin_version, 1) == "version_unavailable"
+        async with open_host(directory):
+            await wait_until_async(lambda: versions.read_admission_record().agent_id)
+            with versions.pin_version(1) as pin:  # Admission is still closed.
+                assert pin.is_valid()

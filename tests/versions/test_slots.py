@@ -128,6 +128,7 @@ async def test_restart_deletes_a_damaged_version_and_revokes_its_pins(tmp_path, 
         async with open_host(tmp_path) as host:
             await install_version(host, 1)
             await install_version(host, 2)
+            await asyncio.to_thread(versions.wait_for_version)
             pin = versions.pin_version(1)
         damage(tmp_path / "versions/1")
         async with open_host(tmp_path) as host:
@@ -141,6 +142,7 @@ async def test_pin_survives_an_agent_restart(tmp_path):
     with LocalVersions(tmp_path) as versions:
         async with open_host(tmp_path) as host:
             await install_version(host, 1)
+            await asyncio.to_thread(versions.wait_for_version)
             pin = versions.pin_version(1)
         async with open_host(tmp_path) as host:
             await install_version(host, 2)

@@ -122,6 +122,10 @@ class LocalVersions:
         with self._condition:
             self._pins[pin] = None
         try:
+            # Slots are not fsynced. An agent accepts workers only after it has hashed its slots.
+            if not self.read_admission_record().agent_id:
+                message = f"no agent has verified {version=} in agent_directory={self._directory}"
+                raise RequestRefusedError(message, "version_unavailable")
             pin.check_digest(digest)
         except RequestRefusedError:
             pin.release()
