@@ -112,12 +112,16 @@ class Updater:
                 self._activate(head)
             else:
                 await self._download_version(await self._acquire_committed_slot(head))
-        elif staged is not None and staged.update_id in self._recent_entries:
+        elif staged is not None and self._is_committed(staged.update_id):
             self._staged.dismiss(staged.update_id)
         elif staged is not None and (data := await self._acquire_staging_slot(staged)) is not None:
             await self._download_version(data)
         else:
             await wait_for_event(self._changed, RETRY_SECONDS)
+
+    def _is_committed(self, update_id: str) -> bool:
+        """A lagging origin may announce a version that this agent adopted and never saw as head."""
+        return update_id in self._recent_entries or self._node.find_store(update_id) is not None
 
     async def _acquire_staging_slot(self, manifest: Manifest) -> VersionData | None:
         """Staging takes only a free slot, so an upload that never commits aborts nothing."""

@@ -1,0 +1,42 @@
+"""The updater, with a real host and broadcast node, and a mock origin."""
+
+import asyncio
+
+from tests.support.cluster import wait_until_async
+from tests.support.host import install_version, open_host
+from tests.support.swarm import FLEET_TOKEN, PUBLISH_TOKEN
+from weightcast.agent.updater import Updater
+from weightcast.archive.messages import UploadStaged, WatchUploads
+from weightcast.broadcast.node import BroadcastNode, NodeKind
+from weightcast.cluster.network import LoopbackNetwork
+from weightcast.config import ClusterConfig
+from weightcast.tasks import cancel_tasks
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role, Router
+from weightcast.transport.server import Server
+
+
+async def test_lagging_origin_announces_a_resident_version_as_staged(tmp_path):
+    network = LoopbackNetwork()
+    address = network.allocate_address(network.local_host)
+    config = ClusterConfig((address,), FLEET_TOKEN, PUBLISH_TOKEN)
+    node = BroadcastNode(config, NodeKind.AGENT)
+    async with open_host(tmp_path) as host:
+        await install_version(host, 1)
+        head = await install_version(host, 2)
+        node.serve(host.get_data(1))
+        notice = UploadStaged(host.get_data(1).manifest, 0)
+        router = Router()
+        router.add(WatchUploads, lambda connection, _: connection.send(notice))
+        async with (
+            Server(config, address, router),
+            OriginConnections(config, Role.FLEET) as origins,
+        ):
+            updater = Updater(origins, node, host)
+            await wait_until_async(lambda: updater._staged.expected)  # Before the first head.
+            updater.set_head(head)
+            task = asyncio.create_task(updater.run([]))
+            await wait_until_async(lambda: task.done() or updater._staged.expected is None)
+            assert not task.done(), task.exception()
+            assert node.find_store(notice.manifest.update_id).data is host.get_data(1)
+            await cancel_tasks([task])
