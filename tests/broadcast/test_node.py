@@ -1,8 +1,10 @@
 import asyncio
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import trustme
+from blake3 import blake3
 
 from tests.support.cluster import wait_until_async
 from tests.support.swarm import Swarm, assert_downloaded, upload_chunks
@@ -11,6 +13,8 @@ from weightcast.broadcast.link_set import MAX_RESCUE_LINK_COUNT
 from weightcast.broadcast.node import NodeKind
 from weightcast.config import ClusterConfig, TlsConfig
 from weightcast.errors import VersionUnavailableError
+from weightcast.format.codec import encode_chunk
+from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.parallel import hash_all_chunks
 
 
@@ -200,3 +204,30 @@ async def test_transfer_over_tls(swarm, tmp_path):
     downloads = [swarm.start_download(node, version) for node in origins + agents]
     upload_chunks(publisher.start_upload(version), version)
     await assert_downloaded(version, *downloads)
+
+
+async def test_delta_arrives_again_before_the_loop_handles_its_rejected_copy(swarm):
+    base = swarm.create_version(0, size=256 * 1024)
+    version = swarm.create_version(1, base, size=256 * 1024)
+    source = await swarm.add_node()
+    receiver = await swarm.add_node(sources=[source])
+    (link,) = await wait_until_async(lambda: list(receiver._links.sources.values()))
+    download = swarm.start_download(receiver, version, base)
+    store, index = download.store, version.layout.chunk_count - 1
+    download._decoder_pool = swarm.enter_context(ThreadPoolExecutor(1))
+
+    def receive_delta(chunk):
+        digests = version.get_chunk_digest(index), blake3(chunk.payload).digest()
+        outcome = link.pipe._store_payload(store, index, chunk, *digests)
+        receiver.handle_arrival(link, pipes.Arrival(store, index, False, 0, outcome, chunk))
+
+    receive_delta(EncodedChunk(Encoding.DELTA, b"corrupt"))
+    download._decoder_pool.submit(int).result()  # Blocks the loop until that copy is rejected.
+    may_decode = threading.Event()
+    download._decoder_pool.submit(may_decode.wait, 60)
+    receive_delta(encode_chunk(version, index, base, compress=False))
+    await wait_until_async(lambda: download._decoding_count < 2)
+    may_decode.set()
+    await wait_until_async(lambda: store.is_verified(index))
+    source.serve(version)
+    await assert_downloaded(version, download)

@@ -39,6 +39,7 @@ class ChunkStore:
         self._is_verified = bytearray([is_complete]) * data.layout.chunk_count
         self._writers: dict[int, StoreUser] = {}
         self._reserved_indexes: set[int] = set()
+        self._was_reserved = bytearray(data.layout.chunk_count)
         self._users: dict[object, StoreUser | None] = {}  # None for one that never blocks.
         self._condition = threading.Condition()
         self._processes = None if is_complete else decoders.start_processes(data.manifest)
@@ -92,9 +93,14 @@ class ChunkStore:
         self._accept_chunk(index, chunk, digest, actual_digest)
 
     def reserve_chunk(self, index: int, digest: bytes) -> bool:
-        """Set a missing chunk aside for `write_reserved_chunk`; return whether it was free."""
+        """Set a missing chunk aside for `write_reserved_chunk`; return whether it was free.
+
+        A chunk is reserved once. Otherwise the event loop could handle the first decoding's failure
+        after the second's start, and request a verified chunk forever.
+        """
         with self._condition:
-            if is_free := self._is_free(index):
+            if is_free := self._is_free(index) and not self._was_reserved[index]:
+                self._was_reserved[index] = True
                 self._reserved_indexes.add(index)
                 self.data.set_chunk_digest(index, digest)  # Relayed with the payload.
             return is_free
