@@ -1,6 +1,7 @@
 """The `weightcast` command: dispatch, and the conversion of errors to messages."""
 
 import importlib
+import io
 import os
 import sys
 from collections.abc import Iterable
@@ -71,7 +72,16 @@ def describe_error(error: BaseException) -> str:
     return str(error) or type(error).__name__
 
 
+def add_stdout_buffer() -> None:
+    """With PYTHONUNBUFFERED, `print` drops the rest of a write that a signal interrupts."""
+    stdout = sys.stdout
+    if isinstance(getattr(stdout, "buffer", None), io.FileIO):
+        buffer = io.BufferedWriter(io.FileIO(stdout.fileno(), "w", closefd=False))
+        sys.stdout = io.TextIOWrapper(buffer, stdout.encoding, stdout.errors, line_buffering=True)
+
+
 def main() -> None:
+    add_stdout_buffer()
     command_name = sys.argv[1] if len(sys.argv) > 1 else None
     if command_name != "worker":
         # Importing numpy starts one OpenBLAS thread per core. Only an engine may need them.
