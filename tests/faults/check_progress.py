@@ -3,11 +3,11 @@
 import math
 from bisect import bisect_left
 from collections.abc import Iterator
-from itertools import accumulate, count
+from itertools import accumulate
 from statistics import median
 
 from tests.faults.check_log import ObservedLog, VersionObservations, Violation
-from tests.faults.check_outputs import ABORT_CODES, EXPIRY_MARGIN_SECONDS
+from tests.faults.check_outputs import ABORT_CODES, EXPIRY_MARGIN_SECONDS, MAX_VERSION_LAG
 from tests.faults.history import (
     Completion,
     History,
@@ -23,6 +23,8 @@ MIN_THROUGHPUT_RATIO = 0.85
 THROUGHPUT_WINDOW_SECONDS = 1.0
 MIN_STEADY_WINDOW_COUNT = 10
 PLANNING_DELAY_SECONDS = 1.0  # The fleet learns of a released pin by heartbeat, not at once.
+
+Pin = tuple[range, float, float]  # The versions that it may be on, its start and its end.
 
 
 def check_activation(
@@ -97,13 +99,15 @@ def check_throughput(throughput_ratio: float | None) -> Iterator[Violation]:
         yield Violation("P7", f"throughput fell to {throughput_ratio:.1%} of steady state")
 
 
-def check_completion(history: History, timeline: FaultTimeline) -> Iterator[Violation]:
+def check_completion(
+    history: History, log: ObservedLog, timeline: FaultTimeline
+) -> Iterator[Violation]:
     """P8: a gateway aborts only past max_pin_seconds, or when the fleet may have had no slot."""
     setup = history.setup
     session_ids = {session.session_id for session in history.get_records(Session)}
     deletions = reversed(history.get_records(SessionDeletion))
     deletion_starts = {deletion.session_id: deletion.start for deletion in deletions}
-    pins = _list_pins(history)
+    pins = _list_pins(history, log)
     for completion in history.get_records(Completion):
         start, end, session_id = completion.start, completion.end, completion.session_id
         if completion.address not in setup.gateways or completion.error_code not in ABORT_CODES:
@@ -124,31 +128,46 @@ def check_completion(history: History, timeline: FaultTimeline) -> Iterator[Viol
             yield Violation("P8", message, (completion,))
 
 
-def _list_pins(history: History) -> list[tuple[int, float, float]]:
-    """Return (version, start, end). A request that may have pinned an unknown one has its own."""
+def _list_pins(history: History, log: ObservedLog) -> list[Pin]:
+    """A pin whose version no client saw is on one that P5 permits and whose publish had begun."""
     deletions = history.get_records(SessionDeletion)
     deletion_ends = {d.session_id: d.end for d in deletions if d.is_acknowledged}
     lifetime_seconds = history.setup.max_pin_seconds
-    pins = [
-        (s.version, s.start, deletion_ends.get(s.session_id, s.end + lifetime_seconds))
-        for s in history.get_records(Session)
-    ]
-    unknown_versions = count(-1, -1)
+    begun_versions = VersionObservations(
+        (attempt.start, version, attempt)
+        for version, entry in log.entries.items()
+        for attempt in log.attempts.get(entry.request_id, ())
+    )
+
+    def list_admissible_versions(start: float, end: float) -> range:
+        first_version = max(log.published.find_highest_before(start)[0] - MAX_VERSION_LAG, 1)
+        return range(first_version, begun_versions.find_highest_before(end)[0] + 1)
+
+    pins = []
+    for session in history.get_records(Session):
+        end = deletion_ends.get(session.session_id, session.end + lifetime_seconds)
+        pins.append((range(session.version, session.version + 1), session.start, end))
     for lost in history.get_records(LostSession):
-        pins.append((next(unknown_versions), lost.start, lost.end + lifetime_seconds))
+        end = lost.end + lifetime_seconds  # A paused gateway may create the session much later.
+        pins.append((list_admissible_versions(lost.start, end), lost.start, end))
     for completion in history.get_records(Completion):
+        start, end = completion.start, completion.end
         if version := completion.version or completion.resumed_version:
-            pins.append((version, completion.start, completion.end))
+            pins.append((range(version, version + 1), start, end))
         elif completion.is_new_work and completion.error_code in ABORT_CODES:
-            pins.append((next(unknown_versions), completion.start, completion.end))
+            pins.append((list_admissible_versions(start, end), start, end))
     return pins
 
 
-def _count_peak_versions(pins: list[tuple[int, float, float]], start: float, end: float) -> int:
-    """Return the most distinct versions that were pinned at one moment of [start, end]."""
+def _count_peak_versions(pins: list[Pin], start: float, end: float) -> int:
+    """Return the most distinct versions that may have been pinned at one moment of [start, end]."""
     pins = [pin for pin in pins if pin[1] <= end and start <= pin[2]]
-    moments = {max(start, first) for _, first, _ in pins}
-    return max(
-        (len({v for v, first, last in pins if first <= moment <= last}) for moment in moments),
-        default=0,
-    )
+    pins.sort(key=lambda pin: pin[0].stop)  # Then the greedy assignment below is a largest one.
+    peak_count = 0
+    for moment in {max(start, first) for _, first, _ in pins}:
+        versions: set[int] = set()
+        for candidates, first, last in pins:
+            if first <= moment <= last and (unused := set(candidates) - versions):
+                versions.add(min(unused))
+        peak_count = max(peak_count, len(versions))
+    return peak_count

@@ -58,7 +58,7 @@ def check_history(history: History, *, is_throughput_checked: bool = False) -> R
         *check_outputs.check_endings(history, timeline),
         *check_outputs.check_sessions(history),
         *check_progress.check_activation(history, log, workers, timeline),
-        *check_progress.check_completion(history, timeline),
+        *check_progress.check_completion(history, log, timeline),
     ]
     if is_throughput_checked:
         violations += check_progress.check_throughput(throughput_ratio)

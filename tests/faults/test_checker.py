@@ -163,6 +163,15 @@ def test_sparse_update_changes_one_percent_whatever_the_build_order():
     assert (later == builder.build_elements(Content(3, 2))).all()
 
 
+@pytest.mark.parametrize(("host_count", "expected"), [(3, set()), (4, {"P8"})])
+def test_unlabeled_aborts_pin_only_versions_within_the_lag(host_count: int, expected: set[str]):
+    setup = replace(SETUP, worker_hosts={f"worker{i}:2": f"worker{i}" for i in range(host_count)})
+    publishes = [create_publish(version) for version in range(1, HEAD_VERSION + 1)]
+    aborts = 10 * [replace(ABORT, labels=[], token_ids=[], status=410, is_stream=False)]
+    report = check_history(build_history(setup, [*publishes, *aborts]))
+    assert report.violated_promises == expected, report.format_violations()
+
+
 @pytest.mark.parametrize("name", CORRECT_CASES)
 def test_correct_history_is_accepted(name: str):
     report = check_history(create_history(*CORRECT_CASES[name]))

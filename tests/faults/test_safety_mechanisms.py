@@ -32,7 +32,8 @@ def test_slot_is_needed_while_a_request_runs(
     for _, future in streams:
         future.cancel()
     if defect is None:
-        assert "version_evicted" in {completion.error_code for completion, _ in streams}
+        error_codes = [completion.error_code for completion, _ in streams]
+        assert error_codes.count("version_evicted") >= 3, error_codes  # The head has one slot.
     assert_result(harness, violated_promise)
 
 
