@@ -26,7 +26,6 @@ async def test_large_version_is_rebuilt_by_processes_or_else_by_threads(killed_c
     monkeypatch.setattr(chunk_store, "decode_and_hash_chunk", decode_on_thread)
     monkeypatch.setattr(decoders, "decoder_processes", pool := CodecPool(is_background=True))
     monkeypatch.setattr(decoders, "get_thread_count", lambda: PROCESS_COUNT)
-    monkeypatch.setattr(decoders, "PROCESSES_PER_CORE", 1)
     monkeypatch.setattr(decoders, "MIN_SIZE_FOR_PROCESSES", 4 * MIB)
     async with Swarm() as swarm:
         swarm.enter_context(contextlib.closing(pool))

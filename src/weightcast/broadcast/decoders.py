@@ -15,7 +15,6 @@ CHUNK_SIZE_PER_THREAD = 2 * MIB
 # Processes cost memory and a second set of page tables. See journal/large-models.md.
 MIN_SIZE_FOR_PROCESSES = 1 * GIB
 MIN_CORES_FOR_PROCESSES = 3
-PROCESSES_PER_CORE = 2  # One runs while the other waits for its next chunk.
 
 ResultT = TypeVar("ResultT")
 
@@ -43,7 +42,7 @@ def uses_processes(manifest: Manifest) -> bool:
 
 def count_decoders(manifest: Manifest) -> int:
     if uses_processes(manifest):
-        return PROCESSES_PER_CORE * get_thread_count()
+        return get_thread_count()
     return min(max(manifest.chunk_size // CHUNK_SIZE_PER_THREAD, 2), get_thread_count())
 
 

@@ -12,7 +12,7 @@ from weightcast.transport.bulk import receive_exactly
 # glibc would keep freed buffers of this size in each receiving thread's arena.
 MIN_MAPPED_LENGTH = 2 * MIB
 MIN_LIMITED_LENGTH = 4 * MIB
-MAX_LIMITED_COUNT = 4
+MAX_LIMITED_COUNT = 3
 # Hung sources may hold every permit, so a thread that has waited this long proceeds without one.
 PERMIT_TIMEOUT_SECONDS = 2.0
 

@@ -1,12 +1,12 @@
 """Keeps recent encoded chunks, so that a relay forwards them without encoding again. No I/O."""
 
-import ctypes
 from collections import OrderedDict, deque
 from collections.abc import Container
 from typing import NamedTuple
 
 from weightcast.config import MIB
 from weightcast.format.encoding import EncodedChunk, Encoding
+from weightcast.format.heap import trim_heap
 from weightcast.format.manifest import Manifest
 
 COMPRESSED_LIMIT_BYTES = 96 * MIB
@@ -77,8 +77,7 @@ class PayloadCache:
     def clear_compressed(self) -> None:
         self._compressed = _BoundedEntries()
         # glibc keeps freed payloads in the receiver threads' arenas: 75 MiB after a dense update.
-        if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):
-            trim_heap(0)
+        trim_heap()
 
     def find_chunk(
         self, update_id: str, index: int, base_update_id: str | None, content_length: int

@@ -7,6 +7,7 @@ they share the memory of those.
 import contextlib
 import mmap
 import os
+import select
 import socket
 import struct
 import sys
@@ -15,6 +16,7 @@ from enum import IntEnum
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.delta import encode_sparse_delta, rebuild_blocks
 from weightcast.format.digest import DIGEST_SIZE, LEAF_SIZE, hash_blocks, hash_chunk
+from weightcast.format.heap import trim_heap
 
 
 class Operation(IntEnum):
@@ -30,6 +32,7 @@ READY = struct.Struct("<I")  # The process ID.
 REQUEST = struct.Struct("<BQII")
 REPLY = struct.Struct(f"<?{DIGEST_SIZE}sI")  # Success, digest, length of the payload that follows.
 _MADV_POPULATE_READ = 22
+_IDLE_MILLISECONDS = 1000
 
 
 class _Mapping:
@@ -52,7 +55,11 @@ class _Server:
 
     def serve_requests(self, connection: socket.socket) -> None:
         connection.sendall(READY.pack(os.getpid()))
+        poller = select.poll()
+        poller.register(connection, select.POLLIN)
         while True:
+            if not poller.poll(_IDLE_MILLISECONDS):
+                trim_heap()
             request, descriptors, _, _ = socket.recv_fds(connection, REQUEST.size, 2)
             if not request:
                 return
