@@ -87,4 +87,4 @@ Measured and not adopted:
 | At most three threads in decode and hash | With 8 receiving threads: 121 to 79 ms per 256 MiB; none with 3 or fewer |
 
 A leaf bounds the smallest chunk, so larger leaves would have to depend on the version's size, which changes the digest's
-definition.
+definition. Hosts use processes instead ([large-models.md](large-models.md)).
