@@ -55,9 +55,12 @@ suit a host whose transfers are paced by CPU time; that was not measured on a fl
 
 ## What remains
 
-The sparse rate misses its target with 4.5 of 8 cores busy. A process idles between its reply and its
-next request, and chunks are assigned statically, so the slowest core sets the time. Next: measure on
-an idle machine, then queue a second request in each process.
+The sparse rate misses its target with 5.5 of 8 cores busy on an idle machine. The likely causes, not
+confirmed: a process idles between its reply and its next request, and chunks are assigned statically,
+so the slowest core sets the time. Two processes per core and pinning were compared only under load.
+
+Dense chunks of 8 MiB instead of 4 gave 8.5 against 4.7 GB/s. The publisher chooses them from 128 GiB.
+A lower threshold would help smaller models on fast links, but each relay hop would take twice as long.
 
 The schedule's bit masks make its total cost quadratic, which passes the linear term near 1 TiB.
 Planning over a window of a few thousand chunks would remove most of it.
