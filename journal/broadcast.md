@@ -21,9 +21,8 @@ digest, and the Merkle root is compared with the committed entry before activati
 with the fleet token can poison a staged version. That only delays, because the receiver then reads
 the table from an origin.
 
-**Decode before relaying.** One check, of the rebuilt content, replaces a check of the encoded bytes
-and another of the result. A relay may answer with any encoding that the receiver can use, which
-gives delta chains and the raw fallback with no further message types.
+**Any decodable encoding answers a request.** That gives delta chains and the raw fallback with no
+further message types.
 
 **Control on the event loop, payloads on blocking threads.** One `recv_into(MSG_WAITALL)` and one
 hash per chunk, both without the GIL, so receiving uses several cores. Bulk sockets carry one
@@ -35,4 +34,85 @@ copy (measured: 1.000 to 1.009). Each origin then uploads (2 + zones) / 3 copies
 **Hash rings for the neighbor graph.** Trees built from ranks change everywhere when one host joins.
 Rings change 12 hosts, and every origin derives the same graph without coordination.
 
-**A parent per chunk.** See the comparison below.
+## Baseline
+
+`baseline-v1` is commit `025704828369176369a6dc216bc77a57de1f7575`: raw chunks of 256 KiB, no pacing.
+Measured on trees up to 16 minutes older than the tag, with 256 MiB incompressible:
+
+| Set-up | Activation |
+|---|---|
+| 32 namespaces at 1 Gbit/s, origins on tmpfs | 2.69-2.75 s, 1.27x the bound; 1.00 copies uploaded |
+| The same, origins on one shared disk with buffered writes | 2.96-4.36 s |
+| The same with 5% slow and 5% failed relays | 3.3-5.0 s |
+| 16 separate machines, 12 of them two-core hosts | median 3.06 s, maximum 4.04 s |
+
+The tag has a bug that the fault tests found: an agent that restarts with every slot full, behind the
+head, never serves again.
+
+## Trees or a parent per chunk
+
+`experiments/stripe_trees/` runs on the production links: eight interior-disjoint trees with standing
+requests and re-parenting, or a hybrid that pulls a chunk once it is 0.1 s late. Measured on 64
+two-core machines, without effective pacing, median of three versions:
+
+| Schedule | Incompressible | Sparse | Worst 1 s of throughput |
+|---|---|---|---|
+| Re-parented stripe trees | 3.58 s | 0.52 s | 83% |
+| Hybrid | 2.52 s | 0.47 s | 82% |
+| A parent per chunk | 2.53 s | 0.45-0.47 s (paced) | 85% |
+
+On 32 equal namespaces the trees took 2.86, 3.28 and 5.13 s against 2.69-2.75 s, on the baseline's
+links. We expected trees to win there. In the slow version, re-parenting duplicated half of the chunks.
+The hybrid ties with per-chunk choice but needs ranks, which change whenever the fleet does, so
+per-chunk choice is the default.
+
+## Each change
+
+One run of three to five versions each, so differences under about 10% are noise.
+
+| Change | Set-up | Before | After |
+|---|---|---|---|
+| 1 MiB chunks instead of 256 KiB | 64 machines, incompressible | 2.94 s | 2.05 s |
+| 512 KiB instead of 1 MiB | 32 namespaces | 2.70 s | 2.60 s |
+| The same | 64 machines, unpaced | 2.37 s | 2.53 s |
+| Origins push to each other, with a window of 48 | Commit, 32 namespaces | 2.69-2.75 s | 2.29-2.43 s |
+| Seeds acknowledge on relay; slow sources get a window of 1 | 32 namespaces, slow and failed relays | 3.3-5.0 s | 2.8-3.0 s |
+| Offers at least 20 ms apart instead of 2 ms | 64 machines, sparse | 0.57 s | 0.48 s |
+| Relay small deltas before decoding; two decoders | 64 machines, sparse | 0.48-0.58 s | 0.45-0.47 s |
+| Compression | 64 machines, unpaced, worst 1 s | 85% | 93%, at equal time |
+| Bulk threads at niceness 10, batch policy | 64 machines, worst 1 s | 76% | 81% |
+| A 0.3 ms time slice for the worker | 64 machines, worst 1 s | 81% | 83-85% |
+
+- **Messages, not bytes, were the cost on separate machines.** A profile of an origin showed its event
+  loop in socket system calls. Through the tunnel, a small message is far from free.
+- **A slow seed host held the fleet back.** With two hosts at a quarter of the upload rate, origins
+  finished at 1.07x the bound and everyone else at 1.5x, except one host, which had the missing chunks.
+  Acknowledging on receipt measures a seed's download rate, but its upload rate is what matters.
+- **Decoding before relaying was a wrong guess.** We chose it to have one check instead of two. It puts
+  the decoders' queue into every hop. Removing it gained less than we estimated (0.3 s expected),
+  because the origins' own rebuild then set the time.
+- **No gain, removed:** `SO_RCVLOWAT` before each payload (2.05 s either way), and `send` instead of
+  `sendfile` (2.03 s against 2.05 s; `sendfile` stays).
+
+## Pacing a worker that sleeps
+
+Without pacing, 20 ms steps on the 64 machines lost 15-24% in the worst second, which breaks P7. We
+had assumed that a mostly sleeping worker loses nothing. Its run-queue wait was 12-30% during a
+transfer, and steal time as much again. The weight says how much of that wait counts as loss:
+
+| Weight | Slowest worker, incompressible | Worst 1 s |
+|---|---|---|
+| No pacing | 2.4-2.5 s | 83-85% |
+| 0.5 | 3.05 s | 86% |
+| 0.6 (chosen) | 3.41 s | 86% |
+| 1 | 4.73 s | 93% |
+
+P7 outranks speed, so we took a weight that keeps it. The margin is thin. Pacing mostly delays the few
+slowest hosts while the median host stays at 2.1-2.2 s, so a fleet-wide budget should do better.
+
+## Bottlenecks at 1,000 machines
+
+The dense commit took 4.2 s, against 1.3 s at 128 machines, although the slowest host was no later.
+We did not profile it. An origin then serves 1,000 hosts' heartbeats through the same tunnel, and the
+learner's machine also drives the load. Sparse commits rose from 0.35 s to 0.7-1.1 s, and set the
+activation time. The next gain at this size is there, not in the relays.
