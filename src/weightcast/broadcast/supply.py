@@ -39,10 +39,6 @@ class Supply:
         self._first_chunk_seconds: float | None = None
         self._next_offer_seconds = 0.0
 
-    @property
-    def pushed_count(self) -> int:
-        return max((seeder.pushed_count for seeder in self._seeders.values()), default=0)
-
     def add_receiver(self, link: ReceiverLink, interest: Interest) -> None:
         self.remove_receiver(link)
         self._receivers[link] = interest

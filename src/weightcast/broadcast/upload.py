@@ -11,12 +11,6 @@ class Upload:
     def __init__(self, supply: Supply) -> None:
         self._supply = supply
         self._loop = asyncio.get_running_loop()
-        self._added_count = 0
-
-    @property
-    def backlog_count(self) -> int:
-        """The number of chunks that were added and that no origin has had room for yet."""
-        return self._added_count - self._supply.pushed_count
 
     def add_chunk(self, index: int, chunk: EncodedChunk) -> None:
         """Call from any thread, once the chunk's content and digest are in place."""
@@ -24,5 +18,4 @@ class Upload:
 
     def _add_chunk(self, index: int, chunk: EncodedChunk) -> None:
         if not self._supply.store.is_closed:
-            self._added_count += 1
             self._supply.add_chunk(index, chunk, is_fresh=True)
