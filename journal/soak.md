@@ -63,7 +63,8 @@ the number of trajectories had settled. The archive did not reach its limit.
 Private memory was not flat: agents rose from 38 to 65 MiB and the publisher from 89 to 114 MiB, mostly
 in a few steps. For agents the largest steps came with compressed dense updates.
 
-With the first three fixes the rise is the same, so **the benchmark still reports growth for this
+A second run, with the first three fixes, verified 145,483 outputs without an abort. Agents rose from
+38 to 69 MiB, origins from 36 to 48 and the publisher from 89 to 120, so **the benchmark still reports growth for this
 preset**. Twenty versions are too few to tell a warm-up from a leak, so two runs used more versions of
 64 MiB on 8 hosts. Every output verified. Private memory in MiB, in five windows:
 
