@@ -58,7 +58,8 @@ class FaultCluster(LocalCluster):
             process.kill()
             entry_point = [sys.executable, "-m", "tests.faults.defects", self._defect]
             process.command[: len(WEIGHTCAST_COMMAND)] = entry_point
-            process.environment["PYTHONPATH"] = str(REPOSITORY_ROOT)
+            search_paths = (process.environment.get("PYTHONPATH"), str(REPOSITORY_ROOT))
+            process.environment["PYTHONPATH"] = os.pathsep.join(filter(None, search_paths))
             process.start()
         return process
 
