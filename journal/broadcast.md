@@ -61,10 +61,16 @@ two-core machines, without effective pacing, median of three versions:
 | Hybrid | 2.52 s | 0.47 s | 82% |
 | A parent per chunk | 2.53 s | 0.45-0.47 s (paced) | 85% |
 
-On 32 equal namespaces the trees took 2.86, 3.28 and 5.13 s against 2.69-2.75 s, on the baseline's
-links. We expected trees to win there. In the slow version, re-parenting duplicated half of the chunks.
-The hybrid ties with per-chunk choice but needs ranks, which change whenever the fleet does, so
-per-chunk choice is the default.
+On 32 namespaces at 1 Gbit/s, incompressible, three versions each:
+
+| Schedule | Equal links | Two hosts at a quarter of the upload rate |
+|---|---|---|
+| Re-parented stripe trees | 3.00, 2.54, 2.54 s | 3.15, 3.24, 3.16 s |
+| Hybrid | 3.37, 3.27, 3.46 s | 3.45, 3.45, 3.36 s |
+| A parent per chunk | 2.61 s (median of six) | 2.76, 2.68, 2.75 s |
+
+We expected trees to win on equal links; they tie. Per-chunk choice is never clearly behind, and needs
+no ranks, which change whenever the fleet does, so it is the default.
 
 ## Each change
 
@@ -79,6 +85,8 @@ One run of three to five versions each, so differences under about 10% are noise
 | Seeds acknowledge on relay; slow sources get a window of 1 | 32 namespaces, slow and failed relays | 3.3-5.0 s | 2.8-3.0 s |
 | Offers at least 20 ms apart instead of 2 ms | 64 machines, sparse | 0.57 s | 0.48 s |
 | Relay small deltas before decoding; two decoders | 64 machines, sparse | 0.48-0.58 s | 0.45-0.47 s |
+| Relay before decoding, alone | 32 namespaces, sparse | 0.87-0.96 s | 0.68-0.95 s |
+| Deltas, with all other changes | 32 namespaces, sparse | 2.91 s | 0.86 s |
 | Compression | 64 machines, unpaced, worst 1 s | 85% | 93%, at equal time |
 | Bulk threads at niceness 10, batch policy | 64 machines, worst 1 s | 76% | 81% |
 | A 0.3 ms time slice for the worker | 64 machines, worst 1 s | 81% | 83-85% |
