@@ -24,8 +24,8 @@ all, and one with 3.7 million on one thread about 270 s, under different load. T
 
 ## Failures found in the system
 
-No run showed a wrong token, a lost or changed version, a version that decreased, or admission beyond
-the lag. The failures were of progress. Each is fixed.
+Until the second check (below), no run showed a wrong token, a lost or changed version, a version that
+decreased, or admission beyond the lag. The failures were of progress. Each is fixed.
 
 | Found by | Failure | Cause | Regression test |
 |---|---|---|---|
@@ -76,8 +76,65 @@ update were 43% and 53% of steady state, with saturated workers, faults every 12
 the same cores. A run without faults (paced inference, 4 hosts, 64 MiB, load average 10) gave 88%.
 Only that last figure is a usable check of P7, and it is a single run.
 
+## Second check
+
+A reader who wrote neither the system nor the harness repeated the check on commits `ae7a2dc` and
+`e9a849a`, whose sources differ by the protocol version number and one deleted, unused property. Reading
+the data path found three bugs that no campaign had reached. Each test failed before its fix.
+
+| Failure | Cause | Fix | Regression test |
+|---|---|---|---|
+| **Wrong tokens under a correct version and digest (P1)** | Only admission waited for the agent. A worker that restarted first pinned a resumption's version straight from the directory. Slots are not fsynced, so after a power loss a record can outlast its weights | A pin needs the record of an agent that this worker has reached, and an agent listens only after hashing its slots. Until then resumptions get `version_unavailable` | `worker_that_starts_before_its_agent_resumes_nothing_on_unverified_files` |
+| An agent exited on an assertion | A lagging origin announced, as staged, a version that the restarted agent had adopted but never seen as the head | Such a notice is dismissed | `lagging_origin_announces_a_resident_version_as_staged` |
+| A download requested a verified chunk forever | A second delta was reserved before the event loop had handled the failure of the first, which then marked the chunk as missing | A chunk is reserved once | `delta_arrives_again_before_the_loop_handles_its_rejected_copy` |
+
+The first attempt to show the P1 failure resumed through a gateway, and passed without the fix. The
+resumption had to be sent straight to the worker. The campaign never does that, and it restarts a
+host's processes together.
+
+### Changes to the tests
+
+The history of `tests/faults/` shows no changed seed, timeout or numeric limit, apart from the P8
+rule. These changes were reviewed:
+
+| Change | Verdict |
+|---|---|
+| The P8 rule | Too weak. Each abort without a label counted as another version, so a mass abort excused itself. Such a pin is now limited to the versions that P5 permits. The peak over 1 s remains |
+| `slot_is_needed_while_a_request_runs` | It accepted one eviction in five, although the bound requires three. It now expects three |
+| `paused_worker_emits_nothing_from_a_revoked_slot` | As strict |
+| `gateway_lost` became an accepted code, and learners allow schema changes | As strict: P8 still applies to that code, and the schema changes add coverage |
+| The newer-format tests set `application_id` with `user_version` | As strict. A newer release writes both; `origin_starts_with_a_corrupt_database_header` covers a change to one. A future migration must set both, or this release takes the file for corrupt |
+| The publisher's tests bound encoded bytes instead of uploaded bytes | Not a fault test, but weaker: they no longer notice a chunk that is uploaded twice |
+
+### Results
+
+Measured on the same machine, at a load average of up to about 55. Every campaign is listed. None had a
+violation, a traceback or an exit, and no `fetch` or log read failed.
+
+| Seed | Commit | Origins, hosts, model | Faults | Finished outputs | Gateway aborts | Longest activation |
+|---|---|---|---|---|---|---|
+| 20 | `afa8760`, edited to use codec processes from 1 MiB, one per core | 3, 6, 24 MiB | 86 | 41,430 | 101 | 7.9 s |
+| 21 | `ae7a2dc` | 3, 8, 4 MiB | 140 | 64,815 | 19 | 7.2 s |
+| 22 | `ae7a2dc` | 5, 10, 64 MiB | 111 | 110,185 | 0 | 15.6 s |
+| 23 | `ae7a2dc` | 3, 4 (8 workers), 24 MiB | 127 | 68,209 | 332 | 4.6 s |
+| 24 | `e9a849a` | 3, 6, 16 MiB | 92 | 38,667 | 55 | 6.0 s |
+
+Six aborts were `worker_lost`, while a gateway's packets were being corrupted; the rest were
+`version_unavailable`. The histories also pass the original P8 rule, and a stricter one that does not
+count the head version. Seed 20 is the only campaign that ran the decoder processes, which otherwise
+start at 1 GiB.
+
+The scenarios at `ae7a2dc` gave 91 passes and 3 failures. The three runs with a patched-out mechanism
+did not start: the harness replaced `PYTHONPATH`, so their servers imported another checkout with
+another protocol version. With that fixed, all 94 pass at `e9a849a`.
+
 ## Not covered
 
-Power loss and clock steps, which need separate machines; TLS; `weightcast.Client`; engines other than
-the stand-in; an archive at its limit; more than one zone. In campaigns the P8 rule is lenient: a
-publish every 0.7 s often pins more versions than the fleet has slots, and then any abort is accepted.
+- Power loss and clock steps ran once, on separate machines and before the three fixes above
+  (`docs/guarantees.md`).
+- The harness does not cover TLS, `weightcast.Client`, engines other than the stand-in, an archive at
+  its limit, or more than one zone.
+- The checker does not require a publish or a `fetch` to succeed, except for those that a test waits for.
+- In campaigns the P8 rule is lenient: a publish every 0.7 s often pins more versions than the fleet
+  has slots, and then any abort is accepted.
+- The log and the broadcast have deterministic simulations of their own. None runs the whole protocol.
