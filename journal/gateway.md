@@ -46,7 +46,7 @@ average of 30 to 90. Compare within a row; the absolute figures are low and nois
   172,000-186,000 tokens/s instead of 98,000-127,000. Median latency rose from 0.1 to 0.5 s, because every client is now served.
 - **200,000 a minute.** One gateway with 4 workers passes it (240,000-277,000). With 2,000 workers and 4 gateways on the same busy machine, six
   runs after the accept fix gave 158,000, 129,000 and 199,000 with 10 worker processes, and 170,000, 243,000 and 117,000 with 16. The gateways used 1.7-3.0 of
-  their 4 cores, so something else was the limit, probably the shared CPU. That target still needs an idle machine or separate ones.
+  their 4 cores, so something else was the limit, probably the shared CPU. One run on an idle machine gave 330,000.
 
 ## Headroom
 The profile of a short request is flat: aiohttp's parsing, routing and writing and the event loop take over half, and no function of ours
