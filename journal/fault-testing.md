@@ -138,3 +138,10 @@ another protocol version. With that fixed, all 94 pass at `e9a849a`.
 - In campaigns the P8 rule is lenient: a publish every 0.7 s often pins more versions than the fleet
   has slots, and then any abort is accepted.
 - The log and the broadcast have deterministic simulations of their own. None runs the whole protocol.
+
+## Separate machines
+
+The first run, at `5252a45`, had 64 hosts, 600 clients, two power cuts of all origins and two destroyed
+hosts: 136,376 outputs, 84 versions and no violation. Its worst second of throughput was 60%, faults
+included; P7 was not enforced. It preceded the last three fixes, so we repeated it at `e9a849a` on 16
+hosts (`docs/guarantees.md`), where the worst second was 98%.
