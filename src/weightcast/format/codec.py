@@ -14,7 +14,7 @@ from weightcast.format.byte_planes import (
     estimate_plane_ratio,
     sample_values,
 )
-from weightcast.format.digest import LEAF_SIZE, hash_blocks, hash_chunk
+from weightcast.format.digest import LEAF_SIZE, hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.format.parallel import get_thread_count
@@ -24,6 +24,7 @@ from weightcast.format.version_data import VersionData
 _MAX_USEFUL_RATIO = 0.92
 _MIN_COMPRESSED_LENGTH = 4 * KIB
 MIN_LENGTH_TO_RELEASE_GIL = 64 * KIB
+_MAX_LEAVES_PER_BLOCK = 2
 _VALUE_TYPES = {2: numpy.uint16, 4: numpy.uint32}
 
 
@@ -94,8 +95,8 @@ def decode_and_hash_chunk(
     ):
         base_content = _get_range(base, *target.layout.locate_chunk(index))
         # A block and its base should fit the L2 cache, but each block releases the GIL twice.
-        block_size = LEAF_SIZE * get_thread_count()
-        return hash_blocks(delta.rebuild_blocks(chunk.payload, base_content, content, block_size))
+        block_size = LEAF_SIZE * min(get_thread_count(), _MAX_LEAVES_PER_BLOCK)
+        return delta.rebuild_content(chunk.payload, base_content, content, block_size)
     decode_chunk(chunk, target, index, base)
     return hash_chunk(content)
 

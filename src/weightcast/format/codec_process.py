@@ -14,8 +14,8 @@ import sys
 from enum import IntEnum
 
 from weightcast.errors import ChecksumMismatchError
-from weightcast.format.delta import encode_sparse_delta, rebuild_blocks
-from weightcast.format.digest import DIGEST_SIZE, LEAF_SIZE, hash_blocks, hash_chunk
+from weightcast.format.delta import encode_sparse_delta, rebuild_content
+from weightcast.format.digest import DIGEST_SIZE, LEAF_SIZE, ChunkHasher, hash_chunk
 from weightcast.format.heap import trim_heap
 
 
@@ -87,9 +87,10 @@ class _Server:
             return hash_chunk(content), b""
         base = self._get_mapping(descriptors[1]).get_range(offset, length)
         if operation == Operation.REBUILD:
-            return hash_blocks(rebuild_blocks(payload, base, content, LEAF_SIZE)), b""
-        delta = encode_sparse_delta(content, base) or b""
-        return hash_chunk(content), delta if len(delta) <= length else b""
+            return rebuild_content(payload, base, content, LEAF_SIZE), b""
+        hasher = ChunkHasher(content)
+        delta = encode_sparse_delta(content, base, hasher) or b""
+        return hasher.compute_digest(), delta if len(delta) <= length else b""
 
     def _get_mapping(self, descriptor: int) -> _Mapping:
         if (key := _identify_file(descriptor)) not in self._mappings:

@@ -26,6 +26,7 @@ from weightcast.format.byte_planes import (
     sample_values,
     skip_planes,
 )
+from weightcast.format.digest import LEAF_SIZE, ChunkHasher
 
 Words = NDArray[numpy.uint16]
 
@@ -47,14 +48,20 @@ class _Kind(IntEnum):
     LITERAL = 3  # The new bytes.
 
 
-def encode_sparse_delta(content: memoryview, base_content: memoryview) -> bytes | None:
-    """Return a delta, or None if a sample shows that most of the content has changed."""
+def encode_sparse_delta(
+    content: memoryview, base_content: memoryview, hasher: ChunkHasher | None = None
+) -> bytes | None:
+    """Return a delta, or None if a sample shows that most of the content has changed.
+
+    With a `hasher` of `content`, each leaf is compared and hashed while it is in the L2 cache. That
+    takes less CPU time, but releases the GIL seven times per leaf, so it does not suit threads.
+    """
     words, base_words = _split_words(content)[0], _split_words(base_content)[0]
     # An odd stride samples both halves of fp32 values.
     stride = max(0, len(words) // _SAMPLE_COUNT - 1) | 1
     is_changed = words[::stride][:_SAMPLE_COUNT] != base_words[::stride][:_SAMPLE_COUNT]
     if numpy.count_nonzero(is_changed) <= MAX_SPARSE_FRACTION * len(is_changed):
-        return _encode_sparse_patch(content, base_content, 0)
+        return _encode_sparse_patch(content, base_content, 0, hasher)
     if len(is_changed) < _SAMPLE_COUNT:
         return None
     # A replaced or added tensor may share the chunk with tensors that barely changed.
@@ -92,28 +99,29 @@ def apply_delta(reader: PayloadReader, content: memoryview) -> None:
     raise ChecksumMismatchError(f"a delta has more than {MAX_PATCH_COUNT} patches")
 
 
-def rebuild_blocks(
+def rebuild_content(
     payload: bytes | memoryview, base_content: memoryview, content: memoryview, block_size: int
-) -> Iterator[memoryview]:
-    """Copy and patch one block of `content` at a time, and yield it while it is in the cache.
+) -> bytes:
+    """Write `content` from its base and the delta in `payload`, and return its digest.
 
-    A chain, or a patch with many changes, yields all of `content` as one block.
+    Each block is copied, patched and hashed while it is in the cache. A chain, or a patch with many
+    changes, is applied to all of `content` at once.
     """
-    reader = PayloadReader(payload)
+    reader, hasher = PayloadReader(payload), ChunkHasher(content)
     if not _is_short_sparse_patch(payload, len(content)):
         numpy.frombuffer(content, numpy.uint8)[:] = numpy.frombuffer(base_content, numpy.uint8)
         apply_delta(reader, content)
-        yield content
-        return
+        return hasher.compute_digest()
     _, gap_plane_count, change_count, _, _ = _HEADER.unpack(reader.read_bytes(_HEADER.size))
     words, base_words = _split_words(content)[0], _split_words(base_content)[0]
     [(indexes, differences)] = _read_changes(reader, len(words), gap_plane_count, change_count)
-    bounds = range(0, len(words) + block_size // 2, block_size // 2)
+    bounds = [*range(0, len(words), block_size // 2), len(words)]
     change_bounds = indexes.searchsorted(bounds).tolist()
     for (start, end), (first, last) in zip(pairwise(bounds), pairwise(change_bounds), strict=True):
         words[start:end] = base_words[start:end]
         numpy.add.at(words, indexes[first:last], differences[first:last])
-        yield content[2 * start : 2 * end]
+        hasher.hash_prefix(2 * end)
+    return hasher.compute_digest()
 
 
 def _is_short_sparse_patch(payload: bytes | memoryview, content_length: int) -> bool:
@@ -157,21 +165,35 @@ def _encode_blocks(
     return b"".join(parts)
 
 
-def _find_changes(words: Words, base_words: Words) -> tuple[NDArray[numpy.intp], Words]:
+def _find_changes(
+    words: Words, base_words: Words, hasher: ChunkHasher | None
+) -> tuple[NDArray[numpy.intp], Words]:
     """Return the indexes and the biased differences of the words that differ."""
     # Comparing four words at a time makes the only full-length mask four times smaller.
     groups, base_groups = words.view(numpy.uint64), base_words.view(numpy.uint64)
-    group_indexes = (groups != base_groups).nonzero()[0]
-    differences = groups.take(group_indexes).view(numpy.uint16)
-    differences -= base_groups.take(group_indexes).view(numpy.uint16)
+    block_length = len(groups) + 1 if hasher is None else LEAF_SIZE // groups.itemsize
+    index_parts, difference_parts = [], []
+    for start in range(0, len(groups) or 1, block_length):
+        block, base_block = (array[start : start + block_length] for array in (groups, base_groups))
+        group_indexes = (block != base_block).nonzero()[0]
+        differences = block.take(group_indexes).view(numpy.uint16)
+        differences -= base_block.take(group_indexes).view(numpy.uint16)
+        group_indexes += start
+        index_parts.append(group_indexes)
+        difference_parts.append(differences)
+        if hasher is not None:
+            hasher.hash_prefix(groups.itemsize * (start + len(block)))
+    differences = numpy.concatenate(difference_parts)
     positions = (differences != 0).nonzero()[0]
-    indexes = group_indexes.take(positions >> 2) << 2 | positions & 3
+    indexes = numpy.concatenate(index_parts).take(positions >> 2) << 2 | positions & 3
     return indexes, differences.take(positions) + _BIAS
 
 
-def _encode_sparse_patch(content: memoryview, base_content: memoryview, offset: int) -> bytes:
+def _encode_sparse_patch(
+    content: memoryview, base_content: memoryview, offset: int, hasher: ChunkHasher | None = None
+) -> bytes:
     words, tail = _split_words(content)
-    indexes, differences = _find_changes(words, _split_words(base_content)[0])
+    indexes, differences = _find_changes(words, _split_words(base_content)[0], hasher)
     if not len(indexes):
         return _HEADER.pack(_Kind.SPARSE, 0, 0, offset, len(content)) + tail
     gaps = numpy.empty(len(indexes), numpy.uint32)

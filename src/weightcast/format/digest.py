@@ -4,8 +4,6 @@ Leaves are 256 KiB. Each level pairs neighbors and carries an odd last node up u
 aligned chunk of any power-of-two size is a subtree. The version digest then costs no second pass.
 """
 
-from collections.abc import Iterable
-
 from blake3 import blake3
 
 from weightcast.format.manifest import MIN_CHUNK_SIZE, ChunkLayout, Manifest
@@ -26,20 +24,26 @@ def _compute_root(nodes: list[bytes]) -> bytes:
     return nodes[0] if nodes else blake3().digest()
 
 
+class ChunkHasher:
+    """Hashes `content` in steps, so that each part can be hashed while it is in the cache."""
+
+    def __init__(self, content: memoryview) -> None:
+        self._content = content
+        self._leaves: list[bytes] = []
+
+    def hash_prefix(self, length: int) -> None:
+        """Hash the remaining whole leaves of the first `length` bytes, which must be final."""
+        for start in range(LEAF_SIZE * len(self._leaves), length - LEAF_SIZE + 1, LEAF_SIZE):
+            self._leaves.append(blake3(self._content[start : start + LEAF_SIZE]).digest())
+
+    def compute_digest(self) -> bytes:
+        self.hash_prefix(len(self._content) + LEAF_SIZE - 1)
+        return _compute_root(self._leaves)
+
+
 def hash_chunk(content: memoryview) -> bytes:
     """Return the digest of one chunk's content. Releases the GIL while it hashes."""
-    return hash_blocks([content])
-
-
-def hash_blocks(blocks: Iterable[memoryview]) -> bytes:
-    """Return the digest of consecutive `blocks`. All but the last are whole leaves."""
-    return _compute_root(
-        [
-            blake3(block[start : start + LEAF_SIZE]).digest()
-            for block in blocks
-            for start in range(0, len(block), LEAF_SIZE)
-        ]
-    )
+    return ChunkHasher(content).compute_digest()
 
 
 def compute_version_digest(manifest: Manifest, chunk_digests: bytes | bytearray) -> str:
