@@ -7,7 +7,7 @@ import safetensors
 import safetensors.numpy
 
 from weightcast.errors import InvalidWeightsError
-from weightcast.format.safetensors import build_schema, decode_header, encode_header, parse_header
+from weightcast.format.safetensors import build_schema, decode_header, encode_header
 
 ARRAYS = {
     "matrix": numpy.arange(12, dtype=numpy.float32).reshape(3, 4),
@@ -28,7 +28,7 @@ def make_entry(dtype="U8", shape=(4,), offsets=(0, 4)):
 
 def test_parses_the_reference_writers_file():
     content = safetensors.numpy.save(ARRAYS, metadata={"format": "np"})
-    tensors = parse_header(memoryview(content), "model.safetensors")
+    tensors = decode_header(memoryview(content), len(content), "model.safetensors").tensors
     assert {
         tensor.name: (tensor.shape, content[tensor.offset : tensor.offset + tensor.length])
         for tensor in tensors
@@ -72,7 +72,7 @@ def test_reference_reader_loads_our_header():
 )
 def test_malformed_file_is_refused_with_its_name_and_the_cause(content, expected_message):
     with pytest.raises(InvalidWeightsError, match=r"bad\.safetensors") as error:
-        parse_header(content, "bad.safetensors")
+        decode_header(content, len(content), "bad.safetensors")
     assert expected_message in str(error.value)
     assert len(str(error.value)) < 1000
 
@@ -89,7 +89,7 @@ def test_fuzzed_header_is_refused_or_agrees_with_the_reference_reader():
                 b'0123456789-.,:"\\{}[] eFIU\x00\xff'
             )
         try:
-            tensors = parse_header(bytes(content), "fuzzed")
+            tensors = decode_header(bytes(content), len(content), "fuzzed").tensors
         except InvalidWeightsError:
             continue
         accepted_count += 1

@@ -132,11 +132,6 @@ def decode_header(prefix: bytes | memoryview, file_size: int, file_name: str) ->
     return Header(tensors, aliases)
 
 
-def parse_header(view: bytes | memoryview, file_name: str) -> list[TensorSpec]:
-    """Return the stored tensors of a whole file, ascending by offset."""
-    return decode_header(view, len(view), file_name).tensors
-
-
 def encode_header(
     tensors: Iterable[tuple[str, str, tuple[int, ...]]], aliases: Mapping[str, str] | None = None
 ) -> bytes:
