@@ -52,11 +52,20 @@ def measure_directory(directory: Path) -> dict[str, float]:
     return {"directory_mib": sum(sizes.values()) / MIB, "file_count": len(sizes)}
 
 
+def list_descendants(pid: int) -> list[int]:
+    paths = Path(f"/proc/{pid}/task").glob("*/children")
+    children = [int(child) for path in paths for child in path.read_text().split()]
+    return children + [item for child in children for item in list_descendants(child)]
+
+
 def measure_cluster(harness: Harness) -> dict[str, dict[str, float]]:
     """Return the metrics by process name. The harness reports a process that has exited."""
     metrics = {}
     with suppress(OSError, KeyError):
-        metrics["publisher"] = measure_process(harness.recorder.training.learner.process.pid)
+        learner_pid = harness.recorder.training.learner.process.pid
+        metrics["publisher"] = measure_process(learner_pid)
+        for index, pid in enumerate(list_descendants(learner_pid)):
+            metrics[f"encoder{index}"] = measure_process(pid)
     for process in harness.cluster.processes:
         with suppress(OSError, KeyError):
             metrics[process.name] = measure_process(process.pid)

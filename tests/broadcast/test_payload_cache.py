@@ -38,3 +38,25 @@ def test_longest_chain_to_the_head_survives_a_staged_upload():
     base_version = head_version - MAX_CHAIN_LENGTH
     expected = bytes(range(base_version + 1, head_version + 1))
     assert find_payload(cache, head_version, base_version) == expected
+
+
+def test_freeing_unused_payloads_keeps_the_longest_chain_beside_a_staged_dense_upload():
+    cache, head_version = PayloadCache(), 100
+    add_updates(cache, range(1, head_version + 1), Encoding.DELTA)
+    add_updates(cache, range(head_version + 1, head_version + 2), Encoding.COMPRESSED)
+    cache.free_unused_payloads()
+    base_version = head_version - MAX_CHAIN_LENGTH
+    expected = bytes(range(base_version + 1, head_version + 1))
+    assert find_payload(cache, head_version, base_version) == expected
+    assert find_payload(cache, head_version + 1, head_version) is None
+
+
+def test_deltas_before_a_dense_update_are_freed_once_it_has_a_successor():
+    cache = PayloadCache()
+    add_updates(cache, range(1, 6), Encoding.DELTA)
+    add_updates(cache, range(6, 7), Encoding.RAW)
+    add_updates(cache, range(7, 10), Encoding.DELTA)
+    assert find_payload(cache, 5, 4) == bytes([5])
+    cache.free_unused_payloads()
+    assert [find_payload(cache, version, version - 1) for version in range(1, 7)] == [None] * 6
+    assert find_payload(cache, 9, 6) == bytes([7, 8, 9])

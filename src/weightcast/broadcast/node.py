@@ -66,13 +66,13 @@ class BroadcastNode:
         self._add_handlers(server.router)
 
     async def run(self) -> None:
-        """Free compressed payloads once traffic has stopped. Cancellation closes every link."""
+        """Free unused payloads once traffic has stopped. Cancellation closes every link."""
         try:
             while True:
                 previous_bytes = self.uploaded_bytes + self.downloaded_bytes
                 await asyncio.sleep(COMPRESSED_RETENTION_SECONDS)
                 if self.uploaded_bytes + self.downloaded_bytes == previous_bytes:
-                    self._cache.clear_compressed()
+                    self._cache.free_unused_payloads()
         finally:
             self._links.close()
 

@@ -1,16 +1,14 @@
 """Bounds the memory of the payloads that a process receives outside its files."""
 
 import contextlib
-import mmap
 import socket
 import threading
 from collections.abc import Iterator
 
 from weightcast.config import MIB
+from weightcast.format.heap import allocate_buffer
 from weightcast.transport.bulk import receive_exactly
 
-# glibc would keep freed buffers of this size in each receiving thread's arena.
-MIN_MAPPED_LENGTH = 2 * MIB
 MIN_LIMITED_LENGTH = 4 * MIB
 MAX_LIMITED_COUNT = 3
 # Hung sources may hold every permit, so a thread that has waited this long proceeds without one.
@@ -24,18 +22,9 @@ def receive_payload(bulk_socket: socket.socket, length: int) -> Iterator[memoryv
     """Yield the next `length` bytes. A large payload holds a permit until the block ends."""
     has_permit = length > MIN_LIMITED_LENGTH and _permits.acquire(timeout=PERMIT_TIMEOUT_SECONDS)
     try:
-        payload = _allocate_buffer(length)
+        payload = allocate_buffer(length)
         receive_exactly(bulk_socket, payload)
         yield payload
     finally:
         if has_permit:
             _permits.release()
-
-
-def _allocate_buffer(length: int) -> memoryview:
-    if length <= MIN_MAPPED_LENGTH:
-        return memoryview(bytearray(length))
-    mapping = mmap.mmap(-1, length, mmap.MAP_PRIVATE)
-    with contextlib.suppress(OSError):  # The kernel may lack transparent huge pages.
-        mapping.madvise(mmap.MADV_HUGEPAGE)
-    return memoryview(mapping)

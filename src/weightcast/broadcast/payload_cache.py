@@ -1,7 +1,7 @@
 """Keeps recent encoded chunks, so that a relay forwards them without encoding again. No I/O."""
 
 from collections import OrderedDict, deque
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from typing import NamedTuple
 
 from weightcast.config import MIB
@@ -14,6 +14,7 @@ MIN_DELTA_LIMIT_BYTES = 64 * MIB
 DELTA_LIMIT_DIVISOR = 8  # Deltas may take this fraction of the version size, if that is more.
 MAX_CHAIN_LENGTH = 16
 MAX_UPDATE_COUNT = MAX_CHAIN_LENGTH + 1  # The longest chain to the head, and a staged upload.
+CHAIN_END_COUNT = 2  # The newest updates: the head, and a staged upload.
 _ENTRY_OVERHEAD_BYTES = 512
 
 
@@ -21,6 +22,11 @@ class _Entry(NamedTuple):
     payload: bytes | memoryview
     base_update_id: str | None
     # The chunk size if the delta compares equal offsets, so that it can be part of a chain.
+    chain_chunk_size: int | None
+
+
+class _ChainLink(NamedTuple):
+    base_update_id: str | None
     chain_chunk_size: int | None
 
 
@@ -44,6 +50,10 @@ class _BoundedEntries:
         while self.entries and (key := next(iter(self.entries)))[0] not in kept_update_ids:
             self.remove_entry(key)
 
+    def remove_updates(self, update_ids: Container[str]) -> None:
+        for key in [key for key in self.entries if key[0] in update_ids]:
+            self.remove_entry(key)
+
 
 class PayloadCache:
     """The oldest payload is evicted first. A miss only means that the chunk is sent raw."""
@@ -52,12 +62,14 @@ class PayloadCache:
         self._deltas = _BoundedEntries()
         self._compressed = _BoundedEntries()
         self._update_ids: deque[str] = deque(maxlen=MAX_UPDATE_COUNT)
+        self._links: dict[str, _ChainLink] = {}  # For each of those updates that has deltas.
 
     def add_chunk(
         self, manifest: Manifest, index: int, chunk: EncodedChunk, base_update_id: str | None
     ) -> None:
         if manifest.update_id not in self._update_ids:
             self._update_ids.append(manifest.update_id)
+            self._links = {k: link for k, link in self._links.items() if k in self._update_ids}
             self._deltas.remove_oldest_entries(self._update_ids)
             self._compressed.remove_oldest_entries(self._update_ids)
         key = manifest.update_id, index
@@ -69,15 +81,20 @@ class PayloadCache:
             limit_bytes = max(MIN_DELTA_LIMIT_BYTES, manifest.total_size // DELTA_LIMIT_DIVISOR)
             entry = _Entry(chunk.payload, base_update_id, chain_chunk_size)
             self._deltas.add_entry(key, entry, limit_bytes)
+            self._links[manifest.update_id] = _ChainLink(base_update_id, chain_chunk_size)
 
     def remove_chunk(self, update_id: str, index: int) -> None:
         self._deltas.remove_entry((update_id, index))
         self._compressed.remove_entry((update_id, index))
 
-    def clear_compressed(self) -> None:
+    def free_unused_payloads(self) -> None:
+        """Keep only the deltas of the chains to the newest updates. Call it between transfers."""
         self._compressed = _BoundedEntries()
-        # glibc keeps freed payloads in the receiver threads' arenas: 75 MiB after a dense update.
-        trim_heap()
+        chains = map(self._iterate_chain, list(self._update_ids)[-CHAIN_END_COUNT:])
+        if unused_update_ids := set(self._links).difference(*chains):
+            self._deltas.remove_updates(unused_update_ids)
+            self._links = {k: link for k, link in self._links.items() if k not in unused_update_ids}
+        trim_heap()  # glibc would keep the freed payloads: 75 MiB after a dense update.
 
     def find_chunk(
         self, update_id: str, index: int, base_update_id: str | None, content_length: int
@@ -90,6 +107,18 @@ class PayloadCache:
                 return EncodedChunk(Encoding.DELTA, payload)
         entry = self._compressed.entries.get((update_id, index))
         return None if entry is None else EncodedChunk(Encoding.COMPRESSED, entry.payload)
+
+    def _iterate_chain(self, update_id: str) -> Iterator[str]:
+        """Yield the updates whose deltas `_find_chain` may return for `update_id`."""
+        yield update_id
+        if (link := self._links.get(update_id)) is None or link.chain_chunk_size is None:
+            return
+        chunk_size = link.chain_chunk_size
+        for _ in range(MAX_CHAIN_LENGTH - 1):
+            update_id = link.base_update_id or ""
+            if (link := self._links.get(update_id)) is None or link.chain_chunk_size != chunk_size:
+                return
+            yield update_id
 
     def _find_chain(
         self, update_id: str, index: int, base_update_id: str

@@ -16,6 +16,7 @@ from weightcast.format.byte_planes import (
 )
 from weightcast.format.digest import LEAF_SIZE, hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
+from weightcast.format.heap import allocate_buffer
 from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.format.parallel import get_thread_count
 from weightcast.format.version_data import VersionData
@@ -105,7 +106,7 @@ def read_base_range(manifest: Manifest, byte_range: ChunkRange, base: VersionDat
     """Return the bytes of `base` that correspond to `byte_range` of the version `manifest`."""
     if manifest.base_extents is None:
         return _get_range(base, *byte_range)
-    output = numpy.empty(byte_range.length, numpy.uint8).data
+    output = allocate_buffer(byte_range.length)
     _copy_base_range(manifest, byte_range, base, output)
     return output
 
