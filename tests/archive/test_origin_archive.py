@@ -39,6 +39,7 @@ from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.parallel import hash_all_chunks
 from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
+from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT
 from weightcast.transport.connection import Empty, dial
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
@@ -352,6 +353,19 @@ def test_every_origin_can_be_replaced_in_turn(start_archive):
         archive.wait_for_packs()
 
     archive.assert_fetchable()
+
+
+def test_empty_origin_refills_and_lists_versions_whose_entries_are_evicted(start_archive):
+    archive = start_archive()
+    archive.publish({"w": generate_bf16_words(4096)})
+    archive.publish_sparse(RESIDENT_ENTRY_COUNT + 8)
+
+    archive.origins[0].restart(erase_data=True)
+    archive.wait_for_packs()
+
+    listing = json.loads(archive.cluster.run_command("versions", "--json").stdout)
+    assert [record["version"] for record in listing] == list(archive.weights)
+    archive.assert_fetchable(1, 2)
 
 
 def test_origin_that_missed_versions_catches_up_and_completes_a_majority(start_archive):

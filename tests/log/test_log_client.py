@@ -163,13 +163,13 @@ async def test_partial_origin_list_is_refused(origins):
         await LogClient(origins.connect(config=config)).acquire_epoch()
 
 
-async def test_chosen_callbacks_receive_every_entry_in_order_after_a_restart(origins):
+async def test_head_callback_follows_the_head_after_a_restart(origins):
     appender = await Appender(origins).take_over()
     await origins.stop_origin(2)
     await appender.append_until(3)
     versions = []
     service = await origins.start_origin(2)
-    service.add_chosen_callback(lambda entry: versions.append(entry.version))
+    service.add_head_callback(lambda: versions.append(service.head.version))
     await appender.append_until(5)
-    await wait_until_async(lambda: len(versions) >= 5)
-    assert versions == [1, 2, 3, 4, 5]
+    await wait_until_async(lambda: 5 in versions)
+    assert versions == sorted(set(versions))

@@ -90,7 +90,7 @@ DEFECTS = {
         Replica._check_ballot, "ballot.epoch < self.acceptor.epoch or ", ""
     ),
     "epoch_is_granted_twice": Defect(Replica._grant_epoch, "epoch <= self", "epoch < self"),
-    "request_id_is_ignored": Defect(Replica._check_entry, ".get(entry.request_id)", ".get(None)"),
+    "request_id_is_ignored": Defect(Replica._check_entry, "(entry.request_id)", "(None)"),
     # Leases.
     "accept_ignores_leases": Defect(LeaseTable.request_version, "if not blocking:", "if True:"),
     "lease_ignores_accepted_version": Defect(

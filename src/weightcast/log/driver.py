@@ -3,7 +3,7 @@
 import asyncio
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import cast
 
 import msgspec
@@ -38,10 +38,12 @@ async def run_operation(
     description: str,
     timeout_seconds: float,
     on_backoff: Callable[[str], object] | None = None,
+    before_round: Callable[[], Awaitable[object]] | None = None,
 ) -> ResultT:
     """Return the operation's result, or raise an error that names each origin at fault.
 
     `description` completes "cannot ...". `on_backoff` receives the cause of each retry.
+    `before_round` lets the caller store what the operation has learned so far.
     """
     execution = _Execution(origins, description)
     replies = None
@@ -53,6 +55,8 @@ async def run_operation(
                 except StopIteration as stop:
                     return cast(ResultT, stop.value)
                 if isinstance(action, Round):
+                    if before_round is not None:
+                        await before_round()
                     replies = await execution.run_round(action)
                 else:
                     replies = None

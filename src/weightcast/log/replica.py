@@ -1,10 +1,10 @@
 """One origin's replica of the log: the Paxos acceptor and learner. No I/O.
 
 The caller stores `acceptor` and `entries` durably before it sends the reply to a request in
-DURABLE_REQUEST_TYPES, and before it sets `is_active`.
+DURABLE_REQUEST_TYPES, and before it sets `is_active`. It may then evict old entries.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from weightcast.errors import ConfigurationError, NotReadyError, ProtocolError
 from weightcast.log import messages
 from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest, get_version
+from weightcast.log.evicted_entries import EvictedEntries, EvictedEntriesError
 from weightcast.log.lease_table import LeaseTable
 from weightcast.log.messages import AcceptorState, Ballot, EntryPage, Outcome, ReplicaState, Vote
 
@@ -34,11 +35,12 @@ class Replica:
         entries: Iterable[LogEntry],
         clock: Callable[[], float],
         can_accept: Callable[[LogEntry], bool],
+        evicted: EvictedEntries | None = None,
     ) -> None:
         self.origin_count = origin_count
         self.incarnation = incarnation
         self.acceptor = acceptor
-        self.entries = list(entries)  # Chosen; `entries[i]` is version i + 1.
+        self.entries = list(entries)  # Chosen; they follow the evicted ones.
         self.leases = LeaseTable(0.0, clock)  # Recovery replaces it.
         # A current disk cannot be told from an old one, so every start begins with recovery.
         self.is_active = False
@@ -46,7 +48,8 @@ class Replica:
         self._highest_chosen_version = 0
         self._clock = clock
         self._can_accept = can_accept
-        self._entries_by_request_id = {entry.request_id: entry for entry in self.entries}
+        self._evicted = evicted
+        self._loaded_entries: Mapping[int, LogEntry] = {}  # By version, during one request.
 
     @property
     def head(self) -> LogEntry | None:
@@ -54,7 +57,7 @@ class Replica:
 
     @property
     def head_version(self) -> int:
-        return len(self.entries)
+        return get_version(self.head)
 
     @property
     def accepted_version(self) -> int:
@@ -64,7 +67,12 @@ class Replica:
     def is_behind(self) -> bool:
         return self.head_version < self._highest_chosen_version
 
+    @property
+    def evicted_count(self) -> int:
+        return self.head_version - len(self.entries)
+
     def handle_request(self, request: msgspec.Struct) -> msgspec.Struct | None:
+        """Raises EvictedEntriesError before any vote; `repeat_request` then gives the reply."""
         match request:
             case messages.ReadReplicaState(first_version):
                 return self.get_state(first_version)
@@ -83,15 +91,52 @@ class Replica:
             )
         return self._handle_cluster_request(request)
 
+    def repeat_request(
+        self, request: msgspec.Struct, loaded_entries: Mapping[int, LogEntry]
+    ) -> msgspec.Struct | None:
+        """Call `handle_request` with evicted entries, by version. It may raise for more of them."""
+        self._loaded_entries = loaded_entries
+        try:
+            return self.handle_request(request)
+        finally:
+            self._loaded_entries = {}
+
+    def evict_entries(self, last_version: int) -> None:
+        """Evict the entries up to `last_version`, which must be stored. The head always stays."""
+        self._evicted = evicted = self._evicted or EvictedEntries()
+        count = max(min(last_version, self.head_version - 1) - len(evicted), 0)
+        for entry in self.entries[:count]:
+            evicted.add_entry(entry)
+        del self.entries[:count]
+
+    def get_entries(self, versions: range) -> list[LogEntry]:
+        """Return the chosen entries of `versions`, or raise EvictedEntriesError."""
+        first_version = self.evicted_count + 1
+        missing = [v for v in versions if v < first_version and v not in self._loaded_entries]
+        if missing:
+            raise EvictedEntriesError(range(missing[0], missing[-1] + 1))
+        return [self._loaded_entries.get(v) or self.entries[v - first_version] for v in versions]
+
+    def get_update_id(self, version: int) -> str:
+        if self._evicted and version <= len(self._evicted):
+            return self._evicted.get_update_id(version)
+        return self._get_entry(version).update_id
+
+    def find_update_version(self, update_id: str) -> int | None:
+        """Return the highest chosen version whose entry names `update_id`."""
+        for entry in reversed(self.entries):
+            if entry.update_id == update_id:
+                return entry.version
+        return self._evicted.find_update_version(update_id) if self._evicted else None
+
     def learn_entry(self, entry: LogEntry) -> None:
         """Record a chosen entry. One that would leave a gap is ignored; catch-up fetches it."""
         self._highest_chosen_version = max(self._highest_chosen_version, entry.version)
         if entry.version == self.head_version + 1:
             self._check_parent(entry)
             self.entries.append(entry)
-            self._entries_by_request_id[entry.request_id] = entry
             self.acceptor = replace(self.acceptor, promised=Ballot(), accepted=None)
-        elif 0 < entry.version <= self.head_version and entry != self.entries[entry.version - 1]:
+        elif 0 < entry.version <= self.head_version and not self._matches_entry(entry):
             raise ProtocolError(f"two different entries are chosen as version {entry.version}")
 
     def get_state(self, first_version: int | None) -> ReplicaState:
@@ -152,7 +197,7 @@ class Replica:
             case messages.ReadEntries(_, first_version, last_version):
                 return self._get_page(first_version, last_version)
             case messages.FindRequest(_, request_id):
-                found = self._entries_by_request_id.get(request_id)
+                found = self._find_request(request_id)
                 return EntryPage(self.head_version, (found,) if found else ())
         raise AssertionError(f"unexpected {request=}")
 
@@ -168,7 +213,7 @@ class Replica:
             self.learn_entry(parent)
         parent_version = get_version(parent)
         if parent_version < self.head_version:
-            return self._create_vote(Outcome.CHOSEN, chosen=self.entries[parent_version])
+            return self._create_vote(Outcome.CHOSEN, chosen=self._get_entry(parent_version + 1))
         if ballot.epoch < self.acceptor.epoch or ballot < self.acceptor.promised:
             return self._create_vote(
                 Outcome.PREEMPTED,
@@ -185,7 +230,7 @@ class Replica:
     def _check_entry(self, entry: LogEntry) -> Vote | None:
         """Return the refusal of `entry`, if there is one. It applies to every ballot."""
         self._check_parent(entry)
-        if original := self._entries_by_request_id.get(entry.request_id):
+        if original := self._find_request(entry.request_id):
             return self._create_vote(Outcome.CHOSEN, chosen=original)
         has_content = self._can_accept(entry)  # First, so that a refill overlaps a lease wait.
         if reason := self.leases.request_version(entry.version):
@@ -214,8 +259,23 @@ class Replica:
 
     def _get_page(self, first_version: int, last_version: int) -> EntryPage:
         start = max(first_version - 1, 0)
-        stop = min(max(last_version, 0), start + messages.MAX_PAGE_ENTRY_COUNT)
-        return EntryPage(self.head_version, tuple(self.entries[start:stop]))
+        stop = min(last_version, self.head_version, start + messages.MAX_PAGE_ENTRY_COUNT)
+        return EntryPage(self.head_version, tuple(self.get_entries(range(start + 1, stop + 1))))
+
+    def _get_entry(self, version: int) -> LogEntry:
+        return self.get_entries(range(version, version + 1))[0]
+
+    def _find_request(self, request_id: str) -> LogEntry | None:
+        for entry in self.entries:
+            if entry.request_id == request_id:
+                return entry
+        version = self._evicted.find_request_version(request_id) if self._evicted else None
+        return None if version is None else self._get_entry(version)
+
+    def _matches_entry(self, entry: LogEntry) -> bool:
+        if self._evicted and entry.version <= len(self._evicted):
+            return self._evicted.matches_entry(entry)
+        return entry == self._get_entry(entry.version)
 
     def _require_active(self) -> ClusterSettings:
         if not self.is_active or self.acceptor.settings is None:

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import os
 import sqlite3
+from collections import deque
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -20,6 +21,7 @@ from weightcast.errors import (
 )
 from weightcast.log.database import open_database
 from weightcast.log.entry import LogEntry
+from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT, EvictedEntries
 from weightcast.log.messages import AcceptorState
 
 logger = logging.getLogger(__name__)
@@ -54,18 +56,21 @@ def _get_primary_code(error: sqlite3.Error) -> int:
 
 
 class LogStorage:
-    """`acceptor` and `entries` are the state found at opening. One thread at a time may use it."""
+    """One thread at a time may use it.
+
+    `acceptor`, `evicted` and the `entries` that follow those are the state found at opening.
+    """
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / LOG_FILE_NAME
         try:
             try:
-                self.acceptor, self.entries = self._load_state()
+                self.acceptor, self.evicted, self.entries = self._load_state()
             except ChecksumMismatchError as error:
                 # A corrupt log is a lost disk, which recovery refills from the peers.
                 logger.error("log is corrupt and is set aside path=%s cause=%s", self._path, error)
                 self._quarantine_files()
-                self.acceptor, self.entries = self._load_state()
+                self.acceptor, self.evicted, self.entries = self._load_state()
         except sqlite3.Error as error:
             raise self._convert_error(error) from error
 
@@ -83,29 +88,59 @@ class LogStorage:
         except sqlite3.Error as error:
             raise self._convert_error(error) from error
 
+    def read_entries(self, versions: range) -> list[LogEntry]:
+        """Raises ChecksumMismatchError if one of the stored entries has become unreadable."""
+        try:
+            rows = self._database.execute(
+                "SELECT body, checksum FROM entries WHERE version BETWEEN ? AND ? ORDER BY version",
+                (versions.start, versions.stop - 1),
+            )
+            entries = [_decode_record(row, LogEntry) for row in rows]
+            if [entry.version for entry in entries] != list(versions):
+                raise ChecksumMismatchError("the stored versions are not consecutive")
+        except (sqlite3.Error, ChecksumMismatchError) as error:
+            raise ChecksumMismatchError(
+                f"cannot read {versions=} of the log {self._path}: {error}"
+            ) from error
+        return entries
+
     def close(self) -> None:
         self._database.close()
 
-    def _load_state(self) -> tuple[AcceptorState, list[LogEntry]]:
+    def _load_state(self) -> tuple[AcceptorState, EvictedEntries, list[LogEntry]]:
         try:
             self._database = database = open_database(self._path, LOG_FORMAT_VERSION, _SCHEMA)
             self._sync_parent_directory()
             row = database.execute("SELECT body, checksum FROM acceptor").fetchone()
-            rows = database.execute("SELECT body, checksum FROM entries ORDER BY version")
-            entries = [_decode_record(entry_row, LogEntry) for entry_row in rows]
+            acceptor = _decode_record(row, AcceptorState) if row else AcceptorState()
+            if row and acceptor.settings is None:
+                # An interrupted recovery left them, possibly from a cluster that no longer exists.
+                with database:
+                    database.execute("DELETE FROM entries")
+            evicted, entries = self._scan_entries()
         except UnicodeDecodeError as error:  # SQLite quoted a corrupt schema in its message.
             raise ChecksumMismatchError("the database schema is malformed") from error
         except sqlite3.Error as error:
             if _get_primary_code(error) in _CORRUPTION_CODES:
                 raise ChecksumMismatchError(str(error)) from error
             raise
-        acceptor = _decode_record(row, AcceptorState) if row else AcceptorState()
-        versions = [entry.version for entry in entries]
-        if acceptor.accepted is not None:
-            versions.append(acceptor.accepted.entry.version)
-        if versions != list(range(1, len(versions) + 1)):
-            raise ChecksumMismatchError("the stored versions are not consecutive")
-        return acceptor, entries
+        accepted = acceptor.accepted
+        if accepted is not None and accepted.entry.version != len(evicted) + len(entries) + 1:
+            raise ChecksumMismatchError("the accepted version does not follow the stored ones")
+        return acceptor, evicted, entries
+
+    def _scan_entries(self) -> tuple[EvictedEntries, list[LogEntry]]:
+        """Verify every stored entry, and keep only the last RESIDENT_ENTRY_COUNT."""
+        evicted = EvictedEntries()
+        entries: deque[LogEntry] = deque()
+        rows = self._database.execute("SELECT body, checksum FROM entries ORDER BY version")
+        for version, row in enumerate(rows, start=1):
+            entries.append(_decode_record(row, LogEntry))
+            if entries[-1].version != version:
+                raise ChecksumMismatchError("the stored versions are not consecutive")
+            if len(entries) > RESIDENT_ENTRY_COUNT:
+                evicted.add_entry(entries.popleft())
+        return evicted, list(entries)
 
     def _sync_parent_directory(self) -> None:
         """Make a new data directory survive a power loss; SQLite syncs only the files in it."""

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Container, Iterator
+from typing import NamedTuple
 
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import ArchiveState, PackChain, ReadArchiveState, ReadChain
@@ -14,7 +15,7 @@ from weightcast.errors import (
     VersionUnavailableError,
     WeightcastError,
 )
-from weightcast.log.entry import LogEntry, get_version
+from weightcast.log.entry import get_version
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
 from weightcast.runtime import get_boot_seconds, wait_for_event
@@ -26,6 +27,12 @@ SCAN_INTERVAL_SECONDS = 1.0
 PEER_STATE_TIMEOUT_SECONDS = 1.0
 MIN_RETRY_DELAY_SECONDS = 0.5
 MAX_RETRY_DELAY_SECONDS = 10.0
+
+
+class _MissingEntry(NamedTuple):
+    version: int
+    update_id: str
+    digest: str | None  # None for a committed entry, which the log may have to read from disk.
 
 
 class ArchiveRefill:
@@ -67,11 +74,11 @@ class ArchiveRefill:
             }
         )
 
-    def _find_missing_entries(self) -> Iterator[LogEntry]:
+    def _find_missing_entries(self) -> Iterator[_MissingEntry]:
         """Yield undecided entries first, then committed ones from the head downward."""
         for entry in self._retention.get_pending_entries():
             if not self._store.is_rebuildable(entry.update_id):
-                yield entry
+                yield _MissingEntry(entry.version, entry.update_id, entry.digest)
         first_version = min(
             self._retention.horizon.first_protected_version,
             max(self._retention.first_kept_version, self._first_peer_version),
@@ -79,10 +86,9 @@ class ArchiveRefill:
         head_version = get_version(self._log.head)
         is_complete = True
         for version in range(head_version, max(first_version - 1, self._complete_version), -1):
-            committed = self._log.get_entry(version)
-            if committed is not None and not self._store.is_rebuildable(committed.update_id):
+            if not self._store.is_rebuildable(update_id := self._log.get_update_id(version)):
                 is_complete = False
-                yield committed
+                yield _MissingEntry(version, update_id, None)
         if is_complete:
             self._complete_version = head_version
 
@@ -95,7 +101,7 @@ class ArchiveRefill:
             while (entry := self._find_due_entry()) is not None:
                 await self._refill_or_postpone(entry)
 
-    def _find_due_entry(self) -> LogEntry | None:
+    def _find_due_entry(self) -> _MissingEntry | None:
         now_seconds = get_boot_seconds()
         for entry in self._find_missing_entries():
             retry_seconds, _ = self._retries.get(entry.update_id, (0.0, 0.0))
@@ -123,7 +129,7 @@ class ArchiveRefill:
                 self._retention.first_kept_version, self._first_peer_version
             )
 
-    async def _refill_or_postpone(self, entry: LogEntry) -> None:
+    async def _refill_or_postpone(self, entry: _MissingEntry) -> None:
         self._unavailable_update_ids.discard(entry.update_id)
         try:
             await self._refill(entry)
@@ -141,12 +147,13 @@ class ArchiveRefill:
         )
         self._retries[entry.update_id] = (get_boot_seconds() + delay_seconds, delay_seconds)
 
-    async def _refill(self, entry: LogEntry) -> None:
+    async def _refill(self, entry: _MissingEntry) -> None:
         chain, address = await self._client.call_any(
             ReadChain(entry.update_id), PackChain, PEER_TIMEOUT_SECONDS, [self._address]
         )
-        if (digest := chain.packs[-1].digest) != entry.digest:
-            raise ChecksumMismatchError(f"{address} has {digest=}, expected {entry.digest!r}")
+        expected_digest = entry.digest or (await self._log.read_entry(entry.version)).digest
+        if (digest := chain.packs[-1].digest) != expected_digest:
+            raise ChecksumMismatchError(f"{address} has {digest=}, {expected_digest=}")
         packs = list(chain.packs)
         for index, pack in enumerate(chain.packs):
             if self._store.is_rebuildable(pack.update_id):

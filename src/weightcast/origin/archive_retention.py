@@ -36,7 +36,7 @@ class ArchiveRetention:
         self._log = log
         self._store = store
         self._get_resident_ids = get_resident_ids
-        self._versions: dict[str, int] = {}  # By update ID, for every entry up to the head.
+        self._versions: dict[str, int] = {}  # By update ID. It caches those of stored packs.
         self._indexed_version = 0
         # Entries above the head that a proposer has offered. The log's own list of accepted
         # entries may lag behind `can_accept`, and lacks those that were refused.
@@ -48,7 +48,12 @@ class ArchiveRetention:
     def get_version(self, update_id: str) -> int | None:
         """Return the committed version whose entry names `update_id`."""
         self._index_entries()
-        return self._versions.get(update_id)
+        if update_id in self._versions or not self._indexed_version:
+            return self._versions.get(update_id)
+        version = self._log.find_version(update_id)
+        if version is not None and update_id in self._store.packs:
+            self._versions[update_id] = version
+        return version
 
     def get_pending_entries(self) -> list[LogEntry]:
         """Return the entries above the head that may yet be chosen."""
@@ -70,8 +75,7 @@ class ArchiveRetention:
         if self._store.available_bytes >= required_bytes:
             return
         await self._store.measure_capacity()
-        self._index_entries()
-        candidates = sorted(self._store.packs, key=lambda item: self._versions.get(item, 0))
+        candidates = sorted(self._store.packs, key=lambda item: self.get_version(item) or 0)
         await self._drop_packs(candidates, required_bytes - self._store.available_bytes)
 
     async def remove_unnamed_pack(self, update_id: str) -> None:
@@ -90,7 +94,7 @@ class ArchiveRetention:
         expired = [
             update_id
             for update_id, pack in self._store.packs.items()
-            if update_id not in self._versions and pack.stored_boot_seconds < expiry_seconds
+            if pack.stored_boot_seconds < expiry_seconds and self.get_version(update_id) is None
         ]
         if expired:
             await self._drop_packs(expired, self._store.used_bytes)
@@ -108,8 +112,8 @@ class ArchiveRetention:
             return
         if head.version > self._indexed_version:
             for version in range(self._indexed_version + 1, head.version + 1):
-                if (entry := self._log.get_entry(version)) is not None:
-                    self._versions[entry.update_id] = version
+                if (update_id := self._log.get_update_id(version)) in self._store.packs:
+                    self._versions[update_id] = version
             self._indexed_version = head.version
             self._proposed = {
                 update_id: entry
@@ -130,7 +134,7 @@ class ArchiveRetention:
             *(
                 update_id
                 for update_id in packs
-                if self._versions.get(update_id, 0) >= self.horizon.first_protected_version
+                if (self.get_version(update_id) or 0) >= self.horizon.first_protected_version
             ),
         }
         dropped = select_packs_to_drop(
@@ -141,7 +145,7 @@ class ArchiveRetention:
             excess_bytes=excess_bytes,
         )
         for update_id in dropped:
-            version = self._versions.get(update_id, 0)
+            version = self._versions.pop(update_id, 0)
             logger.info("dropping pack: version=%s update_id=%s", version or None, update_id)
             self.first_kept_version = max(self.first_kept_version, version + 1)
         await self._store.remove_packs(dropped)

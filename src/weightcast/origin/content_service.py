@@ -76,7 +76,7 @@ class ContentService:
         self._streams = ChunkStreamServer(server, self._store)
         self._head_changed = asyncio.Event()
         log_service.can_accept = self._can_accept
-        log_service.add_chosen_callback(lambda entry: self._head_changed.set())
+        log_service.add_head_callback(self._head_changed.set)
         server.router.add(messages.ReadManifest, self._read_manifest)
         server.router.add(messages.ReadChunkDigests, self._read_chunk_digests)
         server.router.add(messages.ReadSchema, self._read_schema)

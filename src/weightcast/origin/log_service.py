@@ -4,30 +4,33 @@ import asyncio
 import logging
 import random
 import secrets
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
-from weightcast.errors import ConfigurationError, WeightcastError
+from weightcast.errors import ChecksumMismatchError, ConfigurationError, WeightcastError
 from weightcast.log import messages
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT, EvictedEntriesError
+from weightcast.log.reads import read_page
 from weightcast.log.recovery import Recovery, catch_up, resolve_next_version
 from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
-from weightcast.log.rounds import Quorum
+from weightcast.log.rounds import Operation, Quorum, ResultT
 from weightcast.log.storage import LogStorage
 from weightcast.runtime import get_boot_seconds, wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
-from weightcast.transport.router import Role, Router
+from weightcast.transport.router import Reply, Role, Router
 
 logger = logging.getLogger(__name__)
 
 RECOVERY_ATTEMPT_SECONDS = 300.0
 REPAIR_INTERVAL_SECONDS = 1.0
 REPAIR_ATTEMPT_SECONDS = 30.0
+CORRUPTION_ATTEMPT_SECONDS = 5.0  # It delays the next repair.
 # How long an entry stays undecided before an origin competes with its publisher to decide it.
 RESOLUTION_DELAY_SECONDS = 0.2
 
@@ -66,13 +69,15 @@ class LogService:
             entries=storage.entries,
             clock=get_boot_seconds,
             can_accept=lambda entry: self.can_accept(entry),
+            evicted=storage.evicted,
         )
         self._storage_thread = ThreadPoolExecutor(1, thread_name_prefix="log-storage")
         self._storage_lock = asyncio.Lock()
         self._saved_acceptor = storage.acceptor
-        self._saved_version = self._announced_version = len(storage.entries)
+        self._saved_version = self._announced_version = self._replica.head_version
+        self._corrupt_versions: range | None = None
         self._announced_request = 0
-        self._chosen_callbacks: list[Callable[[LogEntry], object]] = []
+        self._head_callbacks: list[Callable[[], object]] = []
         self._watchers: set[Connection] = set()
         self._repair_requested = asyncio.Event()
         self._logged_wait_cause = ""
@@ -108,18 +113,29 @@ class LogService:
     def lease_count(self) -> int:
         return len(self._replica.leases)
 
-    def get_entry(self, version: int) -> LogEntry | None:
-        entries = self._replica.entries
-        return entries[version - 1] if 1 <= version <= len(entries) else None
+    def get_update_id(self, version: int) -> str:
+        """`version` must be between 1 and the head's."""
+        return self._replica.get_update_id(version)
+
+    def find_version(self, update_id: str) -> int | None:
+        """Return the highest version that names `update_id`. It may scan every version."""
+        return self._replica.find_update_version(update_id)
+
+    async def read_entry(self, version: int) -> LogEntry:
+        """`version` must be between 1 and the head's."""
+        try:
+            return self._replica.get_entries(range(version, version + 1))[0]
+        except EvictedEntriesError as error:
+            return (await self._load_entries(error.versions))[0]
 
     def get_undecided_entries(self) -> list[LogEntry]:
         """Return the accepted entries that may yet be chosen. Their weights must be kept."""
         accepted = self._replica.acceptor.accepted
         return [accepted.entry] if accepted else []
 
-    def add_chosen_callback(self, callback: Callable[[LogEntry], object]) -> None:
-        """Call `callback` in order, while active, for each entry after those found on disk."""
-        self._chosen_callbacks.append(callback)
+    def add_head_callback(self, callback: Callable[[], object]) -> None:
+        """Call `callback`, while active, whenever the head has advanced."""
+        self._head_callbacks.append(callback)
 
     async def run(self) -> None:
         await self._repair_forever(Quorum(await self._recover()))
@@ -128,13 +144,33 @@ class LogService:
         self._storage_thread.shutdown()
         self._storage.close()
 
-    def _handle_read_request(self, _: Connection, request: msgspec.Struct) -> msgspec.Struct | None:
-        return self._replica.handle_request(request)
-
-    async def _handle_durable_request(
+    def _handle_read_request(
         self, _: Connection, request: msgspec.Struct
-    ) -> msgspec.Struct | None:
-        reply = self._replica.handle_request(request)
+    ) -> Reply | Awaitable[Reply]:
+        try:
+            return self._replica.handle_request(request)
+        except EvictedEntriesError:
+            return self._handle_with_storage(request)
+
+    async def _handle_with_storage(self, request: msgspec.Struct) -> Reply:
+        """Return the replica's reply. It suspends only if that needs evicted entries."""
+        loaded_entries: dict[int, LogEntry] = {}
+        while True:
+            try:
+                return self._replica.repeat_request(request, loaded_entries)
+            except EvictedEntriesError as error:
+                versions = error.versions
+            loaded_entries.update(zip(versions, await self._load_entries(versions), strict=True))
+
+    async def _load_entries(self, versions: range) -> list[LogEntry]:
+        try:
+            return await self._call_storage(self._storage.read_entries, versions)
+        except ChecksumMismatchError:
+            self._corrupt_versions = versions
+            raise
+
+    async def _handle_durable_request(self, _: Connection, request: msgspec.Struct) -> Reply:
+        reply = await self._handle_with_storage(request)
         self._announce_changes()  # A chosen entry is final, so its notice need not wait for fsync.
         if self._replica.is_behind:
             self._repair_requested.set()
@@ -144,14 +180,24 @@ class LogService:
     async def _save_replica(self) -> None:
         """Return once the replica's present state, or a later one, is durable."""
         async with self._storage_lock:
-            acceptor = self._replica.acceptor
-            new_entries = self._replica.entries[self._saved_version :]
-            if new_entries or acceptor != self._saved_acceptor:
-                await asyncio.get_running_loop().run_in_executor(
-                    self._storage_thread, self._storage.save_state, acceptor, new_entries
-                )
+            replica, acceptor = self._replica, self._replica.acceptor
+            new_versions = range(self._saved_version + 1, replica.head_version + 1)
+            if new_versions or acceptor != self._saved_acceptor:
+                new_entries = replica.get_entries(new_versions)
+                await self._call_storage(self._storage.save_state, acceptor, new_entries)
                 self._saved_acceptor = acceptor
                 self._saved_version += len(new_entries)
+                replica.evict_entries(self._saved_version - RESIDENT_ENTRY_COUNT)
+
+    async def _save_full_page(self) -> None:
+        """Bound the memory of a replica that learns many entries in one operation."""
+        if self._replica.head_version - self._saved_version >= messages.MAX_PAGE_ENTRY_COUNT:
+            await self._save_replica()
+
+    def _call_storage(
+        self, method: Callable[..., ResultT], *arguments: object
+    ) -> Awaitable[ResultT]:
+        return asyncio.get_running_loop().run_in_executor(self._storage_thread, method, *arguments)
 
     async def _recover(self) -> ClusterSettings:
         replica = self._replica
@@ -159,7 +205,12 @@ class LogService:
             recovery = Recovery(replica, self._own_index).recover_state()
             try:
                 await run_operation(
-                    self._peers, recovery, "recover", RECOVERY_ATTEMPT_SECONDS, self._log_wait
+                    self._peers,
+                    recovery,
+                    "recover",
+                    RECOVERY_ATTEMPT_SECONDS,
+                    self._log_wait,
+                    self._save_full_page,
                 )
                 await self._save_replica()
                 replica.is_active = True
@@ -188,13 +239,12 @@ class LogService:
             try:
                 if undecided_version == replica.head_version + 1:
                     resolution = resolve_next_version(replica, quorum, secrets.token_hex(16))
-                    await run_operation(self._peers, resolution, "decide", REPAIR_ATTEMPT_SECONDS)
-                is_undecided = await run_operation(
-                    self._peers, catch_up(replica, quorum), "catch up", REPAIR_ATTEMPT_SECONDS
-                )
+                    await self._run_repair(resolution, "decide")
+                is_undecided = await self._run_repair(catch_up(replica, quorum), "catch up")
                 undecided_version = replica.head_version + 1 if is_undecided else None
                 self._announce_changes()
                 await self._save_replica()
+                await self._replace_corrupt_entries(quorum)
             except WeightcastError as error:
                 undecided_version = None
                 self._log_wait(str(error))
@@ -202,19 +252,45 @@ class LogService:
             seconds = RESOLUTION_DELAY_SECONDS if undecided_version else REPAIR_INTERVAL_SECONDS
             await wait_for_event(self._repair_requested, seconds * random.uniform(0.5, 1.5))
 
+    async def _run_repair(self, operation: Operation[ResultT], description: str) -> ResultT:
+        return await run_operation(
+            self._peers,
+            operation,
+            description,
+            REPAIR_ATTEMPT_SECONDS,
+            before_round=self._save_full_page,
+        )
+
+    async def _replace_corrupt_entries(self, quorum: Quorum) -> None:
+        """Store a peer's copy of the evicted entries that could not be read."""
+        if (versions := self._corrupt_versions) is None:
+            return
+        logger.error(
+            "replacing corrupt log entries: first_version=%d count=%d", versions[0], len(versions)
+        )
+        try:
+            reading = read_page(quorum, versions[0], versions[-1])
+            entries = await run_operation(self._peers, reading, "read", CORRUPTION_ATTEMPT_SECONDS)
+        finally:
+            self._corrupt_versions = None  # Also after this origin's own failure to answer.
+        for entry in entries:
+            self._replica.learn_entry(entry)  # Raises if it differs from the chosen one.
+        async with self._storage_lock:
+            await self._call_storage(self._storage.save_state, self._saved_acceptor, entries)
+
     def _announce_changes(self) -> None:
         replica = self._replica
         if not replica.is_active:
             return
-        new_entries = replica.entries[self._announced_version :]
+        has_new_head = replica.head_version > self._announced_version
         requested_version = replica.leases.requested_version
-        if new_entries or requested_version > self._announced_request:
+        if has_new_head or requested_version > self._announced_request:
             self._notify_watchers(self._watchers)
         self._announced_version = replica.head_version
         self._announced_request = requested_version
-        for entry in new_entries:
-            for callback in self._chosen_callbacks:
-                callback(entry)
+        if has_new_head:
+            for callback in self._head_callbacks:
+                callback()
 
     def _add_watcher(self, connection: Connection, _: messages.WatchLog) -> None:
         if connection not in self._watchers:
