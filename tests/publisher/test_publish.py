@@ -18,8 +18,10 @@ import weightcast
 from tests.support.cluster import wait_until
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast import Publisher
+from weightcast.format.parallel import run_in_parallel
 from weightcast.log.client import LogClient
 from weightcast.publisher.link_meter import LinkMeter, LinkState
+from weightcast.publisher.snapshot import Snapshot
 
 
 def make_weights(value):
@@ -245,3 +247,69 @@ def test_generator_of_512_mib_needs_a_few_buffers(cluster):
     growth_mib = int(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
     assert growth_mib < 128
     assert len(list_versions(cluster)) == 2
+
+
+@pytest.fixture
+def upload_during_copy(monkeypatch):
+    monkeypatch.setattr("weightcast.publisher.publisher._should_upload_during_copy", lambda _: True)
+
+
+def intercept_caller_copy(monkeypatch, callback):
+    """Call `callback` once the upload has started, before the caller has copied a block."""
+
+    def run_after_callback(*arguments):
+        callback()
+        run_in_parallel(*arguments)
+
+    monkeypatch.setattr("weightcast.publisher.source_copy.run_in_parallel", run_after_callback)
+
+
+@pytest.mark.usefixtures("upload_during_copy")
+def test_async_publish_uploads_before_its_copy_has_finished(fetch_version, monkeypatch):
+    expected_words = generate_bf16_words(7_000_000)
+    words = expected_words.copy()
+    with Publisher() as publisher:
+        intercept_caller_copy(
+            monkeypatch, lambda: wait_until(lambda: publisher.uploaded_bytes > 1 << 20)
+        )
+        future = publisher.publish_async({"w": words})
+        words[:] = 0
+        assert_equal_weights(fetch_version(future.result().version), {"w": expected_words})
+
+
+@pytest.mark.usefixtures("upload_during_copy")
+@pytest.mark.parametrize("error_type", [KeyboardInterrupt, weightcast.InvalidWeightsError])
+def test_copy_that_fails_during_the_upload_publishes_nothing(
+    fetch_version, monkeypatch, error_type
+):
+    words = generate_bf16_words(1_000_000)
+
+    def fail_after_upload():
+        wait_until(lambda: publisher.uploaded_bytes >= words.nbytes // 2)
+        raise error_type
+
+    with Publisher() as publisher:
+        with monkeypatch.context() as patch, pytest.raises(error_type):
+            intercept_caller_copy(patch, fail_after_upload)
+            publisher.publish_async({"w": words})
+        words += 1
+        assert publisher.publish_async({"w": words}).result().version == 1
+    assert_equal_weights(fetch_version(1), {"w": words})
+
+
+@pytest.mark.usefixtures("upload_during_copy")
+def test_upload_that_fails_during_the_copy_reports_through_the_future(cluster, monkeypatch):
+    is_refused = threading.Event()
+    release_snapshot = Snapshot.release
+
+    def signal_and_release(snapshot):
+        is_refused.set()
+        release_snapshot(snapshot)
+
+    with Publisher() as publisher:
+        publisher.publish(make_weights(1))
+        monkeypatch.setattr(Snapshot, "release", signal_and_release)
+        intercept_caller_copy(monkeypatch, lambda: wait_until(is_refused.is_set))
+        future = publisher.publish_async({"other": numpy.ones(3)})
+        assert isinstance(future.exception(), weightcast.SchemaChangeError)
+        assert publisher.publish(make_weights(2)).version == 2

@@ -51,7 +51,7 @@ class DistributedPublisher(Publisher):
         self._gloo_group.close()
 
     def _create_snapshot(
-        self, weights: Any, extra_files: PathLike | None, request: PublishRequest, copies_now: bool
+        self, weights: Any, extra_files: PathLike | None, request: PublishRequest
     ) -> Snapshot:
         """Always copies: the shards of other ranks arrive through a collective step."""
         group = self._gloo_group

@@ -12,6 +12,7 @@ from weightcast.config import MIB, TlsConfig, load_config
 from weightcast.errors import ConfigurationError, WeightcastError
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import Manifest
+from weightcast.format.parallel import get_thread_count
 from weightcast.publisher.input_files import InputFiles
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishedVersion, PublishRequest
@@ -25,6 +26,8 @@ PathLike = str | os.PathLike[str]
 Weights = PathLike | Mapping[str, Any] | Iterable[tuple[str, Any]]
 
 MIN_SIZE_FOR_ENCODER_PROCESSES = 64 * MIB
+# Starting the upload holds the GIL for about 2 ms, which is the whole copy of a small model.
+MIN_SIZE_TO_UPLOAD_DURING_COPY = 64 * MIB
 
 
 class Publisher:
@@ -102,7 +105,7 @@ class Publisher:
         means that this call published nothing; a retry with the same `request_id` publishes once.
         """
         request = PublishRequest(metadata, allow_schema_change, timeout_seconds, request_id)
-        snapshot = self._start_publish(weights, extra_files, request, copies_now=False)
+        snapshot = self._start_publish(weights, extra_files, request)
         return self._finish_publish(snapshot, request)
 
     def publish_async(
@@ -121,11 +124,14 @@ class Publisher:
         in the future, which cannot be cancelled.
         """
         request = PublishRequest(metadata, allow_schema_change, timeout_seconds, request_id)
-        snapshot = self._start_publish(weights, extra_files, request, copies_now=True)
+        snapshot = self._start_publish(weights, extra_files, request)
         future: Future[PublishedVersion] = Future()
         future.set_running_or_notify_cancel()
+        ownership = threading.Lock()  # Whoever takes it releases the snapshot and the publish lock.
 
         def finish_publish() -> None:
+            if not ownership.acquire(blocking=False):
+                return
             try:
                 published = self._finish_publish(snapshot, request)
             except BaseException as error:
@@ -133,7 +139,18 @@ class Publisher:
             else:
                 future.set_result(published)
 
-        threading.Thread(target=finish_publish, name="weightcast-publish").start()
+        try:
+            thread = threading.Thread(target=finish_publish, name="weightcast-publish")
+            if _should_upload_during_copy(snapshot):
+                snapshot.copy_all(on_start=thread.start)
+            else:
+                snapshot.copy_all()
+                thread.start()
+        except BaseException:
+            if ownership.acquire(blocking=False):
+                snapshot.release()
+                self._publish_lock.release()
+            raise
         return future
 
     def close(self) -> None:
@@ -155,14 +172,9 @@ class Publisher:
         self.close()
 
     def _start_publish(
-        self,
-        weights: Weights,
-        extra_files: PathLike | None,
-        request: PublishRequest,
-        *,
-        copies_now: bool,
+        self, weights: Weights, extra_files: PathLike | None, request: PublishRequest
     ) -> Snapshot:
-        """Take the lock, which `_finish_publish` releases, and snapshot the weights."""
+        """Take the lock, which `_finish_publish` releases, and allocate the snapshot."""
         if os.getpid() != self._process_id:
             raise ConfigurationError("a Publisher cannot be used after fork; create a new one")
         if not self._publish_lock.acquire(timeout=request.remaining_seconds):
@@ -170,25 +182,18 @@ class Publisher:
         try:
             if self._is_closed:
                 raise ConfigurationError("this Publisher is closed")
-            return self._create_snapshot(weights, extra_files, request, copies_now)
+            return self._create_snapshot(weights, extra_files, request)
         except BaseException:
             self._publish_lock.release()
             raise
 
     def _create_snapshot(
-        self,
-        weights: Weights,
-        extra_files: PathLike | None,
-        request: PublishRequest,
-        copies_now: bool,
+        self, weights: Weights, extra_files: PathLike | None, request: PublishRequest
     ) -> Snapshot:
         with contextlib.ExitStack() as cleanup:
             input_files = cleanup.enter_context(contextlib.closing(InputFiles()))
             source = open_source(weights, extra_files, input_files, self._spool)
             snapshot = self._allocate_snapshot(source, input_files, request)
-            cleanup.callback(snapshot.release)
-            if copies_now:
-                snapshot.copy_all()
             cleanup.pop_all()
         return snapshot
 
@@ -221,6 +226,11 @@ class Publisher:
     def _wait_for_preallocation(self) -> None:
         if self._preallocation is not None:
             self._preallocation.join()
+
+
+def _should_upload_during_copy(snapshot: Snapshot) -> bool:
+    is_large = snapshot.local_manifest.total_size >= MIN_SIZE_TO_UPLOAD_DURING_COPY
+    return is_large and get_thread_count() > 1
 
 
 def _close_in_background(resources: contextlib.ExitStack, owner_process_id: int) -> None:

@@ -5,7 +5,7 @@ files, so nothing that the caller does later can make bytes and digest disagree.
 """
 
 import os
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -15,13 +15,14 @@ import msgspec
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.digest import DIGEST_SIZE, hash_chunk
 from weightcast.format.file_pool import FilePool
-from weightcast.format.manifest import ChunkLayout, ChunkRange, FileSpec, Manifest
-from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
+from weightcast.format.manifest import ChunkRange, FileSpec, Manifest
+from weightcast.format.parallel import run_in_parallel
 from weightcast.format.safetensors import Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.input_files import MANY_FILES_COUNT, InputFiles
-from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, Base, plan_dense_upload
+from weightcast.publisher.planning import Base, plan_dense_upload
 from weightcast.publisher.source import Source
+from weightcast.publisher.source_copy import SourceCopy
 from weightcast.publisher.spool import Spool, unmap_pages
 from weightcast.publisher.tensor_files import build_shard_files, collect_tensors, split_into_shards
 from weightcast.publisher.validation import check_model_layout
@@ -55,8 +56,6 @@ class Snapshot:
         self.headers = source.headers
         self.is_spooled = source.is_spooled
         self._pool = pool
-        self._source: Source | None = source
-        self._input_files = input_files
         self.local_file_indexes = [
             index for index, file in enumerate(source.files) if file.is_local
         ]
@@ -66,7 +65,9 @@ class Snapshot:
         # The files that other ranks upload take no memory here.
         local_specs = (FileSpec(file.name, file.length * file.is_local) for file in source.files)
         self.local_manifest = msgspec.structs.replace(manifest, files=tuple(local_specs))
-        self.data = VersionData(manifest, pool.acquire(self.local_manifest).files)
+        local_data = pool.acquire(self.local_manifest)
+        self.data = VersionData(manifest, local_data.files)
+        self._copy = SourceCopy(source, input_files, local_data)
 
     @cached_property
     def schema(self) -> Schema:
@@ -92,28 +93,18 @@ class Snapshot:
         return [(start, bytes(self.data.chunk_digests[start:end])) for start, end in bounds]
 
     def read_range(self, byte_range: ChunkRange, destination: memoryview) -> None:
-        if self._source is None:
-            destination[:] = self._get_range(byte_range)
-        else:
-            self._source.copy_range(byte_range, destination)
+        self._copy.read_range(byte_range, destination)
 
-    def copy_all(self) -> None:
-        """Copy everything now, after which the caller may change its tensors and files."""
-        layout = ChunkLayout(
-            msgspec.structs.replace(self.local_manifest, chunk_size=SPARSE_CHUNK_SIZE)
-        )
+    def copy_all(self, on_start: Callable[[], None] = lambda: None) -> None:
+        """Copy everything now, after which the caller may change its tensors and files.
 
-        def copy_block(index: int) -> None:
-            byte_range = layout.locate_chunk(index)
-            self._copy_range(byte_range)
-            self.unmap_range(byte_range)
-
-        run_in_parallel(copy_block, range(layout.chunk_count), MAX_THREAD_COUNT)
-        self.detach_source()
+        `on_start` may hand the snapshot to another thread, which then uploads it during the copy.
+        """
+        self._copy.copy_all(on_start)
 
     def copy_chunk(self, index: int) -> None:
-        """Does nothing after `copy_all`."""
-        self._copy_range(self.data.layout.locate_chunk(index))
+        """Does nothing if the chunk is already copied."""
+        self._copy.copy_range(self.data.layout.locate_chunk(index))
 
     def hash_chunk(self, index: int) -> None:
         self.data.set_chunk_digest(index, hash_chunk(self.data.get_chunk(index)))
@@ -133,9 +124,7 @@ class Snapshot:
 
     def detach_source(self) -> None:
         """Call it once every chunk is copied. Raises if a source file changed meanwhile."""
-        self._input_files.verify_unchanged()
-        self._input_files.close()
-        self._source = None
+        self._copy.finish()
 
     def unmap_range(self, byte_range: ChunkRange | None = None) -> None:
         if self.is_spooled:
@@ -145,14 +134,5 @@ class Snapshot:
         return Base(self.data, self.headers)
 
     def release(self) -> None:
-        self._input_files.close()
-        self._source = None
+        self._copy.close()
         self._pool.release(self.data)
-
-    def _get_range(self, byte_range: ChunkRange) -> memoryview:
-        file_index, offset, length = byte_range
-        return self.data.files[file_index].view[offset : offset + length]
-
-    def _copy_range(self, byte_range: ChunkRange) -> None:
-        if self._source is not None:
-            self._source.copy_range(byte_range, self._get_range(byte_range))
