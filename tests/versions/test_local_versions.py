@@ -104,6 +104,20 @@ async def test_worker_enforces_the_deadline_without_the_agent(directory, version
         assert pin.is_valid()
 
 
+async def test_admission_is_checked_after_the_pin(directory, versions, monkeypatch):
+    pin_version = versions.pin_version
+
+    def release_lease_and_pin(version: int) -> weightcast.VersionPin:
+        host.set_admission(0.0, "version_lag_exceeded")
+        return pin_version(version)
+
+    async with open_host(directory) as host:
+        await install_version(host, 1)
+        await wait_for_version(versions, 1)
+        monkeypatch.setattr(versions, "pin_version", release_lease_and_pin)
+        assert get_refusal_code(versions.pin_current_version) == "version_lag_exceeded"
+
+
 async def test_lease_outlives_the_agent_only_for_a_worker_that_saw_it(directory, versions):
     async with open_host(directory) as host:
         await install_version(host, 1)

@@ -64,7 +64,7 @@ class LinkSet:
         for key in [key for key in self._dialers if key[0] is purpose and key not in keys]:
             self._dialers.pop(key).close()
         role = Role.FLEET if self._kind is NodeKind.AGENT else Role.PUBLISH
-        for key in keys - self._dialers.keys():
+        for key in sorted(keys - self._dialers.keys(), key=lambda key: key[1]):
             dialer = PersistentConnection(key[1], self._config, role, self.router)
             dialer.add_connect_callback(functools.partial(self._start_link, purpose))
             self._dialers[key] = dialer

@@ -133,8 +133,10 @@ class FleetView:
         for address in update.removed_addresses:
             self._set_host(address, None)
         is_complete = update.summary.is_settled and time.monotonic() > self._confirmation_deadline
-        while is_complete and self._unconfirmed_addresses:
-            self._set_host(self._unconfirmed_addresses.pop(), None)
+        if is_complete:
+            for address in sorted(self._unconfirmed_addresses):
+                self._set_host(address, None)
+            self._unconfirmed_addresses.clear()
 
     def _set_host(self, address: str, report: HostReport | None) -> None:
         if report == self.hosts.get(address):

@@ -165,7 +165,7 @@ class FleetService:
     def _invalidate_sources(self, addresses: set[str]) -> None:
         for address in addresses:
             self._cached_sources.pop(address, None)
-        self._schedule_pushes(addresses)
+        self._schedule_pushes(sorted(addresses))
 
     def _schedule_pushes(self, addresses: Iterable[str]) -> None:
         for address in addresses:

@@ -1,0 +1,216 @@
+"""A random cluster under random overlapping faults on every role, all drawn from the seed."""
+
+import random
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from functools import partial
+
+from tests.faults.workload import LoadProfile
+from tests.simulation.cluster import ClusterShape, Server
+from tests.simulation.kernel import Machine, Process, kernel
+from tests.simulation.world import World
+
+FaultFactory = Callable[[], AbstractContextManager[None]]
+
+PUBLISH_TIMEOUT_SECONDS = 5.0
+MAX_SYSTEM_CALL_COUNT = 400  # About what one process makes for one version.
+KIB = 1 << 10
+
+
+def draw_shape(seed: int) -> ClusterShape:
+    generator = random.Random(f"shape-{seed}")
+    model_bytes = generator.choice([16, 16, 300, 600]) * KIB  # 1 to 3 chunks.
+    max_pin_seconds = generator.choice([12.0, 900.0])
+    return ClusterShape(
+        origin_count=generator.choice([3, 3, 3, 5]),
+        host_count=generator.choice([1, 2, 3, 4, 4, 6, 10]),  # Only 8 receive from the origins.
+        workers_per_host=generator.choice([1, 1, 2]),
+        gateway_count=2,
+        max_resident_versions=generator.choice([2, 3, 3, 3, 4]),
+        lease_seconds=generator.choice([1.0, 2.0, 5.0]),
+        max_pin_seconds=max_pin_seconds,
+        model_bytes=model_bytes,
+        archive_limit_bytes=14 * (model_bytes + 8 * KIB) if max_pin_seconds < 900 else None,
+    )
+
+
+class Campaign:
+    """Stays within the fault model: only a fixed minority of the origins loses disks."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._cluster = cluster = world.cluster
+        self._injector = world.injector
+        self._generator = world.generator
+        self._unreliable_origins = world.generator.sample(
+            cluster.origins, len(cluster.origins) // 2
+        )
+
+    def run(self, round_count: int) -> None:
+        world, generator = self._world, self._generator
+        world.start_load(
+            LoadProfile(
+                gateway_client_count=3,
+                worker_client_count=1,
+                session_client_count=2,
+                long_client_count=3,
+                min_token_count=3,
+                max_token_count=generator.choice([12, 30]),
+                step_interval_seconds=self._cluster.shape.step_interval_seconds,
+                probe_interval_seconds=2.0,
+            )
+        )
+        world.repeat_function(self._attempt_publish, generator.choice([0.5, 1.0, 2.0]))
+        world.repeat_function(self._read_archive, 3.0)
+        for index in range(round_count):
+            if index == 0 or generator.random() < 0.2:
+                for server in [*self._unreliable_origins, *self._cluster.agents]:
+                    self._injector.save_disk(server)
+            self._run_round()
+
+    def _attempt_publish(self) -> bool:
+        attempt = self._world.training.attempt_publish(timeout_seconds=PUBLISH_TIMEOUT_SECONDS)
+        return attempt.error is None
+
+    def _read_archive(self) -> None:
+        if entries := self._world.read_log().entries:
+            self._world.fetch_version(self._generator.choice(entries[-8:]).version)
+
+    def _run_round(self) -> None:
+        generator, cluster = self._generator, self._cluster
+        if (draw := generator.random()) < 0.03:
+            faults = [partial(self._injector.kill, *cluster.servers)]
+        elif draw < 0.06:
+            faults = [partial(self._injector.cut_power, *(o.machine for o in cluster.origins))]
+        else:
+            agents = generator.sample(cluster.agents, min(len(cluster.agents), 3))
+            origins = generator.sample(cluster.origins, generator.choice([1, 1, 2, 3]))
+            candidates = [
+                *map(self._list_host_faults, agents),
+                *map(self._list_origin_faults, origins),
+                self._list_server_faults(generator.choice(cluster.gateways)),
+                self._list_learner_faults(),
+                [self._publish_from_second_learner, self._publish_burst],
+            ]
+            chosen = generator.sample(candidates, generator.randint(1, 5))
+            faults = [generator.choice(factories) for factories in chosen]
+        stacks = [ExitStack() for _ in faults]
+        for stack, fault in zip(stacks, faults, strict=True):
+            stack.enter_context(fault())
+            kernel.sleep(generator.choice([0.0, 0.01, 0.3]))
+        kernel.sleep(generator.choice([0.01, 0.3, 1.0, 2.5, 6.0, 6.0, 18.0 * (draw > 0.8)]))
+        for stack in generator.sample(stacks, len(stacks)):
+            stack.close()
+            kernel.sleep(generator.choice([0.0, 0.01, 0.5]))
+        kernel.sleep(generator.uniform(0.0, 3.0))
+
+    def _pause_at_random_call(self, process: Process) -> None:
+        """Most of the time is idle, so a fault at a random time would rarely split an operation."""
+        call_count = self._generator.randint(1, MAX_SYSTEM_CALL_COUNT)
+        self._injector.pause_at_system_call(process, call_count, timeout_seconds=2.0)
+
+    @contextmanager
+    def _start_at_random_call(self, server: Server, fault: FaultFactory) -> Iterator[None]:
+        self._pause_at_random_call(server.process)
+        with fault():
+            yield
+
+    def _list_network_faults(self, machine: Machine) -> list[FaultFactory]:
+        injector, generator = self._injector, self._generator
+        machines = [server.machine for server in self._cluster.servers]
+        degrade_links = partial(injector.degrade_links, machine=machine)
+        return [
+            partial(injector.partition, machine),
+            partial(injector.partition, machine, "inbound"),
+            partial(injector.partition, machine, "outbound"),
+            partial(injector.partition, machine, "both", generator.sample(machines, 3)),
+            partial(injector.reset_connections, machine),
+            partial(degrade_links, "delay", latency_seconds=generator.choice([0.02, 0.3])),
+            partial(degrade_links, "slow_link", bytes_per_second=200e3),
+            partial(degrade_links, "loss", loss_probability=0.2),
+            partial(degrade_links, "corruption", corruption_probability=0.05),
+        ]
+
+    def _list_process_faults(self, server: Server) -> list[FaultFactory]:
+        injector = self._injector
+        return [
+            partial(self._start_at_random_call, server, partial(injector.kill, server)),
+            partial(self._start_at_random_call, server, partial(injector.pause, server)),
+            partial(injector.terminate, server),
+        ]
+
+    def _list_server_faults(self, server: Server) -> list[FaultFactory]:
+        return [
+            *2 * self._list_process_faults(server),
+            partial(self._injector.cut_power, server.machine),
+            *self._list_network_faults(server.machine),
+        ]
+
+    def _list_disk_faults(self, server: Server) -> list[FaultFactory]:
+        injector = self._injector
+        return [
+            partial(self._start_at_random_call, server, partial(inject_fault, target, disk=disk))
+            for inject_fault, target in (
+                (injector.kill, server),
+                (injector.cut_power, server.machine),
+            )
+            for disk in ("old", "empty")
+        ]
+
+    def _list_host_faults(self, agent: Server) -> list[FaultFactory]:
+        servers = self._cluster.get_servers(agent.machine)
+        return [
+            *self._list_server_faults(agent),
+            *self._list_disk_faults(agent),
+            *2 * self._list_process_faults(self._generator.choice(servers[1:])),
+            partial(self._injector.pause, *servers),
+            partial(self._injector.kill, *servers),
+        ]
+
+    def _list_origin_faults(self, origin: Server) -> list[FaultFactory]:
+        faults = [*self._list_server_faults(origin), partial(self._injector.slow_disk, origin, 0.3)]
+        if origin in self._unreliable_origins:
+            faults += 4 * self._list_disk_faults(origin)
+        return faults
+
+    def _list_learner_faults(self) -> list[FaultFactory]:
+        return [
+            *5 * [self._kill_learner, self._pause_learner],
+            *self._list_network_faults(self._cluster.learner_machine),
+        ]
+
+    @contextmanager
+    def _kill_learner(self) -> Iterator[None]:
+        learner = self._world.training.learner
+        self._pause_at_random_call(learner.process)
+        with self._injector.record_fault("kill_learner"):
+            learner.close()
+            yield
+
+    @contextmanager
+    def _pause_learner(self) -> Iterator[None]:
+        process = self._world.training.learner.process
+        self._pause_at_random_call(process)
+        with self._injector.record_fault("pause_learner"):
+            yield
+            kernel.resume(process)
+
+    @contextmanager
+    def _publish_from_second_learner(self) -> Iterator[None]:
+        def publish_three_versions() -> None:
+            learner = self._cluster.start_learner()
+            for _ in range(3):
+                update = self._world.training.draw_update()
+                learner.publish_content(*update, timeout_seconds=PUBLISH_TIMEOUT_SECONDS)
+                kernel.sleep(self._generator.random())
+            learner.close()
+
+        with self._injector.record_fault("second_learner"):
+            self._world.run_function(publish_three_versions)
+            yield
+
+    @contextmanager
+    def _publish_burst(self) -> Iterator[None]:
+        with self._injector.record_fault("burst"):
+            self._world.run_function(lambda: all(self._attempt_publish() for _ in range(6)))
+            yield

@@ -1,0 +1,226 @@
+"""A cluster of unmodified weightcast processes on the simulated kernel, and its clients."""
+
+import asyncio
+import logging
+import queue
+import threading
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from tests.faults.history import LEARNER_DIED, LEARNER_HUNG, History, Publish, Setup, get_time
+from tests.faults.publishers import HANG_MARGIN_SECONDS, PUBLISH_TIMEOUT_SECONDS
+from tests.faults.reference import Content, WeightsBuilder
+from tests.simulation.kernel import Machine, Process, kernel
+from tests.simulation.network import network
+from tests.simulation.threads import run_coroutine
+from weightcast.agent.process import serve_agent
+from weightcast.config import KIB, ClusterConfig
+from weightcast.engines.standin import StandinEngine
+from weightcast.errors import WeightcastError
+from weightcast.gateway.limits import RoutingLimits
+from weightcast.gateway.process import serve_gateway
+from weightcast.origin.process import serve_origin
+from weightcast.publisher.publisher import Publisher
+from weightcast.worker.executor import Executor
+from weightcast.worker.process import serve_worker
+
+logger = logging.getLogger(__name__)
+
+# The real path differs between runs, and error messages would carry it into the trace.
+ROOT_DIRECTORY = Path("/proc/self/cwd")
+STEP_READ_BYTES = 2 * KIB  # Enough for a step to notice an update of 1% of the elements.
+DRAIN_TIMEOUT_SECONDS = 1.0
+MAX_CLOCK_RATE_ERROR = 0.009  # So two rates differ by less than the assumed 2%.
+
+
+@dataclass(frozen=True)
+class ClusterShape:
+    origin_count: int = 3
+    host_count: int = 3
+    workers_per_host: int = 1
+    gateway_count: int = 1
+    max_resident_versions: int = 3
+    lease_seconds: float = 2.0
+    max_pin_seconds: float = 900.0
+    model_bytes: int = 64 * KIB
+    archive_limit_bytes: int | None = None
+    step_interval_seconds: float = 0.25
+
+
+def add_machine(ip_address: str, *, has_clock_error: bool = True) -> Machine:
+    machine = network.machines[ip_address] = Machine(ip_address)
+    if has_clock_error:
+        machine.clock_rate += kernel.generator.uniform(-1, 1) * MAX_CLOCK_RATE_ERROR
+        machine.boot_offset_seconds = kernel.generator.uniform(100, 10_000)
+    return machine
+
+
+class Server:
+    """One role at one address, across restarts."""
+
+    def __init__(
+        self,
+        name: str,
+        machine: Machine,
+        port: int,
+        serve: Callable[["Server", asyncio.Event], Coroutine[Any, Any, None]],
+    ) -> None:
+        self.name = name
+        self.machine = machine
+        self.address = f"{machine.ip_address}:{port}"
+        self.data_directory = ROOT_DIRECTORY / machine.ip_address
+        self.process: Process
+        self._serve = serve
+        self._request_stop: Callable[[], object] | None = None
+
+    def start(self) -> None:
+        self._request_stop = None
+        self.process = Process(self.name, self.machine)
+        kernel.start_thread(self.process, self._run)
+
+    def terminate(self) -> None:
+        """Send SIGTERM."""
+        if self._request_stop is None:
+            kernel.kill(self.process)
+        else:
+            kernel.start_thread(self.process, self._request_stop)
+
+    def _run(self) -> None:
+        async def serve_until_stopped() -> None:
+            stop, loop = asyncio.Event(), asyncio.get_running_loop()
+            self._request_stop = partial(loop.call_soon_threadsafe, stop.set)
+            await self._serve(self, stop)
+            assert stop.is_set(), f"{self.name} exited without a signal"
+
+        run_coroutine(serve_until_stopped())
+        kernel.kill(self.process)
+
+
+class Cluster:
+    def __init__(self, shape: ClusterShape, seed: int) -> None:
+        self.shape = shape
+        self.origins = [
+            Server(f"origin-{index}", add_machine(f"10.0.1.{index}"), 7400, self._serve_origin)
+            for index in range(shape.origin_count)
+        ]
+        self.agents = [
+            Server(f"agent-{index}", add_machine(f"10.0.2.{index}"), 7500, self._serve_agent)
+            for index in range(shape.host_count)
+        ]
+        self.workers = [
+            Server(f"worker-{host}-{index}", agent.machine, 8001 + index, self._serve_worker)
+            for host, agent in enumerate(self.agents)
+            for index in range(shape.workers_per_host)
+        ]
+        self.gateways = [
+            Server(f"gateway-{index}", add_machine(f"10.0.3.{index}"), 8000, self._serve_gateway)
+            for index in range(shape.gateway_count)
+        ]
+        self.servers = [*self.origins, *self.agents, *self.workers, *self.gateways]
+        self.learner_machine = add_machine("10.0.4.0")
+        self.learners: list[Learner] = []
+        self.config = ClusterConfig(
+            origins=tuple(origin.address for origin in self.origins),
+            fleet_token="simulated-fleet-token",
+            publish_token="simulated-publish-token",
+            api_key="simulated-api-key",
+        )
+        self.history = History(
+            Setup(
+                origins=list(self.config.origins),
+                gateways=[gateway.address for gateway in self.gateways],
+                worker_hosts={
+                    worker.address: self.get_servers(worker.machine)[0].address
+                    for worker in self.workers
+                },
+                model_bytes=shape.model_bytes,
+                step_read_bytes=STEP_READ_BYTES,
+                max_resident_versions=shape.max_resident_versions,
+                max_pin_seconds=shape.max_pin_seconds,
+                seed=seed,
+            )
+        )
+
+    def get_servers(self, machine: Machine) -> list[Server]:
+        """On a host, the agent is first."""
+        return [server for server in self.servers if server.machine is machine]
+
+    def start_learner(self) -> "Learner":
+        self.learners.append(Learner(f"learner-{len(self.learners)}", self))
+        return self.learners[-1]
+
+    async def _serve_origin(self, server: Server, stop: asyncio.Event) -> None:
+        address, limit_bytes = server.address, self.shape.archive_limit_bytes
+        await serve_origin(self.config, address, address, server.data_directory, limit_bytes, stop)
+
+    async def _serve_agent(self, server: Server, stop: asyncio.Event) -> None:
+        address, slot_count = server.address, self.shape.max_resident_versions
+        await serve_agent(
+            self.config, address, address, server.data_directory, slot_count, "", stop
+        )
+
+    async def _serve_worker(self, server: Server, stop: asyncio.Event) -> None:
+        engine = StandinEngine(self.shape.step_interval_seconds, STEP_READ_BYTES)
+        executor = Executor(server.data_directory, engine, server.address)
+        await serve_worker(self.config, server.address, executor, DRAIN_TIMEOUT_SECONDS, stop)
+
+    async def _serve_gateway(self, server: Server, stop: asyncio.Event) -> None:
+        await serve_gateway(
+            self.config, server.address, RoutingLimits(), DRAIN_TIMEOUT_SECONDS, stop
+        )
+
+
+class Learner:
+    """A process with one `Publisher`. It has the interface of the fault harness's learner."""
+
+    def __init__(self, name: str, cluster: Cluster) -> None:
+        self.name = name
+        self.process = Process(name, cluster.learner_machine)
+        self._cluster = cluster
+        self._requests: queue.SimpleQueue[tuple[Publish, float]] = queue.SimpleQueue()
+        self._has_ended = threading.Event()  # The publish in progress, or the process.
+        self.process.resources[self] = lambda: self._has_ended.set()
+        kernel.start_thread(self.process, self._run)
+
+    def publish_content(
+        self, request_id: str, content: Content, *, timeout_seconds: float = PUBLISH_TIMEOUT_SECONDS
+    ) -> Publish:
+        publish = Publish(
+            publisher=self.name, request_id=request_id, content=content, start=get_time()
+        )
+        self._cluster.history.add_record(publish)
+        if self.process.is_alive:
+            self._has_ended = threading.Event()
+            self._requests.put((publish, timeout_seconds))
+            self._has_ended.wait(timeout_seconds + HANG_MARGIN_SECONDS)
+        if publish.version is None and publish.error is None:
+            publish.error = LEARNER_HUNG if self.process.is_alive else LEARNER_DIED
+        publish.end = get_time()
+        logger.info("publish ended: %s", publish)
+        return publish
+
+    def close(self) -> None:
+        kernel.kill(self.process)
+
+    def _run(self) -> None:
+        config, builder = self._cluster.config, WeightsBuilder(self._cluster.shape.model_bytes)
+        publisher = Publisher(
+            config.origins, publish_token=config.publish_token, fleet_token=config.fleet_token
+        )
+        while True:
+            publish, timeout_seconds = self._requests.get()
+            try:
+                published = publisher.publish(
+                    builder.build_tensors(publish.content),
+                    metadata={"request_id": publish.request_id},
+                    allow_schema_change=True,
+                    request_id=publish.request_id,
+                    timeout_seconds=timeout_seconds,
+                )
+                publish.version, publish.digest = published.version, published.digest
+            except WeightcastError as error:
+                publish.error, publish.detail = type(error).__name__, str(error)
+            self._has_ended.set()

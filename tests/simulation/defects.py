@@ -1,0 +1,263 @@
+"""Known ways to get the design wrong, outside the log, and the check that must notice each.
+
+As a pytest plugin, it injects the defect that WEIGHTCAST_TEST_DEFECT names into that process.
+"""
+
+import os
+from typing import NamedTuple
+
+import pytest
+
+from tests.support import log_defects
+from tests.support.log_defects import Defect
+from weightcast import directories
+from weightcast.agent.host import Host
+from weightcast.agent.log_follower import LogFollower
+from weightcast.agent.updater import Updater
+from weightcast.api.trajectory import Trajectory
+from weightcast.archive import retention
+from weightcast.broadcast.chunk_store import ChunkStore
+from weightcast.broadcast.link_set import LinkSet
+from weightcast.fleet.eviction import HandoffWindow
+from weightcast.fleet.planner import RetentionPlanner, _PlanningRound
+from weightcast.gateway.worker_link import WorkerLink
+from weightcast.origin.archive_retention import ArchiveRetention
+from weightcast.origin.content_service import ContentService
+from weightcast.publisher.log_writer import LogWriter
+from weightcast.versions.admission import AdmissionRecord
+from weightcast.versions.local import LocalVersions
+from weightcast.versions.pin import VersionPin
+from weightcast.versions.slot import Slot
+from weightcast.versions.slot_pool import SlotPool
+from weightcast.worker.executor import Executor
+from weightcast.worker.generation import Generation
+from weightcast.worker.served_version import ServedVersion
+
+
+class SimulatedDefect(NamedTuple):
+    scenario: str
+    violated_property: str
+    edits: list[Defect]
+
+
+class UnitTestedDefect(NamedTuple):
+    test: str  # Under tests/.
+    edits: list[Defect]
+
+
+SIMULATED_DEFECTS = {
+    # Manifest log and archive.
+    "entry_is_accepted_without_its_bytes": SimulatedDefect(
+        "expired_upload", "P2", [Defect(ContentService._can_accept, "return False", "return True")]
+    ),
+    "bytes_of_an_undecided_entry_expire": SimulatedDefect(
+        "undecided_entry",
+        "P4",
+        [Defect(ArchiveRetention.get_pending_entries, "return [", "return [] and [")],
+    ),
+    "fenced_publisher_takes_another_epoch": SimulatedDefect(
+        "two_learners",
+        "P2",
+        [Defect(LogWriter.prepare, "state = await", "self._epoch = 0\n        state = await")],
+    ),
+    "archive_drops_a_version_that_may_be_pinned": SimulatedDefect(
+        "archive_limit", "P2", [Defect(retention.PinHorizon.advance, ">= max_pin_seconds", ">= 0")]
+    ),
+    "archive_drops_the_base_of_a_kept_version": SimulatedDefect(
+        "archive_limit",
+        "P2",
+        [Defect(retention.find_required_packs, "bases.get(update_id)", "None")],
+    ),
+    # Broadcast and staging.
+    "outpaced_host_never_finishes": SimulatedDefect(
+        "outpaced_host",
+        "P4",
+        [Defect(Updater._wait_for_content_and_commit, "self._yield_count += 1", "pass")],
+    ),
+    "staging_evicts_a_version": SimulatedDefect(
+        "staging",
+        "P8",
+        [
+            Defect(
+                Updater._acquire_staging_slot,
+                "try:\n",
+                "try:\n            await self.retention.free_slot()\n",
+            )
+        ],
+    ),
+    "staged_version_is_served": SimulatedDefect(
+        "staging",
+        "P2",
+        [
+            Defect(
+                Updater._wait_for_content_and_commit,
+                "self._recent_entries.get(update_id)",
+                "None if download.missing_count else LogEntry(self._host.current_version + 1, "
+                "download.store.data.compute_digest(), update_id, '', 0, '', {})",
+            )
+        ],
+    ),
+    "staged_version_is_kept_after_another_wins": SimulatedDefect(
+        "staging",
+        "P4",
+        [Defect(Updater._wait_for_content_and_commit, "> SUPERSEDED_GRACE_SECONDS", "> 1e9")],
+    ),
+    # Slots and pins.
+    "download_is_not_counted_as_a_slot": SimulatedDefect(
+        "paused_worker",
+        "slot bound",
+        [Defect(SlotPool.__init__, "= max_slot_count", "= max_slot_count + 1")],
+    ),
+    "slot_is_refilled_without_the_exclusive_lock": SimulatedDefect(
+        "staging", "P8", [Defect(Slot.try_lock_exclusively, "return False", "return True")]
+    ),
+    "paused_worker_blocks_its_host": SimulatedDefect(
+        "paused_worker", "P4", [Defect(Host.evict, "REVOCATION_GRACE_SECONDS", "math.inf")]
+    ),
+    "revocation_is_not_checked_before_a_token": SimulatedDefect(
+        "paused_worker",
+        "P1",
+        [Defect(Generation._get_sink_if_pinned, "not self._pin.is_valid()", "False")],
+    ),
+    "restarted_agent_drops_pinned_versions": SimulatedDefect(
+        "agent_restart", "P8", [Defect(Updater._adopt_versions, "logged == entry", "False")]
+    ),
+    "restarted_agent_trusts_its_slots": SimulatedDefect(
+        "agent_restart",
+        "P1",
+        [Defect(SlotPool.recover_versions, "!= entry.digest", "is None")],
+    ),
+    # Retention and resumption.
+    "hosts_hand_a_version_to_each_other": SimulatedDefect(
+        "handoff",
+        "retention",
+        [
+            Defect(
+                RetentionPlanner.update_plans,
+                "RetentionPlan(sequence, retained, released, reloads)",
+                "RetentionPlan(sequence, reloads, tuple(host.pin_counts), reloads)",
+            )
+        ],
+    ),
+    "attempts_are_not_numbered": SimulatedDefect(
+        "handoff", "P8", [Defect(WorkerLink.run_attempt, "next(self._attempt_ids)", "0")]
+    ),
+    "resumption_repeats_a_token": SimulatedDefect(
+        "lost_holder",
+        "P1",
+        [Defect(Trajectory.create_generation_request, "(self.token_ids)", "(self.token_ids[:-1])")],
+    ),
+    "resumption_switches_to_the_current_version": SimulatedDefect(
+        "lost_holder",
+        "P1",
+        [
+            Defect(Executor.start, "request.version is None", "True"),
+            Defect(Trajectory.set_source, "!= (pin.version, pin.digest)", "is None"),
+        ],
+    ),
+    "resumption_needs_admission": SimulatedDefect(
+        "lost_holder",
+        "P8",
+        [
+            Defect(
+                Executor._select_pinned_version,
+                "self._retire_evicted_versions()",
+                "self._versions.check_admission(version)",
+            )
+        ],
+    ),
+    "lost_version_is_not_reloaded": SimulatedDefect(
+        "lost_holder",
+        "P8",
+        [Defect(_PlanningRound.assign_retainers, "in lost_versions:", "in ():")],
+    ),
+    "pin_age_restarts_at_a_handoff": SimulatedDefect(
+        "lost_holder",
+        "P8",
+        [Defect(Trajectory.create_generation_request, "pin.age_seconds if pin else 0.0", "0.0")],
+    ),
+    # Lag.
+    "worker_leaves_the_deadline_to_its_agent": SimulatedDefect(
+        "paused_agent",
+        "P5",
+        [Defect(AdmissionRecord.get_refusal_code, "now_boot_seconds >=", "0 >=")],
+    ),
+    "origin_ignores_leases": SimulatedDefect(
+        "paused_agent", "P5", [log_defects.DEFECTS["accept_ignores_leases"]]
+    ),
+    "worker_trusts_a_stored_admission_record": SimulatedDefect(
+        "old_host_disk",
+        "P3",
+        [Defect(LocalVersions.read_admission_record, "record.agent_id != self._agent_id or ", "")],
+    ),
+    "restarted_agent_serves_its_disk": SimulatedDefect(
+        "old_host_disk",
+        "P3",
+        [
+            log_defects.DEFECTS["host_ignores_head_at_start"],
+            Defect(
+                Updater._adopt_versions,
+                "self._host.adopt(entry)",
+                "self._host.adopt(entry); self._host.current_version or self._activate(entry)",
+            ),
+        ],
+    ),
+}
+
+UNIT_TESTED_DEFECTS = {
+    "stalled_hosts_all_fall_back_to_an_origin": UnitTestedDefect(
+        "broadcast/test_node.py::test_origin_bounds_its_rescue_links",
+        [Defect(LinkSet.accept_link, ">= MAX_RESCUE_LINK_COUNT", "< 0")],
+    ),
+    "rebuilt_chunk_is_not_verified": UnitTestedDefect(
+        "broadcast/test_node.py::test_wrong_base_content_falls_back_to_raw_chunks",
+        [Defect(ChunkStore._accept_chunk, "actual_digest != digest", "False")],
+    ),
+    "two_agents_share_a_directory": UnitTestedDefect(
+        "versions/test_slots.py::test_second_agent_is_refused",
+        [Defect(directories.lock_directory, "fcntl.LOCK_EX", "fcntl.LOCK_SH")],
+    ),
+    "second_copies_outrank_distinct_versions": UnitTestedDefect(
+        "fleet/test_planner.py::test_distinct_versions_outrank_second_copies",
+        [
+            Defect(
+                _PlanningRound._vacate_slot, "not self._retainer_counts[claimant_version]", "False"
+            ),
+            Defect(_PlanningRound._compute_quotas, "1 + is_redundant", "self._slot_count"),
+        ],
+    ),
+    "handoffs_start_together": UnitTestedDefect(
+        "worker/test_executor.py::test_eviction_staggers_handoffs_and_aborts_others_only_when_urgent",
+        [Defect(ServedVersion.retire, "now + fraction *", "now + 0 *")],
+    ),
+    "burst_keeps_the_handoff_window": UnitTestedDefect(
+        "fleet/test_retention_controller.py::test_burst_of_activations_shortens_the_handoff_window",
+        [
+            Defect(
+                HandoffWindow.get_remaining_seconds, "min(self._intervals)", "max(self._intervals)"
+            )
+        ],
+    ),
+    "evicting_host_accepts_a_resumption": UnitTestedDefect(
+        "worker/test_executor.py::test_eviction_staggers_handoffs_and_aborts_others_only_when_urgent",
+        [Defect(VersionPin.__init__, "!= SlotState.RESIDENT", "== SlotState.REMOVED")],
+    ),
+    "admission_is_checked_before_the_pin": UnitTestedDefect(
+        "versions/test_local_versions.py::test_admission_is_checked_after_the_pin",
+        [Defect(LocalVersions.pin_current_version, "self.check_admission(version)", "pass")],
+    ),
+    "agent_believes_any_commit_notice": UnitTestedDefect(
+        "log/test_log_follower.py::test_notice_from_a_connection_that_the_agent_did_not_open_is_refused",
+        [Defect(LogFollower._handle_notice, "if not any(", "if False and any(")],
+    ),
+}
+
+
+def inject_defect(name: str) -> None:
+    """It lasts until the process ends."""
+    for edit in (SIMULATED_DEFECTS | UNIT_TESTED_DEFECTS)[name].edits:
+        edit.inject(pytest.MonkeyPatch())
+
+
+def pytest_configure() -> None:
+    inject_defect(os.environ["WEIGHTCAST_TEST_DEFECT"])

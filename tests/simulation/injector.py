@@ -1,0 +1,196 @@
+"""Faults on a simulated cluster. Each is a context manager that repairs it and records its span."""
+
+import logging
+import random
+import shutil
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, Literal
+
+from tests.faults.history import Fault, get_time
+from tests.simulation.cluster import Cluster, Server
+from tests.simulation.invariants import Invariants, wrap_function
+from tests.simulation.kernel import Machine, Process, kernel
+from tests.simulation.network import MAX_RETRANSMISSION_SECONDS, LinkConditions, network
+
+logger = logging.getLogger(__name__)
+
+Direction = Literal["both", "inbound", "outbound"]
+DiskState = Literal["intact", "old", "empty"]
+
+TERMINATION_TIMEOUT_SECONDS = 30.0
+
+
+class Injector:
+    def __init__(self, cluster: Cluster, invariants: Invariants, generator: random.Random) -> None:
+        self._cluster = cluster
+        self._invariants = invariants
+        self._generator = generator
+
+    @contextmanager
+    def record_fault(
+        self, kind: str, servers: Iterable[Server] = (), lasting_seconds: float = 0.0
+    ) -> Iterator[None]:
+        """The effect may outlast the repair by `lasting_seconds`."""
+        fault = Fault(kind=kind, targets=[server.address for server in servers], start=get_time())
+        self._cluster.history.add_record(fault)
+        logger.info("fault started: kind=%s targets=%s", kind, fault.targets)
+        yield
+        fault.end = get_time() + lasting_seconds
+        logger.info("fault ended: kind=%s targets=%s", kind, fault.targets)
+
+    def pause_at_system_call(
+        self, process: Process, call_count: int, timeout_seconds: float
+    ) -> None:
+        """Pause `process` just before its nth system call from now, or else at the timeout."""
+        is_paused = threading.Event()
+
+        def count_call() -> None:
+            nonlocal call_count
+            call_count -= 1
+            if call_count <= 0:
+                process.on_system_call, process.is_paused = None, True
+                kernel.call_later(0.0, is_paused.set)
+
+        process.on_system_call = count_call
+        is_paused.wait(timeout_seconds)
+        process.on_system_call, process.is_paused = None, True
+
+    def set_breakpoint(self, process: Process, owner: type, name: str) -> None:
+        """Pause `process` when it next calls the method `name` of `owner`."""
+        is_armed = True
+
+        def pause_and_call(method: Callable, *arguments: Any, **options: Any) -> Any:
+            nonlocal is_armed
+            if is_armed and kernel.process is process:
+                is_armed, process.is_paused = False, True
+                kernel.enter_system_call()
+            return method(*arguments, **options)
+
+        wrap_function(owner, name, pause_and_call)
+
+    @contextmanager
+    def pause(self, *servers: Server) -> Iterator[None]:
+        with self.record_fault("pause", servers):
+            for server in servers:
+                server.process.is_paused = True
+            yield
+            for server in servers:
+                kernel.resume(server.process)
+
+    @contextmanager
+    def kill(self, *servers: Server, disk: DiskState = "intact") -> Iterator[None]:
+        """SIGKILL, then restart. For `disk="old"`, call `save_disk` some time before."""
+        with self.record_fault("kill" if disk == "intact" else f"{disk}_disk", servers):
+            for server in servers:
+                kernel.kill(server.process)
+            yield
+            self._restart(servers, disk)
+
+    @contextmanager
+    def terminate(self, server: Server) -> Iterator[None]:
+        with self.record_fault("terminate", [server]):
+            server.terminate()
+            deadline_seconds = kernel.now_seconds + TERMINATION_TIMEOUT_SECONDS
+            while server.process.is_alive:
+                if kernel.now_seconds > deadline_seconds:
+                    kernel.fail("liveness", f"{server.name} does not exit after SIGTERM")
+                kernel.sleep(0.05)
+            yield
+            server.start()
+
+    @contextmanager
+    def cut_power(self, *machines: Machine, disk: DiskState = "intact") -> Iterator[None]:
+        """No peer is told. The boot clock restarts, and the wall clock may step."""
+        servers = [server for machine in machines for server in self._cluster.get_servers(machine)]
+        kind = "power_loss" if disk == "intact" else f"power_loss_{disk}_disk"
+        with self.record_fault(kind, servers, MAX_RETRANSMISSION_SECONDS):
+            for machine in machines:
+                machine.is_powered = False
+                for process in list(machine.processes):
+                    kernel.kill(process)
+            yield
+            for machine in machines:
+                machine.is_powered = True
+                machine.boot_count += 1
+                machine.boot_offset_seconds = 5.0 - kernel.now_seconds * machine.clock_rate
+            self._restart(servers, disk)
+
+    @contextmanager
+    def partition(
+        self, machine: Machine, direction: Direction = "both", peers: Sequence[Machine] = ()
+    ) -> Iterator[None]:
+        """Drop packets between `machine` and `peers` (default: all but the HTTP clients)."""
+        excluded = (machine, network.client_machine)
+        peers = [peer for peer in peers or network.machines.values() if peer not in excluded]
+        links = [(machine, peer) for peer in peers if direction != "inbound"]
+        links += [(peer, machine) for peer in peers if direction != "outbound"]
+        kind = "partition" if direction == "both" else f"{direction}_partition"
+        with self._record_network_fault(kind, machine):
+            network.blocked_counts.update(links)
+            yield
+            network.blocked_counts.subtract(links)
+
+    @contextmanager
+    def degrade_links(self, kind: str, machine: Machine, **conditions: float) -> Iterator[None]:
+        """`conditions` are fields of `LinkConditions`."""
+        with self._record_network_fault(kind, machine):
+            network.conditions[machine] = LinkConditions(**conditions)
+            yield
+            del network.conditions[machine]
+
+    @contextmanager
+    def reset_connections(self, machine: Machine, share: float = 0.5) -> Iterator[None]:
+        """What was in transit on that share of the machine's connections is lost."""
+        with self._record_network_fault("connection_reset", machine):
+            for connection in list(network.sockets.values()):
+                if self._generator.random() < share:
+                    connection.reset_connection(machine)
+            yield
+
+    @contextmanager
+    def slow_disk(self, server: Server, latency_seconds: float) -> Iterator[None]:
+        machine = server.machine
+        with self.record_fault("slow_disk", [server]):
+            usual_seconds, machine.disk_latency_seconds = (
+                machine.disk_latency_seconds,
+                latency_seconds,
+            )
+            yield
+            machine.disk_latency_seconds = usual_seconds
+
+    def save_disk(self, server: Server) -> None:
+        """Take a snapshot: no other thread runs during the copy."""
+        shutil.rmtree(_get_snapshot_directory(server), ignore_errors=True)
+        shutil.copytree(
+            server.data_directory, _get_snapshot_directory(server), copy_function=_copy_file
+        )
+
+    def _record_network_fault(self, kind: str, machine: Machine):
+        servers = self._cluster.get_servers(machine)
+        return self.record_fault(kind, servers, MAX_RETRANSMISSION_SECONDS)
+
+    def _restart(self, servers: Sequence[Server], disk: DiskState) -> None:
+        for server in servers:
+            if disk != "intact" and server in (*self._cluster.origins, *self._cluster.agents):
+                if server in self._cluster.origins:
+                    self._invariants.unreliable_origins.append(server)
+                shutil.rmtree(server.data_directory, ignore_errors=True)
+                if disk == "old":
+                    snapshot_directory = _get_snapshot_directory(server)
+                    shutil.copytree(
+                        snapshot_directory, server.data_directory, copy_function=_copy_file
+                    )
+        for server in servers:
+            server.start()
+
+
+def _get_snapshot_directory(server: Server) -> Path:
+    return server.data_directory.with_name(f"{server.name}-snapshot")
+
+
+def _copy_file(source: str, destination: str) -> None:
+    """Unlike `shutil.copy`, it avoids `os.sendfile`, which is simulated."""
+    Path(destination).write_bytes(Path(source).read_bytes())

@@ -1,0 +1,115 @@
+"""Checks that need the global state, at the instant of the step that they concern.
+
+The fault harness's checker adds those that clients can make, when a run has ended.
+"""
+
+import functools
+import logging
+import os
+from collections import Counter
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from tests.simulation.cluster import Cluster, Server
+from tests.simulation.kernel import kernel
+from weightcast.archive.store import ArchiveStore
+from weightcast.log.entry import LogEntry
+from weightcast.log.replica import Replica
+from weightcast.versions.local import LocalVersions
+
+MAX_VERSION_LAG = 3
+MIN_CLOCK_RATIO = 0.98
+
+
+def wrap_function(owner: object, name: str, wrapper: Callable[..., Any]) -> None:
+    """`wrapper` gets the original function, then the arguments."""
+    original = getattr(owner, name)
+
+    @functools.wraps(original)
+    def call_wrapper(*arguments: Any, **options: Any) -> Any:
+        return wrapper(original, *arguments, **options)
+
+    setattr(owner, name, call_wrapper)
+
+
+class Invariants(logging.Handler):
+    def __init__(self, cluster: Cluster) -> None:
+        super().__init__()
+        self.entries: list[LogEntry] = []  # Those that any origin has learned.
+        self.admitted_versions: Counter[str] = Counter()  # The highest, by worker name.
+        self.unreliable_origins: list[Server] = []  # They have had an old or empty disk.
+        self.counts: Counter[str] = Counter()
+        self._cluster = cluster
+        self._chosen_times: list[float] = []
+        wrap_function(Replica, "learn_entry", self._check_entry)
+        wrap_function(LocalVersions, "check_admission", self._check_admission)
+        wrap_function(ArchiveStore, "remove_packs", self._check_removal)
+        wrap_function(os, "mkdir", self._check_slot_count)
+
+    def createLock(self) -> None:
+        self.lock = None
+
+    def handle(self, record: logging.LogRecord) -> bool:
+        """No process may log a traceback."""
+        if record.exc_info:
+            kernel.fail("exception", f"{kernel.process.name} logged {self.format(record)}")
+        return True
+
+    def _check_entry(self, learn_entry: Callable, replica: Replica, entry: LogEntry) -> None:
+        if entry.version <= len(self.entries):
+            if entry != self.entries[entry.version - 1]:
+                kernel.fail("P2", f"{entry} replaces {self.entries[entry.version - 1]}")
+        else:
+            origins = self._cluster.origins
+            stored_count = sum(
+                origin in self.unreliable_origins
+                or (origin.data_directory / "archive" / f"{entry.update_id}.pack").exists()
+                for origin in origins
+            )
+            if stored_count <= len(origins) // 2:
+                kernel.fail("P2", f"{entry} is chosen while {stored_count} origins store its bytes")
+            self.entries.append(entry)
+            self._chosen_times.append(kernel.now_seconds)
+        learn_entry(replica, entry)
+
+    def _check_admission(self, check: Callable, versions: LocalVersions, version: int) -> None:
+        """The admission takes effect at some instant of the call, so its start gives the bounds."""
+        name = kernel.process.name
+        head_version, previous_version = len(self.entries), self.admitted_versions[name]
+        check(versions, version)
+        self.counts["admission"] += 1
+        if version > len(self.entries):
+            kernel.fail("P2", f"{name} admits {version=} at {head_version=}")
+        if version < previous_version:
+            kernel.fail("P3", f"{name} admits {version=} after {previous_version=}")
+        if head_version - version > MAX_VERSION_LAG:
+            kernel.fail("P5", f"{name} admits {version=} at {head_version=}")
+        self.admitted_versions[name] = max(version, self.admitted_versions[name])
+
+    def _check_removal(
+        self, remove: Callable, store: ArchiveStore, update_ids: Iterable[str]
+    ) -> Any:
+        """No pack may go that rebuilds a version which a request can still pin."""
+        update_ids = list(update_ids)
+        expiry_seconds = kernel.now_seconds - MIN_CLOCK_RATIO * self._cluster.shape.max_pin_seconds
+        expired_count = sum(seconds < expiry_seconds for seconds in self._chosen_times)
+        for entry in self.entries[max(expired_count - MAX_VERSION_LAG - 1, 0) :]:
+            for pack in store.get_chain(entry.update_id) or ():
+                if pack.summary.update_id in update_ids:
+                    kernel.fail("P2", f"{kernel.process.name} drops a pack of {entry}")
+        self.counts["dropped_pack"] += len(update_ids)
+        return remove(store, update_ids)
+
+    def _check_slot_count(
+        self, create_directory: Callable, *arguments: Any, **options: Any
+    ) -> None:
+        create_directory(*arguments, **options)
+        for agent in self._cluster.agents:
+            if kernel.thread is not None and kernel.process.name == agent.name:
+                slot_count = sum(
+                    len(os.listdir(path))
+                    for name in ("slots", "versions")
+                    if (path := agent.data_directory / name).exists()
+                )
+                if slot_count > self._cluster.shape.max_resident_versions:
+                    kernel.fail("slot bound", f"{agent.name} has {slot_count=}")

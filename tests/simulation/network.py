@@ -1,0 +1,470 @@
+"""Simulated TCP and Unix sockets, with the selector and the poller that wait for them.
+
+As in TCP, a lost or blocked segment is retransmitted and delays those behind it, until the
+connection times out.
+"""
+
+import errno
+import itertools
+import os
+import selectors
+import socket
+import struct
+from collections import Counter, deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import Enum, auto
+from typing import Any, Self
+
+from tests.simulation.kernel import Machine, Thread, kernel
+
+BUFFER_BYTES = 128 << 10  # Less than a chunk, so that a sender blocks inside one.
+MIN_RETRANSMISSION_SECONDS = 0.2
+MAX_RETRANSMISSION_SECONDS = 1.0
+DEFAULT_USER_TIMEOUT_SECONDS = 900.0
+KEEPALIVE_INTERVAL_SECONDS = 10.0
+FIRST_DESCRIPTOR = 1 << 20  # Above every real one.
+
+
+class Control(Enum):
+    SYN = auto()
+    SYN_ACK = auto()
+    FIN = auto()
+    RST = auto()
+    KEEPALIVE = auto()
+
+
+@dataclass
+class LinkConditions:
+    latency_seconds: float = 0.0005
+    bytes_per_second: float = 30e6  # Per connection.
+    loss_probability: float = 0.0
+    corruption_probability: float = 0.0
+
+
+class Network:
+    def __init__(self) -> None:
+        self.machines: dict[str, Machine] = {}
+        self.sockets: dict[int, Socket] = {}  # The open ones, by descriptor.
+        self.listeners: dict[tuple[str, object], Socket] = {}
+        self.blocked_counts: Counter[tuple[Machine, Machine]] = Counter()  # By source, destination.
+        self.conditions: dict[Machine, LinkConditions] = {}
+        self.client_machine: Machine | None = None  # HTTP relies on TCP's checksum.
+        self.descriptors = itertools.count(FIRST_DESCRIPTOR)
+        self._default_conditions = LinkConditions()
+
+    def get_conditions(self, source: Machine, destination: Machine) -> LinkConditions:
+        if self.client_machine in (source, destination):
+            return self._default_conditions
+        conditions = self.conditions.get(source) or self.conditions.get(destination)
+        return conditions or self._default_conditions
+
+    def is_reachable(self, source: Machine, destination: Machine) -> bool:
+        return destination.is_powered and not self.blocked_counts.get((source, destination))
+
+
+network = Network()
+
+
+def _create_error(error_number: int) -> OSError:
+    return OSError(error_number, os.strerror(error_number))
+
+
+class Socket:
+    """Replaces `socket.socket`."""
+
+    def __init__(
+        self, family: int = socket.AF_INET, type: int = socket.SOCK_STREAM, proto: int = 0
+    ) -> None:
+        self.family, self.type, self.proto = family, type & ~socket.SOCK_NONBLOCK, proto
+        self.selector: Selector | None = None
+        self.waiters: list[Thread] = []
+        self._timeout_seconds: float | None = 0.0 if type & socket.SOCK_NONBLOCK else None
+        self._user_timeout_seconds = DEFAULT_USER_TIMEOUT_SECONDS
+        self._descriptor = next(network.descriptors)
+        self._peer: Socket | None = None
+        self._peer_address: Any = None
+        self._peer_machine: Machine | None = None
+        self._backlog: deque[Socket] | None = None
+        self._inbox: deque[memoryview] = deque()
+        self._outbox: deque[tuple[float, bytes | Control]] = deque()  # With its arrival time.
+        self._unread_bytes = 0  # Sent by this end, and not yet read by the peer.
+        self._error_number = 0
+        self._is_connected = self._is_closed = self._has_sent_fin = self._is_at_end = False
+        if kernel.thread is not None:
+            self._attach(kernel.process)
+
+    def _attach(self, process: Any) -> None:
+        self._process, self._machine = process, process.machine
+        self._address: Any = (process.machine.ip_address, 20000 + self._descriptor % 40000)
+        process.resources[self] = self.close
+        network.sockets[self._descriptor] = self
+
+    def __hash__(self) -> int:
+        return self._descriptor
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def fileno(self) -> int:
+        return -1 if self._is_closed else self._descriptor
+
+    def getsockname(self) -> Any:
+        return self._address
+
+    def getpeername(self) -> Any:
+        return self._peer_address
+
+    def setblocking(self, is_blocking: bool) -> None:
+        self._timeout_seconds = None if is_blocking else 0.0
+
+    def settimeout(self, timeout_seconds: float | None) -> None:
+        self._timeout_seconds = timeout_seconds
+
+    def gettimeout(self) -> float | None:
+        return self._timeout_seconds
+
+    def setsockopt(self, level: int, option: int, value: Any) -> None:
+        if (level, option) == (socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT):
+            self._user_timeout_seconds = value / 1000
+
+    def getsockopt(self, level: int, option: int, length: int = 0) -> int | bytes:
+        value = self._error_number if (level, option) == (socket.SOL_SOCKET, socket.SO_ERROR) else 0
+        return struct.pack("i", value).ljust(length, b"\0") if length else value
+
+    def bind(self, address: Any) -> None:
+        if self._get_listener_key(address) in network.listeners:
+            raise _create_error(errno.EADDRINUSE)
+        self._address = address
+
+    def listen(self, backlog: int = 0) -> None:
+        self._backlog = deque()
+        network.listeners[self._get_listener_key(self._address)] = self
+
+    def accept(self) -> tuple["Socket", Any]:
+        self._wait_until(self.is_readable)
+        accepted = self._backlog.popleft()
+        return accepted, accepted._peer_address
+
+    def connect(self, address: Any) -> None:
+        self._peer_address = address
+        is_local = self.family == socket.AF_UNIX
+        self._peer_machine = self._machine if is_local else network.machines[address[0]]
+        if is_local:
+            self._open_connection()
+        else:
+            self._send_segment(Control.SYN)
+            if self._timeout_seconds == 0:
+                raise _create_error(errno.EINPROGRESS)
+            self._wait_until(self.is_writable)
+        self._raise_if_failed()
+
+    def send(self, data: Any, flags: int = 0) -> int:
+        kernel.enter_system_call()
+        self._wait_until(self.is_writable, flags)
+        self._raise_if_failed()
+        if self._has_sent_fin:
+            raise _create_error(errno.EPIPE)
+        view = memoryview(data).cast("B")
+        if self.type == socket.SOCK_STREAM:
+            view = view[: BUFFER_BYTES - self._unread_bytes]
+        if view:
+            self._unread_bytes += len(view)
+            self._send_segment(bytes(view))
+        return len(view)
+
+    def sendall(self, data: Any, flags: int = 0) -> None:
+        view = memoryview(data).cast("B")
+        while view:
+            view = view[self.send(view, flags) :]
+
+    def sendmsg(self, buffers: Any, ancillary_data: Any = (), flags: int = 0) -> int:
+        return self.send(b"".join(buffers), flags)
+
+    def recv(self, max_length: int, flags: int = 0) -> bytes:
+        self._wait_until(self.is_readable, flags)
+        if not self._inbox:
+            self._raise_if_failed()
+            return b""
+        if flags & socket.MSG_PEEK:
+            return bytes(self._inbox[0][:max_length])
+        parts = []
+        while self._inbox and max_length and (self.type == socket.SOCK_STREAM or not parts):
+            segment = self._inbox.popleft()
+            if len(segment) > max_length:
+                self._inbox.appendleft(segment[max_length:])
+            parts.append(segment[:max_length])
+            max_length -= len(parts[-1])
+        data = b"".join(parts)
+        was_writable = self._peer.is_writable()
+        self._peer._unread_bytes -= len(data)
+        if not was_writable:
+            self._peer._notify()
+        return data
+
+    def recv_into(self, buffer: Any, max_length: int = 0, flags: int = 0) -> int:
+        view = memoryview(buffer).cast("B")[: max_length or None]
+        data = self.recv(len(view), flags)
+        view[: len(data)] = data
+        return len(data)
+
+    def shutdown(self, how: int) -> None:
+        self._raise_if_closed()
+        self._is_at_end |= how != socket.SHUT_WR
+        if how != socket.SHUT_RD:
+            self._send_final_segment(Control.FIN)
+        self._notify()
+
+    def close(self) -> None:
+        if self._is_closed:
+            return
+        self._is_closed = True
+        self._process.resources.pop(self, None)
+        del network.sockets[self._descriptor]
+        if self._backlog is not None:
+            del network.listeners[self._get_listener_key(self._address)]
+            for accepted in self._backlog:
+                accepted.close()
+        if self._machine.is_powered:
+            self._send_final_segment(Control.RST if self._inbox else Control.FIN)
+        else:
+            self._outbox.clear()
+        self._inbox.clear()
+        self._notify()
+
+    def is_readable(self) -> bool:
+        return bool(self._inbox or self._backlog or self._is_at_end or self._has_failed())
+
+    def is_writable(self) -> bool:
+        has_space = self._is_connected and self._unread_bytes < BUFFER_BYTES
+        return has_space or self._has_sent_fin or self._has_failed()
+
+    def _has_failed(self) -> bool:
+        return bool(self._error_number) or self._is_closed
+
+    def _raise_if_closed(self) -> None:
+        if self._is_closed:
+            raise _create_error(errno.EBADF)
+
+    def _raise_if_failed(self) -> None:
+        self._raise_if_closed()
+        if self._error_number:
+            raise _create_error(self._error_number)
+
+    def _wait_until(self, predicate: Callable[[], bool], flags: int = 0) -> None:
+        if predicate():
+            return
+        if self._timeout_seconds == 0 or flags & socket.MSG_DONTWAIT:
+            raise _create_error(errno.EAGAIN)
+        if not kernel.wait_until(predicate, self.waiters, self._timeout_seconds):
+            raise TimeoutError("timed out")
+
+    def _notify(self) -> None:
+        kernel.wake_all(self.waiters)
+        if self.selector is not None:
+            self.selector.add_candidate(self)
+
+    def _get_listener_key(self, address: Any) -> tuple[str, object]:
+        if self.family == socket.AF_UNIX:  # A machine has one agent, and so one Unix listener.
+            return self._machine.ip_address, "unix"
+        return address[0], address[1]
+
+    def _open_connection(self) -> None:
+        listener = network.listeners.get(self._get_listener_key(self._peer_address))
+        if listener is None:
+            self._fail(errno.ECONNREFUSED)
+            return
+        thread, kernel.thread = kernel.thread, None
+        accepted = Socket(self.family, self.type, socket.IPPROTO_TCP)
+        kernel.thread = thread
+        accepted._attach(listener._process)
+        accepted._address = listener._address
+        self._join(accepted)
+        listener._backlog.append(accepted)
+        listener._notify()
+        if self.family != socket.AF_UNIX:
+            self._is_connected = False
+            accepted._send_segment(Control.SYN_ACK)
+            for end in (self, accepted):
+                kernel.call_later(KEEPALIVE_INTERVAL_SECONDS, end._send_keepalive)
+
+    def _join(self, peer: "Socket") -> None:
+        for end, other in ((self, peer), (peer, self)):
+            end._peer, end._peer_machine, end._is_connected = other, other._machine, True
+            end._peer_address = other._address
+
+    def _send_keepalive(self) -> None:
+        is_enabled = (
+            self._user_timeout_seconds < DEFAULT_USER_TIMEOUT_SECONDS
+            or self._machine is network.client_machine
+        )
+        if is_enabled and not self._has_failed():
+            self._send_segment(Control.KEEPALIVE)
+            kernel.call_later(KEEPALIVE_INTERVAL_SECONDS, self._send_keepalive)
+
+    def _send_final_segment(self, control: Control) -> None:
+        if self._peer is not None and not (self._has_sent_fin or self._error_number):
+            self._has_sent_fin = True
+            self._send_segment(control)
+
+    def _send_segment(self, segment: bytes | Control) -> None:
+        if self.family == socket.AF_UNIX:
+            self._deliver_segment(segment)
+            return
+        conditions = network.get_conditions(self._machine, self._peer_machine)
+        latency_seconds = conditions.latency_seconds * (0.5 + kernel.generator.expovariate(2))
+        arrival_seconds = kernel.now_seconds + latency_seconds
+        if self._outbox:
+            arrival_seconds = max(arrival_seconds, self._outbox[-1][0])
+        if isinstance(segment, bytes):
+            arrival_seconds += len(segment) / conditions.bytes_per_second
+            if kernel.generator.random() < conditions.corruption_probability:
+                corrupted = bytearray(segment)
+                corrupted[kernel.generator.randrange(len(segment))] ^= 0xFF
+                segment = bytes(corrupted)
+        self._outbox.append((arrival_seconds, segment))
+        if len(self._outbox) == 1:
+            kernel.call_later(arrival_seconds - kernel.now_seconds, self._transmit_segment)
+
+    def _transmit_segment(self) -> None:
+        if not self._outbox:
+            return
+        arrival_seconds, segment = self._outbox[0]
+        source, destination = self._machine, self._peer_machine
+        needs_reply = segment in (Control.SYN, Control.KEEPALIVE)
+        if (
+            network.is_reachable(source, destination)
+            and (not needs_reply or network.is_reachable(destination, source))
+            and kernel.generator.random()
+            >= network.get_conditions(source, destination).loss_probability
+        ):
+            self._outbox.popleft()
+            if self._outbox:
+                delay_seconds = max(self._outbox[0][0] - kernel.now_seconds, 0.0)
+                kernel.call_later(delay_seconds, self._transmit_segment)
+            self._deliver_segment(segment)
+        elif (late_seconds := kernel.now_seconds - arrival_seconds) > self._user_timeout_seconds:
+            self._fail(errno.ETIMEDOUT)
+        else:
+            delay_seconds = max(late_seconds, MIN_RETRANSMISSION_SECONDS)
+            kernel.call_later(
+                min(delay_seconds, MAX_RETRANSMISSION_SECONDS), self._transmit_segment
+            )
+
+    def _deliver_segment(self, segment: bytes | Control) -> None:
+        peer = self._peer
+        if segment is Control.SYN:
+            if not self._is_closed:
+                self._open_connection()
+        elif peer._has_failed():
+            if segment is not Control.RST and not self._has_failed():
+                peer._send_segment(Control.RST)
+        elif segment is Control.RST:
+            peer._fail(errno.ECONNRESET)
+        elif segment is not Control.KEEPALIVE:
+            if isinstance(segment, bytes):
+                kernel.record_trace(segment)
+                peer._inbox.append(memoryview(segment))
+            peer._is_connected = True
+            peer._is_at_end |= segment is Control.FIN
+            peer._notify()
+
+    def _fail(self, error_number: int) -> None:
+        self._error_number = error_number
+        self._outbox.clear()
+        self._notify()
+
+    def reset_connection(self, machine: Machine) -> None:
+        """Act as if a middlebox dropped this connection, if it joins `machine` to a server."""
+        if self._machine is machine and self._peer_machine not in (
+            None,
+            machine,
+            network.client_machine,
+        ):
+            self._fail(errno.ECONNRESET)
+            if self._peer is not None:
+                self._send_segment(Control.RST)
+
+
+def create_socket_pair() -> tuple[Socket, Socket]:
+    first, second = Socket(socket.AF_UNIX), Socket(socket.AF_UNIX)
+    first._join(second)
+    return first, second
+
+
+def send_file(socket_descriptor: int, descriptor: int, offset: int, length: int) -> int:
+    content = os.pread(descriptor, min(length, BUFFER_BYTES), offset)
+    if (target := network.sockets.get(socket_descriptor)) is None:
+        raise _create_error(errno.EBADF)
+    return target.send(content)
+
+
+class Selector(selectors.SelectSelector):
+    """Level-triggered. It examines only the sockets that have changed or were ready last time."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._keys: dict[Socket, selectors.SelectorKey] = {}
+        self._sockets: dict[int, Socket] = {}
+        self._candidates: dict[Socket, None] = {}
+        self._waiters: list[Thread] = []
+
+    def register(self, fileobj: Any, events: int, data: Any = None) -> selectors.SelectorKey:
+        key = super().register(fileobj, events, data)
+        target = self._sockets[key.fd] = network.sockets[key.fd]
+        target.selector, self._keys[target] = self, key
+        self._candidates[target] = None
+        return key
+
+    def unregister(self, fileobj: Any) -> selectors.SelectorKey:
+        key = super().unregister(fileobj)
+        target = self._sockets.pop(key.fd)
+        target.selector = None
+        del self._keys[target]
+        self._candidates.pop(target, None)
+        return key
+
+    def modify(self, fileobj: Any, events: int, data: Any = None) -> selectors.SelectorKey:
+        self.unregister(fileobj)
+        return self.register(fileobj, events, data)
+
+    def add_candidate(self, target: Socket) -> None:
+        self._candidates[target] = None
+        kernel.wake_all(self._waiters)
+
+    def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+        # Even a call that does not block takes time, so a busy loop cannot stop the clock.
+        self._waiters.append(kernel.thread)
+        kernel.wait(0.0 if self._candidates and self._find_ready() else timeout)
+        self._waiters.clear()
+        return self._find_ready()
+
+    def _find_ready(self) -> list[tuple[selectors.SelectorKey, int]]:
+        ready = []
+        for target in list(self._candidates):
+            key = self._keys[target]
+            events = target.is_readable() * selectors.EVENT_READ
+            if key.events & selectors.EVENT_WRITE:
+                events |= target.is_writable() * selectors.EVENT_WRITE
+            if events & key.events and target.fileno() >= 0:
+                ready.append((key, events & key.events))
+            else:
+                del self._candidates[target]
+        return ready
+
+
+class Poller:
+    """Replaces `select.poll`, for one socket and POLLIN."""
+
+    def register(self, target: Socket, events: int) -> None:
+        self._socket, self._events = target, events
+
+    def poll(self, timeout_milliseconds: float) -> list[tuple[int, int]]:
+        target = self._socket
+        is_ready = kernel.wait_until(
+            target.is_readable, target.waiters, timeout_milliseconds / 1000
+        )
+        return [(target.fileno(), self._events)] if is_ready else []

@@ -1,0 +1,220 @@
+"""The random campaign, and short schedules that each force a few interleavings of the design.
+
+The seed still decides every delay and thread switch of a schedule.
+"""
+
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Any, NamedTuple
+
+from tests.faults.history import Completion, Publish
+from tests.simulation.campaign import Campaign, draw_shape
+from tests.simulation.cluster import ClusterShape, Server
+from tests.simulation.kernel import kernel
+from tests.simulation.world import World
+from weightcast.config import KIB
+from weightcast.log.client import LogClient
+from weightcast.log.proposer import Proposer
+
+ACTIVATION_TIMEOUT_SECONDS = 30.0  # P4.
+SCHEDULE_TIMEOUT_SECONDS = 6.0
+HEARTBEAT_WAIT_SECONDS = 0.7  # Until the planner and the gateways know the hosts' state.
+UPLOAD_EXPIRY_SECONDS = 6.5  # After its publisher has disconnected, if max_pin_seconds is less.
+
+
+class Scenario(NamedTuple):
+    run: Callable[[World], None]
+    get_shape: Callable[[int], ClusterShape]
+    timeout_seconds: float
+
+
+SCENARIOS = {
+    "campaign": Scenario(
+        lambda world: Campaign(world).run(6), draw_shape, ACTIVATION_TIMEOUT_SECONDS
+    ),
+    "short_campaign": Scenario(
+        lambda world: Campaign(world).run(2), draw_shape, ACTIVATION_TIMEOUT_SECONDS
+    ),
+}
+
+
+def add_schedule(name: str, **shape_fields: Any) -> Callable[[Callable], Callable]:
+    """The default cluster has one origin, one host and no gateway."""
+    shape = ClusterShape(**{"origin_count": 1, "host_count": 1, "gateway_count": 0} | shape_fields)
+
+    def add_function(run: Callable[[World], None]) -> Callable[[World], None]:
+        SCENARIOS[name] = Scenario(run, lambda seed: shape, SCHEDULE_TIMEOUT_SECONDS)
+        return run
+
+    return add_function
+
+
+def start_publish_until(world: World, owner: type, method_name: str) -> Future[Publish]:
+    """Return once the learner is paused at the method."""
+    process = world.training.learner.process
+    world.injector.set_breakpoint(process, owner, method_name)
+    attempt = world.run_function(world.training.attempt_publish, True, 9.0)
+    world.wait_until(lambda: process.is_paused, "liveness", f"the learner calls {method_name}")
+    return attempt
+
+
+def pin_two_versions(world: World, servers: list[Server], seconds: float) -> list[Completion]:
+    """Start a request per server on each of the next two versions, and activate a third."""
+    requests = []
+    for _ in range(2):
+        requests += [world.start_request(server, seconds) for server in servers]
+        kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+        world.advance_fleet()
+    return requests
+
+
+@add_schedule("paused_worker", workers_per_host=2)
+def revoke_paused_worker(world: World) -> None:
+    """The host reuses the slots that a paused worker pins."""
+    paused, other = world.cluster.workers
+    requests = pin_two_versions(world, [paused], 5.0)
+    with world.injector.pause(paused):
+        world.advance_fleet(3, [other])
+    world.wait_until(
+        lambda: any(request.error_code == "version_evicted" for request in requests),
+        "P6",
+        "a request on a revoked slot is aborted",
+    )
+
+
+@add_schedule("paused_agent", lease_seconds=1.0)
+def publish_past_paused_agent(world: World) -> None:
+    """Its worker runs on, and must stop admitting before the fourth publish."""
+    with world.injector.pause(*world.cluster.agents):
+        world.publish_versions(4)
+        kernel.sleep(0.5)
+
+
+@add_schedule("old_host_disk", lease_seconds=5.0)
+def restart_host_with_old_disk(world: World) -> None:
+    """The disk has a complete older version, and an admission record that has not expired."""
+    (agent,), (worker,) = world.cluster.agents, world.cluster.workers
+    world.injector.save_disk(agent)
+    world.advance_fleet(2)
+    with world.injector.kill(agent, worker, disk="old"):
+        pass
+    with world.injector.pause(agent):
+        kernel.sleep(0.5)
+    with world.injector.degrade_links("slow_link", agent.machine, bytes_per_second=50e3):
+        kernel.sleep(1.5)
+
+
+@add_schedule("agent_restart")
+def restart_agent_under_pins(world: World) -> None:
+    """The next agent keeps a pinned version, and rejects one that was damaged meanwhile."""
+    (agent,), (worker,) = world.cluster.agents, world.cluster.workers
+    request = world.start_request(worker, 1.5)
+    world.advance_fleet()
+    with world.injector.kill(agent):
+        pass
+    world.wait_for_outcome([request])
+    with world.injector.kill(agent, worker):
+        (path,) = agent.data_directory.glob("versions/2/files/*")
+        content = path.read_bytes()
+        path.write_bytes(content[:KIB] + bytes(len(content) - KIB))
+    kernel.sleep(0.5)
+    world.wait_for_outcome([world.start_request(worker, 0.5)])
+
+
+@add_schedule("staging", host_count=2)
+def stage_upload_that_never_commits(world: World) -> None:
+    """First no slot is free, and then one is. At last another entry wins."""
+    requests = pin_two_versions(world, world.cluster.workers, 3.0)
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    attempt = start_publish_until(world, LogClient, "append")
+    world.wait_for_outcome(requests)
+    kernel.sleep(0.5)
+    learner = world.cluster.start_learner()
+    world.wait_until_admitted(learner.publish_content(*world.training.draw_update()).version)
+    world.training.learner.close()
+    attempt.result()
+
+
+@add_schedule("handoff", host_count=2, gateway_count=1)
+def hand_off_in_both_directions(world: World) -> None:
+    """Both hosts run requests on both old versions, and each has a slot for one of them."""
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    requests = pin_two_versions(world, 2 * world.cluster.gateways, 4.0)
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    world.advance_fleet(4)
+    world.wait_for_outcome(requests)
+    if world.invariants.counts["reload"]:
+        kernel.fail("retention", "a version was reloaded although no host failed")
+
+
+@add_schedule("lost_holder", gateway_count=1, max_pin_seconds=5.0)
+def lose_only_holder(world: World) -> None:
+    """A session's version is reloaded five versions later, and the age of its pin continues."""
+    (gateway,), cluster = world.cluster.gateways, world.cluster
+    session = world.run_coroutine(world.client.create_session(gateway.address)).result()
+    request = world.start_request(gateway, 5.5, session.session_id)
+    world.advance_fleet(5)
+    kernel.sleep(1.0)
+    with world.injector.kill(*cluster.agents, *cluster.workers, disk="empty"):
+        pass
+    world.wait_for_outcome([world.start_request(gateway, 0.25, session.session_id)])
+    world.wait_for_outcome([request], "pin_timeout")
+
+
+@add_schedule("two_learners")
+def publish_from_fenced_learner(world: World) -> None:
+    first, second = world.training.learner, world.cluster.start_learner()
+    for learner in (second, first, first):
+        learner.publish_content(*world.training.draw_update())
+
+
+@add_schedule("expired_upload", max_pin_seconds=2.0)
+def commit_expired_upload(world: World) -> None:
+    """The learner sends its entry only after the origin has dropped the bytes."""
+    process = world.training.learner.process
+    attempt = start_publish_until(world, LogClient, "append")
+    with world.injector.reset_connections(process.machine, share=1.0):
+        kernel.sleep(UPLOAD_EXPIRY_SECONDS)
+    kernel.resume(process)
+    attempt.result()
+
+
+@add_schedule("undecided_entry", origin_count=3, max_pin_seconds=2.0)
+def complete_entry_of_one_origin(world: World) -> None:
+    """One origin accepts an entry and is cut off until the others have dropped the upload."""
+    learner = world.training.learner
+    first, *others = [origin.machine for origin in world.cluster.origins]
+    attempt = start_publish_until(world, Proposer, "propose_entry")
+    with world.injector.partition(first, "both", others):
+        with world.injector.partition(learner.process.machine, "both", others):
+            kernel.resume(learner.process)
+            kernel.sleep(0.1)
+            with world.injector.reset_connections(learner.process.machine, share=1.0):
+                learner.close()
+        kernel.sleep(UPLOAD_EXPIRY_SECONDS)
+    attempt.result()
+    world.wait_until_admitted(2)
+
+
+@add_schedule("archive_limit", max_pin_seconds=1.0, archive_limit_bytes=5 * 72 * KIB)
+def publish_at_archive_limit(world: World) -> None:
+    """Chains of deltas start at versions that no request can pin any more."""
+    for is_dense in 5 * [True, False, False]:
+        world.publish_versions(is_dense=is_dense)
+        kernel.sleep(0.1)
+    if not world.invariants.counts["dropped_pack"]:
+        kernel.fail("liveness", "the archive dropped no pack at its limit")
+
+
+@add_schedule("outpaced_host", lease_seconds=1.0, model_bytes=600 * KIB)
+def outpace_slow_host(world: World) -> None:
+    """The origin frees each version long before the host could have received it."""
+    (agent,) = world.cluster.agents
+
+    def publish_until_activation() -> bool:
+        world.publish_versions()
+        kernel.sleep(0.25)
+        return world.invariants.counts["activation"] > 1
+
+    with world.injector.degrade_links("slow_link", agent.machine, bytes_per_second=300e3):
+        world.wait_until(publish_until_activation, "P4", "the host finishes a version", 10.0)

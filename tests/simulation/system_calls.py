@@ -1,0 +1,184 @@
+"""Connects this interpreter's clocks, randomness, threads and sockets to the simulated kernel.
+
+It cannot be undone, and must precede the import of weightcast. Files, file locks and SQLite stay
+real; the simulation adds their latency, and releases what a killed process held.
+"""
+
+import concurrent.futures
+import contextlib
+import fcntl
+import functools
+import importlib
+import os
+import queue
+import random
+import select
+import shutil
+import socket
+import sqlite3
+import sys
+import threading
+import time
+from collections.abc import Callable
+from types import SimpleNamespace
+from typing import Any
+
+from tests.simulation import network, threads
+from tests.simulation.kernel import kernel
+
+EPOCH_UNIX_SECONDS = 1_800_000_000.0
+DISK_BYTES = 1 << 34
+
+
+def install_system_calls() -> None:
+    assert "weightcast" not in sys.modules, "weightcast has already bound the real functions"
+    _replace_clocks()
+    _replace_randomness()
+    _replace_threads()
+    _replace_sockets()
+    _intercept_files()
+    _import_weightcast()
+
+
+def _replace_clocks() -> None:
+    def get_unix_seconds() -> float:
+        offset_seconds = kernel.process.machine.wall_offset_seconds if kernel.thread else 0.0
+        return EPOCH_UNIX_SECONDS + kernel.now_seconds + offset_seconds
+
+    time.monotonic = time.perf_counter = threading._time = queue.time = kernel.get_boot_seconds
+    time.clock_gettime = lambda clock_id: kernel.get_boot_seconds()
+    time.time = get_unix_seconds
+    time.thread_time = time.process_time = lambda: 0.0
+    time.sleep = kernel.sleep
+
+
+def _replace_randomness() -> None:
+    seed_generator = random.Random.seed
+
+    def seed_from_kernel(self: random.Random, seed: Any = None) -> None:
+        seed_generator(self, kernel.generator.getrandbits(64) if seed is None else seed)
+
+    random.Random.seed = seed_from_kernel
+    os.urandom = random._urandom = kernel.generator.randbytes
+
+
+def _replace_threads() -> None:
+    threading.Lock = threading._allocate_lock = threads.Lock
+    threading.RLock = threading._PyRLock
+    threading.Thread = threads.SimulatedThread
+    threading.current_thread = threads.get_current_thread
+    queue.SimpleQueue = queue._PySimpleQueue
+    concurrent.futures.ThreadPoolExecutor = threads.ThreadPool
+    sys.modules["uvloop"] = SimpleNamespace(
+        new_event_loop=threads.create_event_loop, run=threads.run_coroutine
+    )
+    os.sched_getaffinity = lambda process_id: {0, 1}
+    os.sched_getscheduler = lambda process_id: os.SCHED_BATCH
+    os.nice = os.setpriority = os.sched_setscheduler = lambda *arguments: 0
+
+
+def _replace_sockets() -> None:
+    socket.socket = network.Socket
+    socket.socketpair = network.create_socket_pair
+    socket.getaddrinfo = lambda host, port, *arguments, **options: [
+        (socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_TCP, "", (host, port))
+    ]
+    select.poll = network.Poller
+    os.sendfile = network.send_file
+
+
+def _wait_for_disk() -> None:
+    if kernel.thread is not None and kernel.process.is_preemptible:
+        kernel.enter_system_call()
+        kernel.sleep(kernel.generator.expovariate(1 / kernel.process.machine.disk_latency_seconds))
+
+
+class _Database(sqlite3.Connection):
+    """A process can die just before a transaction is durable, and just after."""
+
+    def __exit__(self, *exception_info: Any) -> Any:
+        _wait_for_disk()
+        result = super().__exit__(*exception_info)
+        _wait_for_disk()
+        return result
+
+
+def _intercept_files() -> None:
+    close_descriptor, connect_database = os.close, sqlite3.connect
+
+    def add_preemption(function: Callable[..., Any]) -> Callable[..., Any]:
+        def call_function(*arguments: Any, **options: Any) -> Any:
+            kernel.enter_system_call()
+            return function(*arguments, **options)
+
+        return call_function
+
+    def track_descriptor(function: Callable[..., int]) -> Callable[..., int]:
+        def open_descriptor(*arguments: Any, **options: Any) -> int:
+            descriptor = function(*arguments, **options)
+            if kernel.thread is not None:
+                release = functools.partial(close_if_same_file, descriptor, os.fstat(descriptor))
+                kernel.process.resources[descriptor] = release
+            return descriptor
+
+        return open_descriptor
+
+    def close_if_same_file(descriptor: int, status: os.stat_result) -> None:
+        with contextlib.suppress(OSError):  # A file object may have taken and closed it.
+            if os.path.samestat(status, os.fstat(descriptor)):
+                close_descriptor(descriptor)
+
+    def close_tracked_descriptor(descriptor: int) -> None:
+        if kernel.thread is not None:
+            kernel.process.resources.pop(descriptor, None)
+        close_descriptor(descriptor)
+
+    def connect_tracked_database(*arguments: Any, **options: Any) -> sqlite3.Connection:
+        database = connect_database(*arguments, factory=_Database, **options)
+        database.execute("PRAGMA synchronous = OFF")
+        kernel.process.resources[database] = database.close
+        return database
+
+    os.open = add_preemption(track_descriptor(os.open))
+    os.memfd_create = track_descriptor(os.memfd_create)
+    os.close = close_tracked_descriptor
+    for name in ("pread", "pwrite", "rename", "writev"):
+        setattr(os, name, add_preemption(getattr(os, name)))
+    fcntl.flock = add_preemption(fcntl.flock)
+    os.fsync = lambda descriptor: _wait_for_disk()
+    sqlite3.connect = connect_tracked_database
+    shutil.disk_usage = lambda path: shutil._ntuple_diskusage(DISK_BYTES, 0, DISK_BYTES)
+
+
+_hashes: dict[int, tuple[int, object]] = {}  # The reference keeps the address from being reused.
+
+
+def _get_repeatable_hash(instance: object) -> int:
+    return _hashes.setdefault(id(instance), (len(_hashes), instance))[0]
+
+
+class _Token:
+    __hash__ = _get_repeatable_hash
+
+
+def _import_weightcast() -> None:
+    from weightcast import runtime
+    from weightcast.format import available_memory
+
+    def get_boot_id() -> str:
+        return f"{kernel.process.machine.ip_address} {kernel.process.machine.boot_count}"
+
+    runtime.read_boot_id = get_boot_id
+    available_memory.read_available_memory_bytes = lambda: DISK_BYTES
+    importlib.import_module("tests.simulation.cluster")
+    from weightcast.api import resume_token
+
+    resume_token._hash_boot_id = resume_token._hash_boot_id.__wrapped__  # Cached per interpreter.
+    # An address as a hash would make the order of a set differ between runs.
+    for name, module in list(sys.modules.items()):
+        if name.startswith("weightcast."):
+            for value in list(vars(module).values()):
+                is_own_class = isinstance(value, type) and value.__module__ == name
+                if is_own_class and value.__hash__ is object.__hash__:
+                    value.__hash__ = _get_repeatable_hash
+            module.object = _Token

@@ -1,0 +1,79 @@
+"""A simulation needs its own interpreter, so these tests run `python -m tests.simulation`."""
+
+import os
+import subprocess
+import sys
+from collections import Counter
+
+import msgspec
+import pytest
+
+from tests.faults.publishers import REPOSITORY_ROOT
+from tests.simulation.defects import SIMULATED_DEFECTS, UNIT_TESTED_DEFECTS
+from tests.simulation.results import Result, Run
+
+COMMAND_TIMEOUT_SECONDS = 290
+SCHEDULES = sorted({defect.scenario for defect in SIMULATED_DEFECTS.values()})
+
+
+def run_python(*arguments: str, **variables: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        [sys.executable, *arguments],
+        cwd=REPOSITORY_ROOT,
+        env=os.environ | variables,
+        stdout=subprocess.PIPE,
+        text=True,
+        timeout=COMMAND_TIMEOUT_SECONDS,
+    )
+
+
+def run_simulations(*arguments: str, **variables: str) -> dict[Run, Result]:
+    command = "-m", "tests.simulation", "--json", "--core-count=2", *arguments
+    results = msgspec.json.Decoder(Result).decode_lines(run_python(*command, **variables).stdout)
+    return {result.run: result for result in results}
+
+
+def get_violations(results: dict[Run, Result]) -> dict[Run, dict[str, str]]:
+    return {run: result.violations for run, result in results.items() if result.violations}
+
+
+def test_random_faults_violate_nothing_and_the_seed_determines_the_trace():
+    first, second = (
+        run_simulations("short_campaign", "--seed=2", "--seed-count=2", PYTHONHASHSEED=hash_seed)
+        for hash_seed in ("1", "2")
+    )
+    assert get_violations(first) == {}
+    trace_hashes = {run: result.trace_hash for run, result in first.items()}
+    assert len(set(trace_hashes.values())) == 2
+    assert trace_hashes == {run: result.trace_hash for run, result in second.items()}
+    counts = sum((Counter(result.counts) for result in first.values()), Counter())
+    for name in ("fault", "version", "eviction", "session", "fetch", "gateway finished"):
+        assert counts[name] > 0, f"no run exercised {name=}"
+
+
+def test_forced_interleavings_violate_nothing():
+    results = run_simulations(*SCHEDULES)
+    assert len(results) == len(SCHEDULES)
+    assert get_violations(results) == {}
+
+
+def test_simulation_detects_each_injected_defect():
+    runs = {Run(item.scenario, 0, name): item for name, item in SIMULATED_DEFECTS.items()}
+    violations = get_violations(run_simulations(*(f"{run.scenario}:{run.defect}" for run in runs)))
+    missed = {
+        run.defect: violations.get(run)
+        for run, defect in runs.items()
+        if defect.violated_property not in violations.get(run, ())
+    }
+    assert missed == {}
+
+
+@pytest.mark.parametrize("name", UNIT_TESTED_DEFECTS)
+def test_unit_test_detects_injected_defect(name):
+    options = "-q", "-p", "tests.simulation.defects", "-p", "no:cacheprovider", "-p", "asyncio"
+    result = run_python(
+        *("-m", "pytest", *options, f"tests/{UNIT_TESTED_DEFECTS[name].test}"),
+        WEIGHTCAST_TEST_DEFECT=name,
+        PYTEST_DISABLE_PLUGIN_AUTOLOAD="1",
+    )
+    assert result.returncode == pytest.ExitCode.TESTS_FAILED, result.stdout
