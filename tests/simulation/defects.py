@@ -23,6 +23,7 @@ from weightcast.fleet.planner import RetentionPlanner, _PlanningRound
 from weightcast.gateway.worker_link import WorkerLink
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.content_service import ContentService
+from weightcast.origin.session_service import SessionService
 from weightcast.publisher.log_writer import LogWriter
 from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.local import LocalVersions
@@ -175,6 +176,14 @@ SIMULATED_DEFECTS = {
         "lost_holder",
         "P8",
         [Defect(Trajectory.create_generation_request, "pin.age_seconds if pin else 0.0", "0.0")],
+    ),
+    "origin_answers_for_sessions_before_it_has_caught_up": SimulatedDefect(
+        "deleted_session", "P6", [Defect(SessionService._check_caught_up, "== peer_count", ">= 1")]
+    ),
+    "origin_needs_every_peer_to_answer_for_sessions": SimulatedDefect(
+        "replaced_session_origin",
+        "P8",
+        [Defect(SessionService._check_caught_up, ">= required_count", "< 0")],
     ),
     # Lag.
     "worker_leaves_the_deadline_to_its_agent": SimulatedDefect(

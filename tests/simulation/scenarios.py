@@ -58,6 +58,11 @@ def start_publish_until(world: World, owner: type, method_name: str) -> Future[P
     return attempt
 
 
+def create_session(world: World) -> str:
+    operation = world.client.create_session(world.cluster.gateways[0].address)
+    return world.run_coroutine(operation).result().session_id
+
+
 def pin_two_versions(world: World, servers: list[Server], seconds: float) -> list[Completion]:
     """Start a request per server on each of the next two versions, and activate a third."""
     requests = []
@@ -151,14 +156,47 @@ def hand_off_in_both_directions(world: World) -> None:
 def lose_only_holder(world: World) -> None:
     """A session's version is reloaded five versions later, and the age of its pin continues."""
     (gateway,), cluster = world.cluster.gateways, world.cluster
-    session = world.run_coroutine(world.client.create_session(gateway.address)).result()
-    request = world.start_request(gateway, 5.5, session.session_id)
+    session_id = create_session(world)
+    request = world.start_request(gateway, 5.5, session_id)
     world.advance_fleet(5)
     kernel.sleep(1.0)
     with world.injector.kill(*cluster.agents, *cluster.workers, disk="empty"):
         pass
-    world.wait_for_outcome([world.start_request(gateway, 0.25, session.session_id)])
+    world.wait_for_outcome([world.start_request(gateway, 0.25, session_id)])
     world.wait_for_outcome([request], "pin_timeout")
+
+
+@add_schedule("deleted_session", origin_count=3, gateway_count=1)
+def restore_origin_that_stored_a_deletion(world: World) -> None:
+    """Two origins store the deletion. One gets its old disk back while the other is down."""
+    (gateway,), (first, second, third) = world.cluster.gateways, world.cluster.origins
+    session_id = create_session(world)
+    kernel.sleep(0.1)
+    world.injector.save_disk(second)
+    with world.injector.kill(third):
+        assert world.run_coroutine(
+            world.client.delete_session(gateway.address, session_id)
+        ).result()
+    with world.injector.kill(first):
+        with world.injector.kill(second, disk="old"):
+            pass
+        kernel.sleep(2.5)
+        world.start_request(gateway, 0.25, session_id)
+    kernel.sleep(1.5)
+    world.wait_for_outcome([world.start_request(gateway, 0.25, session_id)], "session_expired")
+
+
+@add_schedule("replaced_session_origin", origin_count=5, gateway_count=1)
+def replace_origin_while_another_is_down(world: World) -> None:
+    """The new origin catches up from three peers, and then completes a majority."""
+    (gateway,), (first, second, third, *_) = world.cluster.gateways, world.cluster.origins
+    session_id = create_session(world)
+    with world.injector.kill(first):
+        with world.injector.kill(second, disk="empty"):
+            pass
+        kernel.sleep(0.5)
+        with world.injector.kill(third):
+            world.wait_for_outcome([world.start_request(gateway, 0.25, session_id)])
 
 
 @add_schedule("two_learners")

@@ -19,6 +19,7 @@ from weightcast.fleet.messages import (
 from weightcast.fleet.session_file import SessionFile
 from weightcast.fleet.session_store import SessionStore
 from weightcast.log.entry import ClusterSettings
+from weightcast.log.rounds import get_majority_count
 from weightcast.runtime import get_boot_seconds, wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import PersistentConnection
@@ -48,7 +49,10 @@ class SessionService:
             self._store.merge_record(record, get_boot_seconds())
         self._unsaved_records: list[SessionRecord] = []
         self._is_save_due = asyncio.Event()
-        self._has_copied = asyncio.Event()
+        # With an old or empty disk, this origin may lack a write that it acknowledged.
+        self._has_caught_up = asyncio.Event()
+        self._copied_origins: dict[PersistentConnection, bool] = {}  # True if it had caught up.
+        self._check_caught_up()
         self._save_result = asyncio.Future[WeightcastError | None]()  # Of `_unsaved_records`.
         router.add(WriteSession, self._write_session)
         router.add(ReadSession, self._read_session)
@@ -68,13 +72,8 @@ class SessionService:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._save_forever())
-            origins = self._other_origins
-            cursors = await asyncio.gather(
-                *(self._copy_changes(o, ChangeCursor()) for o in origins)
-            )
-            self._has_copied.set()
-            for origin, cursor in zip(origins, cursors, strict=True):
-                tasks.create_task(self._copy_forever(origin, cursor))
+            for origin in self._other_origins:
+                tasks.create_task(self._copy_forever(origin))
 
     async def _write_session(self, _: Connection, message: WriteSession) -> SessionRecords:
         self._merge_records([message.record])
@@ -83,10 +82,9 @@ class SessionService:
         return SessionRecords([])
 
     async def _read_session(self, _: Connection, message: ReadSession) -> SessionRecords:
-        # With an old or empty disk, this origin may lack a deletion that it acknowledged.
-        has_copied = self._has_copied
+        has_caught_up = self._has_caught_up
         if not (
-            has_copied.is_set() or await wait_for_event(has_copied, 1.5 * COPY_TIMEOUT_SECONDS)
+            has_caught_up.is_set() or await wait_for_event(has_caught_up, COPY_TIMEOUT_SECONDS)
         ):
             raise NotReadyError("the origin is copying sessions from the other origins")
         self.expire_sessions()
@@ -124,24 +122,35 @@ class SessionService:
             except WeightcastError as error:
                 result.set_result(error)
 
-    async def _copy_forever(self, origin: PersistentConnection, cursor: ChangeCursor) -> None:
-        while True:
-            await asyncio.sleep(COPY_INTERVAL_SECONDS)
-            cursor = await self._copy_changes(origin, cursor)
+    def _check_caught_up(self) -> None:
+        """The log's recovery rule: enough peers to intersect every majority, or else all peers."""
+        peer_count = len(self._other_origins)
+        required_count = peer_count + 2 - get_majority_count(peer_count + 1)
+        copied_origins = self._copied_origins
+        if len(copied_origins) == peer_count or sum(copied_origins.values()) >= required_count:
+            self._has_caught_up.set()
 
-    async def _copy_changes(
-        self, origin: PersistentConnection, cursor: ChangeCursor
-    ) -> ChangeCursor:
-        """Merge the changes after `cursor`, as far as `origin` answers; return the new cursor."""
-        has_more = True
-        try:
-            while has_more:
+    async def _copy_forever(self, origin: PersistentConnection) -> None:
+        cursor = ChangeCursor()
+        caught_up_log_id = None  # Identifies a process of `origin` that has answered a read.
+        while True:
+            try:
                 changes = await origin.call(
                     ReadSessionChanges(cursor), SessionChanges, timeout_seconds=COPY_TIMEOUT_SECONDS
                 )
                 if new_records := self._merge_records(changes.records):
                     self._queue_save(new_records)
-                cursor, has_more = changes.cursor, changes.has_more
-        except WeightcastError as error:
-            logger.debug("cannot copy sessions: origin=%s error=%r", origin.address, str(error))
-        return cursor
+                cursor = changes.cursor
+                if changes.has_more:
+                    continue
+                if not (self._has_caught_up.is_set() or self._copied_origins.get(origin)):
+                    self._copied_origins[origin] = cursor.log_id == caught_up_log_id
+                    self._check_caught_up()
+                    await origin.call(
+                        ReadSession(""), SessionRecords, timeout_seconds=COPY_TIMEOUT_SECONDS
+                    )
+                    caught_up_log_id = cursor.log_id
+                    continue
+            except WeightcastError as error:
+                logger.debug("cannot copy sessions: origin=%s error=%r", origin.address, str(error))
+            await asyncio.sleep(COPY_INTERVAL_SECONDS)
