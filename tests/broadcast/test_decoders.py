@@ -38,7 +38,7 @@ async def test_large_version_is_rebuilt_by_processes_or_else_by_threads(killed_c
         download = swarm.start_download(agent, version, base)
         await wait_until_async(lambda: pool.count_ready_processes() == PROCESS_COUNT)
         if killed_count:
-            os.kill(pool._channels[1].pid, signal.SIGKILL)
+            os.kill(pool._processes[1].channels[0].pid, signal.SIGKILL)
         upload_chunks(source.start_upload(version), version, base)
         await assert_downloaded(version, download)
         source.serve(dense_version := swarm.create_version(3, size=8 * MIB))

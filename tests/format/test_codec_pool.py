@@ -1,6 +1,7 @@
 import contextlib
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -35,6 +36,10 @@ def versions():
     return [create_version_data({"w": content}, 4 * MIB) for content in contents]
 
 
+def get_pid(pool, process_index):
+    return pool._processes[process_index].channels[0].pid
+
+
 def get_process_state(pid):
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
@@ -54,8 +59,8 @@ def test_pool_without_processes_declines(versions):
 
 def test_encoding_agrees_with_the_thread_when_processes_die_or_hang(pool, versions):
     base, source, _ = versions
-    os.kill(pool._channels[0].pid, signal.SIGKILL)
-    pause_process(pool._channels[1].pid)
+    os.kill(get_pid(pool, 0), signal.SIGKILL)
+    pause_process(get_pid(pool, 1))
     for index in range(3):
         chunk = pool.encode_chunk(source, index, base)
         assert chunk == encode_chunk(source, index, base, compress=False)
@@ -79,9 +84,29 @@ def test_hashing_agrees_with_the_thread(pool, versions):
 
 def test_hung_process_cannot_write_after_its_timeout(pool, versions):
     base, source, target = versions
-    pause_process(pid := pool._channels[0].pid)
+    pause_process(pid := get_pid(pool, 0))
     payload = encode_chunk(source, 0, base, compress=False).payload
     assert pool.rebuild_chunk(payload, target, 0, base) is None
+    wait_until(lambda: get_process_state(pid) in (None, "Z"))
+    assert bytes(target.get_chunk(0)) == bytes(4 * MIB)
+
+
+def test_concurrent_requests_to_one_process_get_their_own_replies(pool, versions):
+    requests = versions * 20
+    with ThreadPoolExecutor(5) as executor:
+        digests = list(executor.map(lambda data: pool.hash_chunk(data, 0), requests))
+    assert digests == [hash_chunk(data.get_chunk(0)) for data in requests]
+
+
+def test_hung_process_fails_every_queued_request(pool, versions):
+    base, source, target = versions
+    pause_process(pid := get_pid(pool, 0))
+    payloads = [encode_chunk(source, 0, base, compress=False).payload] * 3
+    with ThreadPoolExecutor(3) as executor:
+        digests = list(
+            executor.map(lambda item: pool.rebuild_chunk(item, target, 0, base), payloads)
+        )
+    assert digests == [None] * 3
     wait_until(lambda: get_process_state(pid) in (None, "Z"))
     assert bytes(target.get_chunk(0)) == bytes(4 * MIB)
 
@@ -89,7 +114,7 @@ def test_hung_process_cannot_write_after_its_timeout(pool, versions):
 def test_closing_a_file_unmaps_it_in_the_processes(pool, versions):
     base, source, _ = versions
     pool.encode_chunk(source, 0, base)
-    maps_path = Path(f"/proc/{pool._channels[0].pid}/maps")
+    maps_path = Path(f"/proc/{get_pid(pool, 0)}/maps")
     assert maps_path.read_text().count("memfd:weightcast") == 2
     source.files[0].close()
     assert maps_path.read_text().count("memfd:weightcast") == 1

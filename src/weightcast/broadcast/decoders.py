@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 from weightcast.config import GIB, MIB
 from weightcast.format.codec_pool import CodecPool
+from weightcast.format.codec_process import SOCKETS_PER_PROCESS
 from weightcast.format.manifest import Manifest
 from weightcast.format.parallel import get_thread_count
 
@@ -22,10 +23,12 @@ decoder_processes = CodecPool(is_background=True)  # They end with this process.
 
 
 class _PartitionedExecutor(Executor):
-    """One thread per decoder process. The first argument of a task is its chunk index."""
+    """One thread per socket of a decoder process. A task's first argument is its chunk index."""
 
-    def __init__(self, thread_count: int) -> None:
-        self._executors = [ThreadPoolExecutor(1, "decoder") for _ in range(thread_count)]
+    def __init__(self, process_count: int) -> None:
+        self._executors = [
+            ThreadPoolExecutor(SOCKETS_PER_PROCESS, "decoder") for _ in range(process_count)
+        ]
 
     def submit(self, fn: Callable[..., ResultT], /, *args: Any, **kwargs: Any) -> Future[ResultT]:
         index: int = args[0]

@@ -8,16 +8,17 @@ The processes are only an optimization: without them, the calling thread does th
 import contextlib
 import logging
 import os
+import queue
 import select
 import signal
 import socket
 import struct
 import subprocess
 import sys
-import threading
+from collections.abc import Iterator
 
 from weightcast.format import codec_process
-from weightcast.format.codec_process import READY, REPLY, REQUEST, Operation
+from weightcast.format.codec_process import READY, REPLY, REQUEST, SOCKETS_PER_PROCESS, Operation
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.mapped_file import MappedFile
 from weightcast.format.version_data import VersionData
@@ -39,10 +40,9 @@ _Reply = tuple[bytes, memoryview]  # Digest and payload.
 
 
 class _Channel:
-    """The connection to one process. Hold `lock` to use it."""
+    """A connection to one process, for one thread at a time."""
 
     def __init__(self) -> None:
-        self.lock = threading.Lock()
         self.pid: int | None = None  # Set while the process is usable.
         self._socket, self.child_socket = socket.socketpair()
         for end in (self._socket, self.child_socket):
@@ -103,6 +103,24 @@ class _Channel:
         return buffer
 
 
+class _Process:
+    """Lends each of the process's channels to one caller at a time."""
+
+    def __init__(self) -> None:
+        self.channels = [_Channel() for _ in range(SOCKETS_PER_PROCESS)]
+        self._free_channels: queue.SimpleQueue[_Channel] = queue.SimpleQueue()
+        for channel in self.channels:
+            self._free_channels.put(channel)
+
+    @contextlib.contextmanager
+    def borrow_channel(self) -> Iterator[_Channel]:
+        channel = self._free_channels.get()  # Every use of a channel has a timeout.
+        try:
+            yield channel
+        finally:
+            self._free_channels.put(channel)
+
+
 class CodecPool:
     """Thread-safe. `target` and `base` must have the same files in every call.
 
@@ -112,18 +130,20 @@ class CodecPool:
     def __init__(self, *, is_background: bool = False) -> None:
         """With `is_background`, the processes do not preempt the thread that wakes them."""
         self._is_background = is_background
-        self._channels: list[_Channel] = []
+        self._processes: list[_Process] = []
         self._parent_process: subprocess.Popen[bytes] | None = None
 
     def start_processes(self, process_count: int) -> None:
         """Return at once; each process is used as soon as it is ready. Later calls do nothing."""
-        if self._channels or getattr(sys, "frozen", False):
+        if self._processes or getattr(sys, "frozen", False):
             return
         environment = {k: v for k, v in os.environ.items() if not k.startswith("WEIGHTCAST_")}
         environment |= {"PYTHONPATH": os.pathsep.join(sys.path), **_CHILD_ENVIRONMENT}
+        child_sockets = []
         try:
-            self._channels = [_Channel() for _ in range(process_count)]
-            descriptors = [channel.child_socket.fileno() for channel in self._channels]
+            self._processes = [_Process() for _ in range(process_count)]
+            child_sockets = [c.child_socket for item in self._processes for c in item.channels]
+            descriptors = [child_socket.fileno() for child_socket in child_sockets]
             self._parent_process = subprocess.Popen(
                 [sys.executable, "-P", "-m", codec_process.__name__, *map(str, descriptors)],
                 pass_fds=descriptors,  # A process exits when the other end of its socket closes.
@@ -141,11 +161,11 @@ class CodecPool:
                     os.setpriority(os.PRIO_PROCESS, self._parent_process.pid, BACKGROUND_NICENESS)
         except (OSError, TypeError) as error:  # An embedded interpreter has no sys.executable.
             logger.info("cannot start the codec processes: error=%r", error)
-        for channel in self._channels:
-            channel.child_socket.close()
+        for child_socket in child_sockets:
+            child_socket.close()
 
     def count_ready_processes(self) -> int:
-        return sum(channel.check_ready() for channel in self._channels)
+        return sum(all(c.check_ready() for c in item.channels) for item in self._processes)
 
     def encode_chunk(
         self, target: VersionData, index: int, base: VersionData
@@ -154,15 +174,8 @@ class CodecPool:
 
         Returns None if no process is available.
         """
-        channels = self._channels
-        for attempt in range(len(channels)):
-            channel = channels[(index + attempt) % len(channels)]
-            if not channel.lock.acquire(blocking=False):
-                continue
-            try:
-                reply = self._process_chunk(channel, Operation.ENCODE, [target, base], index)
-            finally:
-                channel.lock.release()
+        for attempt in range(len(self._processes)):
+            reply = self._process_chunk(index + attempt, Operation.ENCODE, [target, base], index)
             if reply is not None:
                 digest, payload = reply
                 target.set_chunk_digest(index, digest)
@@ -186,9 +199,12 @@ class CodecPool:
 
     def close(self) -> None:
         has_forked = self.count_ready_processes() > 0
-        for channel in self._channels:
-            with channel.lock:
-                channel.close()
+        for process in self._processes:
+            with contextlib.ExitStack() as stack:
+                for channel in [
+                    stack.enter_context(process.borrow_channel()) for _ in process.channels
+                ]:
+                    channel.close()
         if (parent_process := self._parent_process) is not None:
             if not has_forked:
                 parent_process.kill()
@@ -202,16 +218,14 @@ class CodecPool:
         index: int,
         payload: bytes | memoryview = b"",
     ) -> bytes | None:
-        if not self._channels:
+        if not self._processes:
             return None
-        channel = self._channels[index % len(self._channels)]
-        with channel.lock:
-            reply = self._process_chunk(channel, operation, versions, index, payload)
+        reply = self._process_chunk(index, operation, versions, index, payload)
         return None if reply is None else reply[0]
 
     def _process_chunk(
         self,
-        channel: _Channel,
+        process_index: int,
         operation: Operation,
         versions: list[VersionData],
         index: int,
@@ -221,10 +235,11 @@ class CodecPool:
         files = [version.files[file_index] for version in versions]
         for file in files:
             file.close_callbacks.add(self._unmap_file)
-        return channel.call(operation, files, (offset, length), payload)
+        with self._processes[process_index % len(self._processes)].borrow_channel() as channel:
+            return channel.call(operation, files, (offset, length), payload)
 
     def _unmap_file(self, file: MappedFile) -> None:
         """A mapping in another process would keep the memory of a closed file allocated."""
-        for channel in self._channels:
-            with channel.lock:
+        for process in self._processes:
+            with process.borrow_channel() as channel:
                 channel.call(Operation.UNMAP, [file])

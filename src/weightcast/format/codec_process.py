@@ -1,7 +1,7 @@
 """The program of the codec processes: they diff, rebuild and hash chunks in shared mappings.
 
-Its arguments are socket descriptors. It forks one process per socket after its imports, so that
-they share the memory of those.
+Its arguments are socket descriptors. It forks the processes after its imports, so that they share
+the memory of those.
 """
 
 import contextlib
@@ -26,6 +26,8 @@ class Operation(IntEnum):
     UNMAP = 4
 
 
+# A process finds its next request waiting on another socket, instead of idling for a round trip.
+SOCKETS_PER_PROCESS = 2
 READY = struct.Struct("<I")  # The process ID.
 # Operation, offset and length of a chunk, and length of the payload that follows. It carries the
 # descriptors of the chunk's file and, to encode or rebuild, of its base.
@@ -53,28 +55,38 @@ class _Server:
         # An inode number is not reused while a mapping keeps its file alive.
         self._mappings: dict[tuple[int, int], _Mapping] = {}
 
-    def serve_requests(self, connection: socket.socket) -> None:
-        connection.sendall(READY.pack(os.getpid()))
+    def serve_requests(self, descriptors: list[int]) -> None:
+        """Return when the other end of a socket closes."""
+        connections = {descriptor: socket.socket(fileno=descriptor) for descriptor in descriptors}
         poller = select.poll()
-        poller.register(connection, select.POLLIN)
+        for connection in connections.values():
+            connection.sendall(READY.pack(os.getpid()))
+            poller.register(connection, select.POLLIN)
         while True:
-            if not poller.poll(_IDLE_MILLISECONDS):
+            if not (events := poller.poll(_IDLE_MILLISECONDS)):
                 trim_heap()
-            request, descriptors, _, _ = socket.recv_fds(connection, REQUEST.size, 2)
-            if not request:
+                events = poller.poll()
+            if not all(self._serve_request(connections[descriptor]) for descriptor, _ in events):
                 return
-            operation, offset, length, payload_length = REQUEST.unpack(request)
-            payload = connection.recv(payload_length, socket.MSG_WAITALL) if payload_length else b""
-            if len(payload) < payload_length:
-                return
-            try:
-                digest, result = self._run(operation, descriptors, offset, length, payload)
-                reply = REPLY.pack(True, digest, len(result)) + result
-            except ChecksumMismatchError:
-                reply = REPLY.pack(False, b"", 0)
-            for descriptor in descriptors:
-                os.close(descriptor)
-            connection.sendall(reply)
+
+    def _serve_request(self, connection: socket.socket) -> bool:
+        """Return whether `connection` is still open."""
+        request, descriptors, _, _ = socket.recv_fds(connection, REQUEST.size, 2)
+        if not request:
+            return False
+        operation, offset, length, payload_length = REQUEST.unpack(request)
+        payload = connection.recv(payload_length, socket.MSG_WAITALL) if payload_length else b""
+        if len(payload) < payload_length:
+            return False
+        try:
+            digest, result = self._run(operation, descriptors, offset, length, payload)
+            reply = REPLY.pack(True, digest, len(result)) + result
+        except ChecksumMismatchError:
+            reply = REPLY.pack(False, b"", 0)
+        for descriptor in descriptors:
+            os.close(descriptor)
+        connection.sendall(reply)
+        return True
 
     def _run(
         self, operation: int, descriptors: list[int], offset: int, length: int, payload: bytes
@@ -104,17 +116,18 @@ def _identify_file(descriptor: int) -> tuple[int, int]:
 
 
 def run_processes(descriptors: list[int]) -> None:
-    """Serve each socket in a child process, until the other end of every socket has closed."""
-    process_count = len(descriptors)
+    """Serve each SOCKETS_PER_PROCESS sockets in a child process, and wait for all to exit."""
+    process_count = len(descriptors) // SOCKETS_PER_PROCESS
     while descriptors:
-        with socket.socket(fileno=descriptors.pop()) as connection:
-            if os.fork() == 0:
-                for descriptor in descriptors:
-                    os.close(descriptor)
-                try:
-                    _Server().serve_requests(connection)
-                finally:
-                    os._exit(0)  # After an error, the caller's own thread does the work.
+        own_descriptors = [descriptors.pop() for _ in range(SOCKETS_PER_PROCESS)]
+        is_child = os.fork() == 0
+        for descriptor in descriptors if is_child else own_descriptors:
+            os.close(descriptor)
+        if is_child:
+            try:
+                _Server().serve_requests(own_descriptors)
+            finally:
+                os._exit(0)  # After an error, the caller's own thread does the work.
     for _ in range(process_count):
         os.wait()
 
