@@ -13,15 +13,12 @@ import sys
 import time
 from concurrent.futures import Future
 from dataclasses import asdict, dataclass, replace
-from functools import partial
 from pathlib import Path
-from unittest.mock import patch
 
 from benchmarks.resource_usage import sample_resources, summarize_samples
 from tests.faults.harness import MIB, Harness, Scenario, start_harness
 from tests.faults.history import Completion, get_time
 from tests.faults.workload import LoadProfile
-from weightcast.cluster.local import ClusterSpec
 
 SAMPLE_COUNT = 300
 
@@ -76,6 +73,7 @@ def build_scenario(settings: SoakSettings) -> Scenario:
         model_bytes=settings.model_mib * MIB,
         lease_seconds=settings.lease_seconds,
         max_pin_seconds=settings.max_pin_seconds,
+        archive_limit_bytes=settings.archive_limit_mib * MIB,
         profile=LoadProfile(
             gateway_client_count=settings.client_count,
             worker_client_count=settings.client_count // 8,
@@ -123,14 +121,7 @@ def run_soak(settings: SoakSettings, output_directory: Path) -> list[str]:
     """Write `result.json`, and return the failures."""
     samples_path = output_directory / "samples.jsonl"
     interval_seconds = settings.version_count * settings.publish_interval_seconds / SAMPLE_COUNT
-    origin_arguments = [f"--archive-limit-bytes={settings.archive_limit_mib * MIB}"]
-    with (
-        patch(
-            "tests.faults.harness.ClusterSpec",
-            partial(ClusterSpec, origin_arguments=origin_arguments),
-        ),
-        start_harness(build_scenario(settings), output_directory) as harness,
-    ):
+    with start_harness(build_scenario(settings), output_directory) as harness:
         with sample_resources(harness, samples_path, interval_seconds):
             trajectories = publish_versions(harness, settings)
         for trajectory in trajectories:

@@ -28,6 +28,7 @@ def build_profile(options: argparse.Namespace) -> LoadProfile:
         max_token_count=options.max_tokens,
         step_interval_seconds=options.step_interval_seconds,
         probe_interval_seconds=options.probe_interval_seconds,
+        stream_fraction=options.stream_fraction,
     )
 
 
@@ -47,6 +48,7 @@ def record_history(options: argparse.Namespace) -> int:
         step_read_bytes=options.step_read_bytes,
         max_resident_versions=options.max_resident_versions,
         max_pin_seconds=options.max_pin_seconds,
+        archive_limit_bytes=int(options.archive_limit_mib * MIB) or None,
         seed=options.seed,
     )
     options.output_directory.mkdir(parents=True, exist_ok=True)
@@ -89,7 +91,14 @@ def run_campaign(options: argparse.Namespace) -> int:
         origin_count=options.origin_count,
         agent_count=options.agent_count,
         workers_per_agent=options.workers_per_agent,
+        python_client_count=options.python_client_count,
+        zone_count=options.zone_count,
+        has_tls=options.tls,
         model_bytes=int(options.model_mib * MIB),
+        max_pin_seconds=options.max_pin_seconds,
+        archive_limit_bytes=int(options.archive_limit_mib * MIB) or None,
+        step_read_bytes=options.step_read_bytes,
+        host_cores=sorted(os.sched_getaffinity(0))[: options.host_core_count],
         profile=build_profile(options),
         link_mbit=1000 if is_privileged else None,
         disk_bytes=(16 << 30) if is_privileged else None,
@@ -100,15 +109,18 @@ def run_campaign(options: argparse.Namespace) -> int:
         try:
             if options.only_host_failures:
                 campaign.run_host_failures(options.fault_count)
+            elif options.only_updates:
+                campaign.run_updates(options.version_count)
             else:
                 campaign.run(options.fault_count, options.output_count)
             harness.recorder.finish_recording()
         except TimeoutError as error:
             defects.append(str(error))
             harness.recorder.read_log()
-        exit_status = print_report(check_history(harness.history))
         defects += harness.find_process_defects()
-    print("\n".join(defects) or "no process exited, logged a traceback or exceeded its slots")
+    report = check_history(harness.history, is_throughput_checked=options.only_updates)
+    exit_status = print_report(report)
+    print("\n".join(defects) or "no process exited, logged a traceback or exceeded its space")
     return 1 if defects else exit_status
 
 
@@ -130,16 +142,22 @@ def parse_options() -> argparse.Namespace:
     for subparser in (record, campaign):
         add_numbers(subparser, seed=1, model_mib=4.0, client_count=48, min_tokens=4, max_tokens=300)
         add_numbers(subparser, step_interval_seconds=0.02, probe_interval_seconds=0.1)
+        add_numbers(subparser, step_read_bytes=65536, stream_fraction=0.85, archive_limit_mib=0.0)
     for flag in ("--origins", "--gateways", "--workers"):
         record.add_argument(flag, required=True, metavar="HOST:PORT,...")
     add_numbers(record, duration_seconds=120.0, steady_seconds=10.0, publish_interval_seconds=3.0)
-    add_numbers(record, step_read_bytes=65536, max_resident_versions=3, max_pin_seconds=900.0)
+    add_numbers(record, max_resident_versions=3, max_pin_seconds=900.0)
     check.add_argument("--fault-file", type=Path, help=read_fault_schedule.__doc__)
     check.add_argument("--check-throughput", action="store_true", help="fail below P7's 85%%")
-    campaign.add_argument(
+    schedules = campaign.add_mutually_exclusive_group()
+    schedules.add_argument(
         "--only-host-failures", action="store_true", help=Campaign.run_host_failures.__doc__
     )
-    add_numbers(campaign, fault_count=200, output_count=100_000)
+    schedules.add_argument("--only-updates", action="store_true", help=Campaign.run_updates.__doc__)
+    campaign.add_argument("--tls", action="store_true", help="use TLS on every connection")
+    add_numbers(campaign, fault_count=200, output_count=100_000, version_count=6)
+    add_numbers(campaign, python_client_count=1, zone_count=2, max_pin_seconds=120.0)
+    add_numbers(campaign, host_core_count=0)
     add_numbers(campaign, origin_count=3, agent_count=8, workers_per_agent=1)
     return parser.parse_args()
 

@@ -3,7 +3,7 @@
 import random
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import partial
 
 from tests.faults.harness import Harness
@@ -17,6 +17,7 @@ PUBLISH_INTERVAL_SECONDS = 0.7
 ROUNDS_PER_CONVERGENCE = 6
 BURST_VERSION_COUNT = 8
 HOST_FAILURE_SECONDS = 6.0  # Longer than a gateway takes to give up on a silent worker.
+STEADY_SECONDS = 4.0
 
 
 class Campaign:
@@ -28,6 +29,7 @@ class Campaign:
         self._injector = harness.injector
         self._has_privileges = has_privileges
         self._generator = random.Random(f"campaign-{harness.history.setup.seed}")
+        self._overlay_generator = random.Random(f"overlay-{harness.history.setup.seed}")
         self._unreliable_origin = self._cluster.origins[0]
 
     def run(self, fault_count: int, output_count: int = 0) -> None:
@@ -40,7 +42,10 @@ class Campaign:
             self._unreliable_origin = self._generator.choice(self._cluster.origins)
             harness.recorder.start_publishing(PUBLISH_INTERVAL_SECONDS)
             for _ in range(ROUNDS_PER_CONVERGENCE):
-                self._run_round()
+                with self._draw_overlay():
+                    self._run_round()
+            if self._cluster.spec.zone_count > 1:
+                self._run_zone_outage()
             harness.recorder.stop_publishing()
             harness.advance_fleet()
             print(f"injected {len(harness.history.get_records(Fault))} faults", flush=True)
@@ -57,6 +62,31 @@ class Campaign:
             faults += self._list_network_faults(agent.host)[:1]
             with faults[index % len(faults)]():
                 time.sleep(HOST_FAILURE_SECONDS)
+
+    def run_updates(self, version_count: int) -> None:
+        """Alternate steady state with dense and sparse updates, without faults, and enforce P7."""
+        recorder = self._harness.recorder
+        time.sleep(STEADY_SECONDS)
+        for index in range(version_count):
+            recorder.wait_until_served(recorder.publish_versions(1, is_dense=index % 2 == 0))
+            time.sleep(STEADY_SECONDS)
+
+    def _draw_overlay(self) -> AbstractContextManager[None]:
+        """Return a fault that lasts for a whole round, and conflicts with none of the round's."""
+        generator, zone_count = self._overlay_generator, self._cluster.spec.zone_count
+        draw = generator.random()
+        if draw < 0.15:
+            return self._injector.corrupt_deltas(self._harness.recorder.training.learner)
+        if draw < 0.3 and zone_count > 1 and self._has_privileges:
+            return self._injector.partition_zone(generator.randrange(zone_count))
+        return nullcontext()
+
+    def _run_zone_outage(self) -> None:
+        generator, injector = self._overlay_generator, self._injector
+        agents = self._cluster.get_zone_agents(generator.randrange(self._cluster.spec.zone_count))
+        processes = [process for agent in agents for process in injector.get_host_processes(agent)]
+        with injector.kill(*processes, disk=generator.choice(["intact", "empty", "old"])):
+            time.sleep(generator.uniform(0.1, 3.0))
 
     def _has_reached(self, fault_count: int, output_count: int) -> bool:
         history = self._harness.history

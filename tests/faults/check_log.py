@@ -12,6 +12,7 @@ from tests.faults.history import (
     LEARNER_HUNG,
     Completion,
     Entry,
+    Fetch,
     History,
     LogRead,
     Publish,
@@ -19,7 +20,10 @@ from tests.faults.history import (
     Session,
 )
 from tests.faults.reference import Content
+from tests.faults.timeline import FaultTimeline, overlaps
 
+MAX_VERSION_LAG = 3
+MAX_CLOCK_RATE_ERROR = 0.02
 # Any other error of `publish` promises that the attempt published nothing.
 UNKNOWN_OUTCOME_ERRORS = ("PublishOutcomeUnknownError", LEARNER_DIED, LEARNER_HUNG)
 
@@ -78,6 +82,17 @@ class ObservedLog:
         self.entries = {entry.version: entry for entry, _ in reversed(self.claims)}
         # Every one of these observations proves that the version was published by then.
         self.published = VersionObservations(observations)
+        # No version is published before the first attempt at it, or at a later one, has begun.
+        self.begun = VersionObservations(
+            (attempt.start, version, attempt)
+            for version, entry in self.entries.items()
+            for attempt in self.attempts.get(entry.request_id, ())
+        )
+
+    def find_protection_end(self, version: int, max_pin_seconds: float) -> float:
+        """Return the earliest time at which no request can pin `version` any more."""
+        last_admission_time = self.begun.find_first_time(version + MAX_VERSION_LAG + 1)
+        return last_admission_time + max_pin_seconds * (1 - MAX_CLOCK_RATE_ERROR)
 
     def get_content(self, version: int) -> Content | None:
         entry = self.entries.get(version)
@@ -93,6 +108,21 @@ def check_log(log: ObservedLog) -> Iterator[Violation]:
     for publish in log.publishes:
         if publish.error == LEARNER_HUNG:
             yield Violation("P2", "publish reported no outcome within its timeout", (publish,))
+
+
+def check_archive(
+    history: History, log: ObservedLog, timeline: FaultTimeline
+) -> Iterator[Violation]:
+    """With a majority of origins, `fetch` succeeds for each version that a request may pin."""
+    for fetch in history.get_records(Fetch):
+        if (
+            fetch.weights_sha256 is None
+            and log.published.find_first_time(fetch.version) <= fetch.start
+            and fetch.end < log.find_protection_end(fetch.version, history.setup.max_pin_seconds)
+            and not overlaps(timeline.quorum_outages, fetch.start, fetch.end)
+        ):
+            message = f"version {fetch.version} is unavailable while a request may pin it"
+            yield Violation("P2", message, (fetch,))
 
 
 def _check_agreement(log: ObservedLog) -> Iterator[Violation]:

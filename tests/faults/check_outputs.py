@@ -1,15 +1,17 @@
 """P1, P3, P5 and P6: checks of each request against the weights, the log and earlier requests."""
 
+import os
 from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from hashlib import sha256
 
-from tests.faults.check_log import ObservedLog, VersionObservations, Violation
+from tests.faults.check_log import MAX_VERSION_LAG, ObservedLog, VersionObservations, Violation
 from tests.faults.history import Completion, Fetch, History, Session, SessionDeletion
 from tests.faults.reference import WeightsBuilder, compute_tokens
 from tests.faults.timeline import FaultTimeline, overlaps
 
-MAX_VERSION_LAG = 3
 REFUSAL_CODES = {"not_ready", "version_lag_exceeded", "lease_expired", "overloaded"}
 ABORT_CODES = {
     "version_evicted",
@@ -21,6 +23,8 @@ ABORT_CODES = {
 }
 # Expiry is measured on other machines' clocks, from a moment inside the creating request.
 EXPIRY_MARGIN_SECONDS = 5.0
+# Hashing releases the GIL, but threads only gain if each step hashes this much per thread.
+STEP_BYTES_PER_THREAD = 65536
 
 
 def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
@@ -35,12 +39,15 @@ def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
         if fetch.weights_sha256 is not None:
             records_by_version[fetch.version].append(fetch)
     builder = WeightsBuilder(history.setup.model_bytes)
+    step_read_bytes = history.setup.step_read_bytes
+    thread_count = min(step_read_bytes // STEP_BYTES_PER_THREAD, len(os.sched_getaffinity(0)))
     for version, records in sorted(records_by_version.items()):
         content = log.get_content(version)
         if content is None:
             yield Violation("P2", f"{version=} was served but is not published", (records[0],))
             continue
         weights = memoryview(builder.build_elements(content)).cast("B")
+        outputs = []
         for record in records:
             if isinstance(record, Fetch):
                 if record.weights_sha256 != sha256(weights).hexdigest():
@@ -48,12 +55,15 @@ def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
             elif record.labels[0][1] != log.entries[version].digest:
                 yield Violation("P1", f"the digest is not that of {version=}", (record,))
             else:
-                yield from _check_tokens(weights, history.setup.step_read_bytes, record)
+                outputs.append(record)
+        with ThreadPoolExecutor(max(thread_count, 1)) as executor:
+            check_tokens = partial(_find_wrong_token, weights, step_read_bytes)
+            yield from filter(None, executor.map(check_tokens, outputs))
 
 
-def _check_tokens(
+def _find_wrong_token(
     weights: memoryview, step_read_bytes: int, completion: Completion
-) -> Iterator[Violation]:
+) -> Violation | None:
     actual = completion.resumed_token_ids + completion.token_ids
     expected = compute_tokens(
         weights, completion.prompt, completion.seed, len(actual), step_read_bytes
@@ -64,7 +74,8 @@ def _check_tokens(
             f"token {index=} is {actual[index]}, but version {completion.version} "
             f"gives {expected[index]}"
         )
-        yield Violation("P1", message, (completion,))
+        return Violation("P1", message, (completion,))
+    return None
 
 
 def observe_workers(history: History) -> dict[str, VersionObservations]:

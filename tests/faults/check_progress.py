@@ -4,10 +4,11 @@ import math
 from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import accumulate
-from statistics import median
+from statistics import median, quantiles
+from typing import NamedTuple
 
-from tests.faults.check_log import ObservedLog, VersionObservations, Violation
-from tests.faults.check_outputs import ABORT_CODES, EXPIRY_MARGIN_SECONDS, MAX_VERSION_LAG
+from tests.faults.check_log import MAX_VERSION_LAG, ObservedLog, VersionObservations, Violation
+from tests.faults.check_outputs import ABORT_CODES, EXPIRY_MARGIN_SECONDS
 from tests.faults.history import (
     Completion,
     History,
@@ -16,7 +17,7 @@ from tests.faults.history import (
     SessionDeletion,
     TokenCount,
 )
-from tests.faults.timeline import FaultTimeline, find_longest_gap, overlaps
+from tests.faults.timeline import FaultTimeline, Interval, find_longest_gap, overlaps
 
 ACTIVATION_LIMIT_SECONDS = 30.0
 MIN_THROUGHPUT_RATIO = 0.85
@@ -25,6 +26,14 @@ MIN_STEADY_WINDOW_COUNT = 10
 PLANNING_DELAY_SECONDS = 1.0  # The fleet learns of a released pin by heartbeat, not at once.
 
 Pin = tuple[range, float, float]  # The versions that it may be on, its start and its end.
+
+
+class Throughput(NamedTuple):
+    """Ratios are relative to `steady_tokens_per_second`, the median window without an update."""
+
+    steady_tokens_per_second: float
+    steady_p5_ratio: float  # The fifth percentile of those windows, which shows the noise.
+    update_ratios: dict[int, float]  # The worst window during each version's update.
 
 
 def check_activation(
@@ -71,14 +80,15 @@ def measure_activation_times(
     return spans
 
 
-def measure_throughput_ratio(
-    history: History, update_spans: list[tuple[float, float]], timeline: FaultTimeline
-) -> float | None:
-    """Return the worst fault-free window during an update over the median steady window."""
+def measure_throughput(
+    history: History, update_spans: dict[int, Interval], timeline: FaultTimeline
+) -> Throughput | None:
+    """Compare the fault-free windows during each update with those during none."""
     samples = history.get_records(TokenCount)
     ends = [sample.end for sample in samples]
     totals = [0, *accumulate(sample.count for sample in samples)]
-    steady_rates, update_rates = [], []
+    steady_rates: list[float] = []
+    update_rates: dict[int, float] = {}
     for first_index, sample in enumerate(samples):
         last_index = bisect_left(ends, sample.start + THROUGHPUT_WINDOW_SECONDS)
         if last_index == len(samples):
@@ -86,17 +96,28 @@ def measure_throughput_ratio(
         start, end = sample.start, ends[last_index]
         if not overlaps(timeline.all_intervals, start, end):
             rate = (totals[last_index + 1] - totals[first_index]) / (end - start)
-            (update_rates if overlaps(update_spans, start, end) else steady_rates).append(rate)
+            versions = [v for v, span in update_spans.items() if overlaps([span], start, end)]
+            for version in versions:
+                update_rates[version] = min(rate, update_rates.get(version, math.inf))
+            if not versions:
+                steady_rates.append(rate)
     if len(steady_rates) < MIN_STEADY_WINDOW_COUNT or not update_rates or not median(steady_rates):
         return None
-    return min(update_rates) / median(steady_rates)
+    steady_rate = median(steady_rates)
+    return Throughput(
+        steady_rate,
+        quantiles(steady_rates, n=20)[0] / steady_rate,
+        {version: rate / steady_rate for version, rate in update_rates.items()},
+    )
 
 
-def check_throughput(throughput_ratio: float | None) -> Iterator[Violation]:
-    if throughput_ratio is None:
+def check_throughput(throughput: Throughput | None) -> Iterator[Violation]:
+    if throughput is None:
         yield Violation("P7", "the history lacks fault-free windows with and without an update")
-    elif throughput_ratio < MIN_THROUGHPUT_RATIO:
-        yield Violation("P7", f"throughput fell to {throughput_ratio:.1%} of steady state")
+        return
+    for version, ratio in throughput.update_ratios.items():
+        if ratio < MIN_THROUGHPUT_RATIO:
+            yield Violation("P7", f"throughput fell to {ratio:.1%} of steady state at {version=}")
 
 
 def check_completion(
@@ -130,18 +151,13 @@ def check_completion(
 
 def _list_pins(history: History, log: ObservedLog) -> list[Pin]:
     """A pin whose version no client saw is on one that P5 permits and whose publish had begun."""
-    deletions = history.get_records(SessionDeletion)
-    deletion_ends = {d.session_id: d.end for d in deletions if d.is_acknowledged}
+    deletions = reversed(history.get_records(SessionDeletion))
+    deletion_ends = {d.session_id: d.end for d in deletions if d.is_acknowledged or d.was_expired}
     lifetime_seconds = history.setup.max_pin_seconds
-    begun_versions = VersionObservations(
-        (attempt.start, version, attempt)
-        for version, entry in log.entries.items()
-        for attempt in log.attempts.get(entry.request_id, ())
-    )
 
     def list_admissible_versions(start: float, end: float) -> range:
         first_version = max(log.published.find_highest_before(start)[0] - MAX_VERSION_LAG, 1)
-        return range(first_version, begun_versions.find_highest_before(end)[0] + 1)
+        return range(first_version, log.begun.find_highest_before(end)[0] + 1)
 
     pins = []
     for session in history.get_records(Session):

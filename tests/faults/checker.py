@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from tests.faults import check_outputs, check_progress
-from tests.faults.check_log import ObservedLog, Violation, check_log
+from tests.faults.check_log import ObservedLog, Violation, check_archive, check_log
 from tests.faults.history import Completion, Fault, Fetch, History, LogRead, Session
 from tests.faults.timeline import FaultTimeline, overlaps
 
@@ -49,10 +49,11 @@ def check_history(history: History, *, is_throughput_checked: bool = False) -> R
     log = ObservedLog(history)
     timeline = FaultTimeline(history)
     workers = check_outputs.observe_workers(history)
-    update_spans = list(check_progress.measure_activation_times(log, workers, timeline).values())
-    throughput_ratio = check_progress.measure_throughput_ratio(history, update_spans, timeline)
+    update_spans = check_progress.measure_activation_times(log, workers, timeline)
+    throughput = check_progress.measure_throughput(history, update_spans, timeline)
     violations = [
         *check_log(log),
+        *check_archive(history, log, timeline),
         *check_outputs.check_contents(history, log),
         *check_outputs.check_admission(history, log, workers),
         *check_outputs.check_endings(history, timeline),
@@ -61,13 +62,15 @@ def check_history(history: History, *, is_throughput_checked: bool = False) -> R
         *check_progress.check_completion(history, log, timeline),
     ]
     if is_throughput_checked:
-        violations += check_progress.check_throughput(throughput_ratio)
+        violations += check_progress.check_throughput(throughput)
     figures = _count_records(history, log) | {
-        "activation_seconds": summarize_values([end - start for start, end in update_spans]),
-        "worst_update_throughput_ratio": throughput_ratio,
+        "activation_seconds": summarize_values([b - a for a, b in update_spans.values()]),
+        "worst_update_throughput_ratio": throughput and min(throughput.update_ratios.values()),
         "gateway_latency_seconds": _measure_latency(history, timeline),
         "violation_counts": dict(Counter(violation.promise for violation in violations)),
     }
+    if is_throughput_checked and throughput is not None:
+        figures["throughput"] = throughput._asdict()
     return Report(violations, figures)
 
 
@@ -101,6 +104,7 @@ def _count_records(history: History, log: ObservedLog) -> dict[str, Any]:
         "publish_outcomes": dict(Counter(p.error or "published" for p in log.publishes)),
         "log_read_count": sum(r.entries is not None for r in history.get_records(LogRead)),
         "fetch_count": sum(f.weights_sha256 is not None for f in history.get_records(Fetch)),
+        "failed_fetch_count": sum(f.weights_sha256 is None for f in history.get_records(Fetch)),
     }
 
 

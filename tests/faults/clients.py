@@ -1,5 +1,6 @@
 """An HTTP client that records each exchange. It shares no code with weightcast."""
 
+import ssl
 from typing import Any
 
 import aiohttp
@@ -23,14 +24,22 @@ SESSION_HEADER = "X-Weightcast-Session"
 class RecordingClient:
     """Create it on the event loop that uses it."""
 
-    def __init__(self, history: History, api_key: str, step_interval_seconds: float) -> None:
+    def __init__(
+        self,
+        history: History,
+        api_key: str,
+        step_interval_seconds: float,
+        ca_file: str | None = None,
+    ) -> None:
         self.streamed_token_count = 0
         self._history = history
         self._step_interval_seconds = step_interval_seconds
+        self._scheme = "https" if ca_file else "http"
+        tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else True
         # No connection is reused: a transport error then always concerns the request's lifetime.
         self._http = aiohttp.ClientSession(
             headers={"Authorization": f"Bearer {api_key}"},
-            connector=aiohttp.TCPConnector(limit=0, force_close=True),
+            connector=aiohttp.TCPConnector(limit=0, force_close=True, ssl=tls_context),
             timeout=aiohttp.ClientTimeout(total=STALL_TIMEOUT_SECONDS),
             read_bufsize=1 << 20,
         )
@@ -65,7 +74,7 @@ class RecordingClient:
         completion.start = get_time()
         try:
             async with self._http.post(
-                f"http://{completion.address}/v1/completions",
+                f"{self._scheme}://{completion.address}/v1/completions",
                 json=body,
                 headers={SESSION_HEADER: completion.session_id} if completion.session_id else {},
                 timeout=timeout,
@@ -106,7 +115,7 @@ class RecordingClient:
     async def create_session(self, address: str) -> Session | None:
         start = get_time()
         try:
-            async with self._http.post(f"http://{address}/v1/sessions") as response:
+            async with self._http.post(f"{self._scheme}://{address}/v1/sessions") as response:
                 if not response.ok:
                     return None
                 body = await response.json()
@@ -128,9 +137,11 @@ class RecordingClient:
         deletion = SessionDeletion(
             session_id=session_id, is_acknowledged=False, start=get_time(), end=0.0
         )
+        url = f"{self._scheme}://{address}/v1/sessions/{session_id}"
         try:
-            async with self._http.delete(f"http://{address}/v1/sessions/{session_id}") as response:
+            async with self._http.delete(url) as response:
                 deletion.is_acknowledged = response.ok
+                deletion.was_expired = response.status == 410
         except (aiohttp.ClientError, OSError):
             deletion.is_acknowledged = False
         finally:

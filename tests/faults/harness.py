@@ -1,14 +1,16 @@
 """A local cluster under recorded load, with a fault injector."""
 
 import json
+import os
 import re
+import tempfile
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
-from http.client import HTTPConnection
+from http.client import HTTPConnection, HTTPSConnection
 from pathlib import Path
 
 from tests.faults.checker import Report, check_history
@@ -19,6 +21,7 @@ from tests.faults.recorder import Recorder, wait_until
 from tests.faults.workload import LoadProfile
 from weightcast.cluster.local import ClusterSpec
 from weightcast.cluster.process import ServerProcess
+from weightcast.config import TlsConfig
 
 MIB = 1 << 20
 HEADER_ALLOWANCE_BYTES = 64 * 1024
@@ -31,9 +34,17 @@ class Scenario:
     agent_count: int = 4
     workers_per_agent: int = 1
     gateway_count: int = 2
+    python_client_count: int = 0  # Processes that serve `weightcast.Client` as further gateways.
+    zone_count: int = 1
+    has_tls: bool = False
     model_bytes: int = 4 * MIB
     lease_seconds: float = 2.0
     max_pin_seconds: float = 120.0
+    archive_limit_bytes: int | None = None
+    step_read_bytes: int = 65536
+    host_cores: Sequence[
+        int
+    ] = ()  # If set, agents and workers run on these, and nothing else does.
     profile: LoadProfile = field(default_factory=LoadProfile)
     link_mbit: float | None = None  # If set, every host is a network namespace.
     disk_bytes: int | None = None  # If set, every data directory is a tmpfs of this size.
@@ -47,6 +58,7 @@ class Harness:
         self.history = recorder.history
         self.injector = injector
         self.peak_resident_bytes = 0
+        self.peak_archive_bytes = 0
 
     def get_other_workers(self, *processes: ServerProcess) -> list[str]:
         """Return the addresses of the workers that neither are, nor depend on, `processes`."""
@@ -79,10 +91,13 @@ class Harness:
         """Wait for the origins' /health, as an operator does before replacing the next one."""
 
         def is_healthy(origin: ServerProcess) -> bool:
-            with (
-                closing(HTTPConnection(origin.address, timeout=5)) as connection,
-                suppress(OSError),
-            ):
+            tls = self.cluster.spec.tls
+            connection = (
+                HTTPSConnection(origin.address, timeout=5, context=tls.client_context)
+                if tls
+                else HTTPConnection(origin.address, timeout=5)
+            )
+            with closing(connection), suppress(OSError):
                 connection.request("GET", "/health")
                 return connection.getresponse().status == 200
             return False
@@ -115,9 +130,9 @@ class Harness:
         future.result()
         return completion
 
-    def create_session(self, version: int) -> Session:
+    def create_session(self, version: int, gateway: ServerProcess | None = None) -> Session:
         """Return a session on `version`, which every worker must already serve."""
-        client, address = self.recorder.client, self.cluster.gateways[0].address
+        client, address = self.recorder.client, (gateway or self.cluster.gateways[0]).address
 
         def attempt_creation() -> Session | None:
             session = self.recorder.run_coroutine(client.create_session(address))
@@ -133,7 +148,7 @@ class Harness:
         return check_history(self.history)
 
     def find_process_defects(self) -> list[str]:
-        """Return what no client sees: exits, tracebacks and weights beyond the memory bound."""
+        """Return what no client sees: exits, tracebacks, and files beyond their limits."""
         defects = [
             f"{process.name} exited with status {process.exit_status}"
             for process in self.cluster.processes
@@ -149,6 +164,8 @@ class Harness:
         limit_bytes = setup.max_resident_versions * (setup.model_bytes + HEADER_ALLOWANCE_BYTES)
         if self.peak_resident_bytes > limit_bytes:
             defects.append(f"a host held {self.peak_resident_bytes} bytes, over {limit_bytes=}")
+        if self.peak_archive_bytes > (limit_bytes := setup.archive_limit_bytes or 0):
+            defects.append(f"an archive held {self.peak_archive_bytes} bytes, over {limit_bytes=}")
         return defects
 
     def assert_promises_kept(self) -> Report:
@@ -162,28 +179,34 @@ class Harness:
     def sample_memory(self, stop: threading.Event) -> None:
         while not stop.wait(0.1):
             for agent in list(self.cluster.agents):
-                # A scan is not atomic: it can count a file and the file that replaces it.
-                byte_count = min(_measure_weights_bytes(agent.data_directory) for _ in range(2))
+                byte_count = _measure_file_bytes(agent.data_directory, ".safetensors")
                 self.peak_resident_bytes = max(self.peak_resident_bytes, byte_count)
+            for origin in self.cluster.origins if self.history.setup.archive_limit_bytes else ():
+                byte_count = _measure_file_bytes(origin.data_directory / "archive", ".pack")
+                self.peak_archive_bytes = max(self.peak_archive_bytes, byte_count)
 
 
 StartScenario = Callable[..., Harness]
 
 
-def _measure_weights_bytes(directory: Path) -> int:
+def _measure_file_bytes(directory: Path, suffix: str) -> int:
+    """A scan is not atomic: it can count a file and the file that replaces it. So scan twice."""
+    return min(_scan_file_bytes(directory, suffix) for _ in range(2))
+
+
+def _scan_file_bytes(directory: Path, suffix: str) -> int:
     sizes = {}
     for path in list_files(directory):
         with suppress(FileNotFoundError):
             status = path.stat()
-            sizes[status.st_ino] = status.st_size if path.suffix == ".safetensors" else 0
+            sizes[status.st_ino] = status.st_size if path.suffix == suffix else 0
     return sum(sizes.values())
 
 
-@contextmanager
-def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harness]:
-    """On entry every worker serves version 1 under load. Logs and history stay in the directory."""
-    step_interval = str(scenario.profile.step_interval_seconds)
-    spec = ClusterSpec(
+def _build_spec(scenario: Scenario, log_directory: Path, tls_directory: Path) -> ClusterSpec:
+    tls = TlsConfig(str(tls_directory / "ca.pem"), str(tls_directory / "server.pem"))
+    limit_bytes = scenario.archive_limit_bytes
+    return ClusterSpec(
         origin_count=scenario.origin_count,
         agent_count=scenario.agent_count,
         workers_per_agent=scenario.workers_per_agent,
@@ -192,12 +215,31 @@ def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harnes
             f"--lease-seconds={scenario.lease_seconds}",
             f"--max-pin-seconds={scenario.max_pin_seconds}",
         ],
-        worker_arguments=["--step-interval-seconds", step_interval],
+        origin_arguments=[f"--archive-limit-bytes={limit_bytes}"] if limit_bytes else [],
+        worker_arguments=[
+            f"--step-interval-seconds={scenario.profile.step_interval_seconds}",
+            f"--step-read-bytes={scenario.step_read_bytes}",
+        ],
+        tls=tls if scenario.has_tls else None,
         link_mbit=scenario.link_mbit,
-        log_directory=output_directory,
+        zone_count=scenario.zone_count,
+        host_cores=scenario.host_cores,
+        log_directory=log_directory,
     )
+
+
+@contextmanager
+def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harness]:
+    """On entry every worker serves version 1 under load. Logs and history stay in the directory."""
     with ExitStack() as stack:
+        tls_directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="weightcast-tls-"))
+        spec = _build_spec(scenario, output_directory, Path(tls_directory))
         cluster = stack.enter_context(FaultCluster(spec, scenario.disk_bytes, scenario.defect))
+        for index in range(scenario.python_client_count):
+            cluster.add_python_client(f"client{index}")
+        if scenario.host_cores:  # The load's threads and the learners inherit this affinity.
+            stack.callback(os.sched_setaffinity, 0, cores := os.sched_getaffinity(0))
+            os.sched_setaffinity(0, cores - set(scenario.host_cores))
         setup = Setup(
             origins=[origin.address for origin in cluster.origins],
             gateways=[gateway.address for gateway in cluster.gateways],
@@ -207,7 +249,9 @@ def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harnes
                 for worker in cluster.get_agent_workers(agent)
             },
             model_bytes=scenario.model_bytes,
+            step_read_bytes=scenario.step_read_bytes,
             max_pin_seconds=scenario.max_pin_seconds,
+            archive_limit_bytes=scenario.archive_limit_bytes,
             seed=scenario.seed,
         )
         learner_host = cluster.network.add_host()

@@ -32,6 +32,7 @@ class Setup(msgspec.Struct, tag=True, kw_only=True):
     step_read_bytes: int = 65536
     max_resident_versions: int = 3
     max_pin_seconds: float = 900.0
+    archive_limit_bytes: int | None = None
     seed: int = 0
 
 
@@ -94,6 +95,7 @@ class SessionDeletion(msgspec.Struct, tag=True, kw_only=True):
     is_acknowledged: bool
     start: float
     end: float
+    was_expired: bool = False  # The answer was `session_expired`.
 
 
 class Publish(msgspec.Struct, tag=True, kw_only=True):

@@ -8,13 +8,13 @@ import shutil
 import signal
 import subprocess
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Literal
 
 from tests.faults.cluster import FaultCluster
 from tests.faults.history import Fault, History, get_time
-from tests.faults.publishers import Learner
+from tests.faults.publishers import Learner, is_stopped
 from tests.faults.recorder import wait_until
 from weightcast.cluster.network import NetworkHost
 from weightcast.cluster.process import ServerProcess
@@ -137,6 +137,27 @@ class Injector:
             yield
 
     @contextmanager
+    def partition_zone(self, zone_index: int) -> Iterator[None]:
+        """Cut a zone's hosts off from all others. They still reach each other."""
+        hosts = [agent.host for agent in self._cluster.get_zone_agents(zone_index)]
+        outside = [process for process in self._cluster.processes if process.host not in hosts]
+        inside = [process for process in self._cluster.processes if process.host in hosts]
+        addresses = self._format_peer_set(hosts[0], outside)
+        rules = {"input": f"ip saddr {addresses} drop", "output": f"ip daddr {addresses} drop"}
+        with self.record_fault("zone_partition", inside), ExitStack() as stack:
+            for host in hosts:
+                stack.enter_context(self._filter_packets(host, rules))
+            yield
+
+    @contextmanager
+    def corrupt_deltas(self, learner: Learner) -> Iterator[None]:
+        """Make `learner` send deltas that are damaged, or that belong to another base."""
+        with self.record_fault("corrupt_deltas"):
+            learner.corrupts_deltas = True
+            yield
+            learner.corrupts_deltas = False
+
+    @contextmanager
     def corrupt_packets(self, host: NetworkHost, percent: int = 10) -> Iterator[None]:
         """Overwrite a payload byte in packets that `host` sends to the cluster.
 
@@ -196,7 +217,7 @@ class Injector:
         process.pause()
         try:
             stat_paths = list(Path(f"/proc/{process.pid}/task").glob("*/stat"))
-            wait_until(lambda: all(map(_is_stopped, stat_paths)), f"{process.name} stopped")
+            wait_until(lambda: all(map(is_stopped, stat_paths)), f"{process.name} stopped")
             subprocess.run(["cp", "-a", process.data_directory, copy_directory], check=True)
         finally:
             process.resume()
@@ -252,10 +273,3 @@ def _run_nft(host: NetworkHost, script: str, *options: str) -> str:
 def _resize_disk(process: ServerProcess, size: int) -> bool:
     command = ["mount", "-o", f"remount,size={size}", process.data_directory]
     return subprocess.run(command, capture_output=True).returncode == 0
-
-
-def _is_stopped(stat_path: Path) -> bool:
-    try:
-        return stat_path.read_text().rpartition(")")[2].split()[0] in "TZX"
-    except (FileNotFoundError, ProcessLookupError):
-        return True

@@ -8,6 +8,8 @@ import json
 import os
 import signal
 import sys
+from contextlib import AbstractContextManager, ExitStack
+from unittest import mock
 
 import weightcast
 from tests.faults.reference import Content, WeightsBuilder
@@ -34,6 +36,43 @@ def install_crash_point(crash_step: int) -> None:
     Connection.call = call_with_crash_point
 
 
+def pause_before_commit() -> AbstractContextManager:
+    """SIGSTOP this process once the upload is durable, before any origin gets its log entry."""
+    from weightcast.log.client import LogClient
+
+    original_append = LogClient.append
+
+    async def append_after_pause(self, **options):
+        os.kill(os.getpid(), signal.SIGSTOP)
+        return await original_append(self, **options)
+
+    return mock.patch.object(LogClient, "append", append_after_pause)
+
+
+def corrupt_deltas() -> AbstractContextManager:
+    """Alternately flip a byte of a delta, and send the previous one, which has another base.
+
+    The payload's own digest is computed later, so only the rebuilt content reveals either.
+    """
+    from weightcast.broadcast.upload import Upload
+    from weightcast.format.encoding import Encoding
+
+    original_add_chunk = Upload.add_chunk
+    payloads: list[bytes] = []
+
+    def add_corrupt_chunk(self, index, chunk) -> None:
+        if chunk.encoding is Encoding.DELTA and chunk.payload:
+            payloads.append(bytes(chunk.payload))
+            payload = bytearray(payloads[-1] if len(payloads) % 2 else payloads[-2])
+            if len(payloads) % 2:
+                payload[index * 997 % len(payload)] ^= 0xFF
+            if len(payload) <= len(chunk.payload) * 2:  # A short chunk cannot carry a long payload.
+                chunk = chunk._replace(payload=bytes(payload))
+        original_add_chunk(self, index, chunk)
+
+    return mock.patch.object(Upload, "add_chunk", add_corrupt_chunk)
+
+
 def run_learner(model_bytes: int) -> None:
     builder = WeightsBuilder(model_bytes)
     with weightcast.Publisher() as publisher:
@@ -42,6 +81,11 @@ def run_learner(model_bytes: int) -> None:
             tensors = builder.build_tensors(Content(*request["content"]))
             if request["crash_step"] is not None:
                 install_crash_point(request["crash_step"])
+            patches = ExitStack()
+            if request["pauses_before_commit"]:
+                patches.enter_context(pause_before_commit())
+            if request["corrupts_deltas"]:
+                patches.enter_context(corrupt_deltas())
             print("started", flush=True)
             sys.stdin.readline()  # The recorder answers once it has noted the start time.
             try:
@@ -55,6 +99,7 @@ def run_learner(model_bytes: int) -> None:
                 reply = {"version": published.version, "digest": published.digest}
             except weightcast.WeightcastError as error:
                 reply = {"error": type(error).__name__, "detail": str(error)}
+            patches.close()
             print(json.dumps(reply), flush=True)
 
 

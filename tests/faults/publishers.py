@@ -18,6 +18,13 @@ PUBLISH_TIMEOUT_SECONDS = 60.0
 HANG_MARGIN_SECONDS = 60.0
 
 
+def is_stopped(stat_path: Path) -> bool:
+    try:
+        return stat_path.read_text().rpartition(")")[2].split()[0] in "TZX"
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
 class Learner:
     """One learner process, and so one publisher epoch. Use it from one thread at a time."""
 
@@ -30,6 +37,7 @@ class Learner:
         command_prefix: Sequence[str] = (),
     ) -> None:
         self.name = name
+        self.corrupts_deltas = False
         self._history = history
         model_bytes = str(history.setup.model_bytes)
         with log_path.open("ab") as log_file:
@@ -51,6 +59,7 @@ class Learner:
         metadata: Mapping[str, Any] | None = None,
         timeout_seconds: float = PUBLISH_TIMEOUT_SECONDS,
         crash_step: int | None = None,
+        pauses_before_commit: bool = False,
     ) -> Publish:
         request = {
             "request_id": request_id,
@@ -58,6 +67,8 @@ class Learner:
             "metadata": metadata or {},
             "timeout_seconds": timeout_seconds,
             "crash_step": crash_step,
+            "pauses_before_commit": pauses_before_commit,
+            "corrupts_deltas": self.corrupts_deltas,
         }
         has_hung = threading.Event()
 
@@ -82,6 +93,9 @@ class Learner:
         )
         self._history.add_record(publish)
         return publish
+
+    def is_paused(self) -> bool:
+        return is_stopped(Path(f"/proc/{self.process.pid}/stat"))
 
     def _exchange_line(self, line: str) -> str:
         with suppress(BrokenPipeError):

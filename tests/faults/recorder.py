@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from tests.faults.check_log import ObservedLog
 from tests.faults.clients import RecordingClient
 from tests.faults.history import Completion, Entry, Fetch, History, LogRead, Setup, get_time
 from tests.faults.publishers import Learner, TrainingRun
@@ -23,6 +24,7 @@ from tests.faults.workload import LoadProfile, Workload
 
 COMMAND_TIMEOUT_SECONDS = 120.0
 RECOVERY_TIMEOUT_SECONDS = 90.0
+FETCH_MARGIN_SECONDS = 2.0
 Result = TypeVar("Result")
 
 
@@ -70,7 +72,8 @@ class Recorder:
 
     async def _create_client(self, profile: LoadProfile) -> RecordingClient:
         api_key = self._environment["WEIGHTCAST_API_KEY"]
-        return RecordingClient(self.history, api_key, profile.step_interval_seconds)
+        ca_file = self._environment.get("WEIGHTCAST_TLS_CA_FILE")
+        return RecordingClient(self.history, api_key, profile.step_interval_seconds, ca_file)
 
     def submit_coroutine(self, coroutine: Coroutine[Any, Any, Result]) -> Future[Result]:
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
@@ -178,6 +181,15 @@ class Recorder:
             entries = self.read_log().entries
             if entries and generator.random() < 0.5:
                 self.fetch_version(generator.choice(entries[-8:]).version)
+            if entries and self.history.setup.archive_limit_bytes is not None:
+                self.fetch_version(self.find_oldest_protected_version())
+
+    def find_oldest_protected_version(self) -> int:
+        """Return the oldest version that the archive must keep for FETCH_MARGIN_SECONDS more."""
+        deadline = get_time() + FETCH_MARGIN_SECONDS
+        log = ObservedLog(self.history)
+        max_pin_seconds = self.history.setup.max_pin_seconds
+        return min(v for v in log.entries if log.find_protection_end(v, max_pin_seconds) > deadline)
 
     def finish_recording(self) -> None:
         """After the last repair: publish, wait for every worker, drain, and read the log."""

@@ -26,6 +26,7 @@ class LoadProfile:
     max_token_count: int = 150
     step_interval_seconds: float = 0.02  # What the workers were started with.
     probe_interval_seconds: float = 0.1  # One single-token request per worker; resolves P3-P5.
+    stream_fraction: float = 0.85  # Only streamed tokens count toward the throughput of P7.
 
 
 class Workload:
@@ -84,7 +85,7 @@ class Workload:
             prompt=f"prompt \N{GREEK SMALL LETTER PI} {int(generator.paretovariate(0.7))}",
             seed=generator.getrandbits(40),
             max_tokens=token_count or min(drawn_count, self._profile.max_token_count),
-            is_stream=generator.random() < 0.85,
+            is_stream=generator.random() < self._profile.stream_fraction,
             start=get_time(),
         )
 
