@@ -47,6 +47,7 @@ def record_history(options: argparse.Namespace) -> int:
         model_bytes=int(options.model_mib * MIB),
         step_read_bytes=options.step_read_bytes,
         max_resident_versions=options.max_resident_versions,
+        lease_seconds=options.lease_seconds,
         max_pin_seconds=options.max_pin_seconds,
         archive_limit_bytes=int(options.archive_limit_mib * MIB) or None,
         seed=options.seed,
@@ -146,7 +147,7 @@ def parse_options() -> argparse.Namespace:
     for flag in ("--origins", "--gateways", "--workers"):
         record.add_argument(flag, required=True, metavar="HOST:PORT,...")
     add_numbers(record, duration_seconds=120.0, steady_seconds=10.0, publish_interval_seconds=3.0)
-    add_numbers(record, max_resident_versions=3, max_pin_seconds=900.0)
+    add_numbers(record, max_resident_versions=3, lease_seconds=60.0, max_pin_seconds=900.0)
     check.add_argument("--fault-file", type=Path, help=read_fault_schedule.__doc__)
     check.add_argument("--check-throughput", action="store_true", help="fail below P7's 85%%")
     schedules = campaign.add_mutually_exclusive_group()

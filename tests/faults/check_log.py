@@ -12,7 +12,6 @@ from tests.faults.history import (
     LEARNER_HUNG,
     Completion,
     Entry,
-    Fetch,
     History,
     LogRead,
     Publish,
@@ -20,7 +19,6 @@ from tests.faults.history import (
     Session,
 )
 from tests.faults.reference import Content
-from tests.faults.timeline import FaultTimeline, overlaps
 
 MAX_VERSION_LAG = 3
 MAX_CLOCK_RATE_ERROR = 0.02
@@ -108,21 +106,6 @@ def check_log(log: ObservedLog) -> Iterator[Violation]:
     for publish in log.publishes:
         if publish.error == LEARNER_HUNG:
             yield Violation("P2", "publish reported no outcome within its timeout", (publish,))
-
-
-def check_archive(
-    history: History, log: ObservedLog, timeline: FaultTimeline
-) -> Iterator[Violation]:
-    """With a majority of origins, `fetch` succeeds for each version that a request may pin."""
-    for fetch in history.get_records(Fetch):
-        if (
-            fetch.weights_sha256 is None
-            and log.published.find_first_time(fetch.version) <= fetch.start
-            and fetch.end < log.find_protection_end(fetch.version, history.setup.max_pin_seconds)
-            and not overlaps(timeline.quorum_outages, fetch.start, fetch.end)
-        ):
-            message = f"version {fetch.version} is unavailable while a request may pin it"
-            yield Violation("P2", message, (fetch,))
 
 
 def _check_agreement(log: ObservedLog) -> Iterator[Violation]:

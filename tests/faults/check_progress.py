@@ -23,7 +23,10 @@ ACTIVATION_LIMIT_SECONDS = 30.0
 MIN_THROUGHPUT_RATIO = 0.85
 THROUGHPUT_WINDOW_SECONDS = 1.0
 MIN_STEADY_WINDOW_COUNT = 10
-PLANNING_DELAY_SECONDS = 1.0  # The fleet learns of a released pin by heartbeat, not at once.
+# An abort is decided before its client receives it, from heartbeats that are up to 0.5 s old, and
+# a gateway reuses that decision for 1 s. So a pin that ended shortly before it still counts.
+PLANNING_DELAY_SECONDS = 1.0
+SLOT_SHORTAGE_CODES = {"version_unavailable", "worker_lost"}
 
 Pin = tuple[range, float, float]  # The versions that it may be on, its start and its end.
 
@@ -142,10 +145,14 @@ def check_completion(
         impairments = timeline.quorum_outages + timeline.get_process_faults(completion.address)
         if overlaps(impairments, start, end):
             continue
-        version_count = _count_peak_versions(pins, end - PLANNING_DELAY_SECONDS, end)
+        if completion.error_code not in SLOT_SHORTAGE_CODES:
+            yield Violation("P8", "no lack of slots can cause this abort", (completion,))
+            continue
+        head_version = log.begun.find_highest_before(end)[0]
+        version_count = _count_peak_versions(pins, end - PLANNING_DELAY_SECONDS, end, head_version)
         slot_count = timeline.count_healthy_hosts(start, end) * (setup.max_resident_versions - 2)
         if max(version_count, 1) <= slot_count:
-            message = f"aborted although {version_count} pinned versions fit {slot_count} slots"
+            message = f"aborted although {version_count} pinned old versions fit {slot_count} slots"
             yield Violation("P8", message, (completion,))
 
 
@@ -175,15 +182,15 @@ def _list_pins(history: History, log: ObservedLog) -> list[Pin]:
     return pins
 
 
-def _count_peak_versions(pins: list[Pin], start: float, end: float) -> int:
-    """Return the most distinct versions that may have been pinned at one moment of [start, end]."""
+def _count_peak_versions(pins: list[Pin], start: float, end: float, head_version: int) -> int:
+    """Return the most versions besides `head_version` that may have been pinned at one moment."""
     pins = [pin for pin in pins if pin[1] <= end and start <= pin[2]]
     pins.sort(key=lambda pin: pin[0].stop)  # Then the greedy assignment below is a largest one.
     peak_count = 0
     for moment in {max(start, first) for _, first, _ in pins}:
         versions: set[int] = set()
         for candidates, first, last in pins:
-            if first <= moment <= last and (unused := set(candidates) - versions):
+            if first <= moment <= last and (unused := set(candidates) - versions - {head_version}):
                 versions.add(min(unused))
         peak_count = max(peak_count, len(versions))
     return peak_count

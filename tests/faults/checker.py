@@ -8,7 +8,8 @@ from typing import Any
 import msgspec
 
 from tests.faults import check_outputs, check_progress
-from tests.faults.check_log import ObservedLog, Violation, check_archive, check_log
+from tests.faults.check_availability import check_availability
+from tests.faults.check_log import ObservedLog, Violation, check_log
 from tests.faults.history import Completion, Fault, Fetch, History, LogRead, Session
 from tests.faults.timeline import FaultTimeline, overlaps
 
@@ -53,7 +54,7 @@ def check_history(history: History, *, is_throughput_checked: bool = False) -> R
     throughput = check_progress.measure_throughput(history, update_spans, timeline)
     violations = [
         *check_log(log),
-        *check_archive(history, log, timeline),
+        *check_availability(history, log, timeline),
         *check_outputs.check_contents(history, log),
         *check_outputs.check_admission(history, log, workers),
         *check_outputs.check_endings(history, timeline),

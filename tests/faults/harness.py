@@ -250,6 +250,7 @@ def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harnes
             },
             model_bytes=scenario.model_bytes,
             step_read_bytes=scenario.step_read_bytes,
+            lease_seconds=scenario.lease_seconds,
             max_pin_seconds=scenario.max_pin_seconds,
             archive_limit_bytes=scenario.archive_limit_bytes,
             seed=scenario.seed,

@@ -31,6 +31,7 @@ class Setup(msgspec.Struct, tag=True, kw_only=True):
     model_bytes: int
     step_read_bytes: int = 65536
     max_resident_versions: int = 3
+    lease_seconds: float = 60.0
     max_pin_seconds: float = 900.0
     archive_limit_bytes: int | None = None
     seed: int = 0

@@ -93,6 +93,10 @@ ABORT = create_output(6, 8, token_ids=TOKENS[:2], outcome="error", error_code="w
 DISCONNECT = create_output(6, 8, token_ids=TOKENS[:2], outcome="disconnected")
 LAGGING_WORKER = [create_publish(7), create_output(7, 8, WORKER), create_output(7, 40, WORKER)]
 FAILED_PUBLISH = create_publish(7, version=None, digest=None, error="OperationTimeoutError")
+TIMED_OUT_PUBLISH = replace(FAILED_PUBLISH, end=100)
+FAILED_FETCH = Fetch(version=2, start=8, end=9, weights_sha256=None)
+FAILED_READ = LogRead(start=8, end=9, entries=None)
+ORIGIN_OUTAGE = Fault(kind="kill", targets=["origin1", "origin2"], start=7.5)
 
 CORRECT_CASES = {
     "nothing added": [],
@@ -113,6 +117,10 @@ CORRECT_CASES = {
         replace(FAILED_PUBLISH, error="PublishOutcomeUnknownError"),
         create_read(7, 8),
     ],
+    "fetch without a majority": [FAILED_FETCH, ORIGIN_OUTAGE],
+    "fetch after the last pin": [replace(FAILED_FETCH, start=907, end=908)],
+    "publish and read without a majority": [TIMED_OUT_PUBLISH, FAILED_READ, ORIGIN_OUTAGE],
+    "publish waits for a lease": [replace(TIMED_OUT_PUBLISH, end=67)],
     "correct fetch": [
         Fetch(version=2, start=8, end=9, weights_sha256=sha256(build_weights(2)).hexdigest())
     ],
@@ -132,6 +140,11 @@ VIOLATING_CASES = {
     "P2 definite failure is published": [FAILED_PUBLISH, create_read(7, 8)],
     "P2 fenced publisher": [create_publish(7, publisher="second"), create_publish(8)],
     "P2 wrong fetch": [Fetch(version=2, start=8, end=9, weights_sha256="0")],
+    "P2 version is dropped while it may be pinned": [replace(FAILED_FETCH, start=880, end=881)],
+    "P2 one origin fault loses a version": [
+        FAILED_FETCH,
+        replace(ORIGIN_OUTAGE, targets=["origin1"]),
+    ],
     "P3 version decreases": [create_output(5, 8, WORKER)],
     "P4 healthy worker lags": LAGGING_WORKER,
     "P4 one origin fault is no excuse": [
@@ -148,6 +161,14 @@ VIOLATING_CASES = {
     "P6 session switches": [create_output(6, 8, session_id="session")],
     "P6 deleted session runs": [create_output(2, 10, session_id="session")],
     "P8 needless abort": [ABORT],
+    "P8 open session expires": [
+        replace(ABORT, error_code="session_expired", session_id="session", labels=[], token_ids=[]),
+        Fault(kind="kill", targets=["host1", "host2"], start=8),
+    ],
+    "availability of publish": [TIMED_OUT_PUBLISH],
+    "availability of the log": [FAILED_READ],
+    "availability of space": [replace(FAILED_PUBLISH, error="InsufficientSpaceError")],
+    "availability to the only publisher": [replace(FAILED_PUBLISH, error="PublisherFencedError")],
 }
 
 
@@ -163,12 +184,21 @@ def test_sparse_update_changes_one_percent_whatever_the_build_order():
     assert (later == builder.build_elements(Content(3, 2))).all()
 
 
-@pytest.mark.parametrize(("host_count", "expected"), [(3, set()), (4, {"P8"})])
+@pytest.mark.parametrize(("host_count", "expected"), [(2, set()), (3, {"P8"})])
 def test_unlabeled_aborts_pin_only_versions_within_the_lag(host_count: int, expected: set[str]):
     setup = replace(SETUP, worker_hosts={f"worker{i}:2": f"worker{i}" for i in range(host_count)})
     publishes = [create_publish(version) for version in range(1, HEAD_VERSION + 1)]
     aborts = 10 * [replace(ABORT, labels=[], token_ids=[], status=410, is_stream=False)]
     report = check_history(build_history(setup, [*publishes, *aborts]))
+    assert report.violated_promises == expected, report.format_violations()
+
+
+@pytest.mark.parametrize(("release_time", "expected"), [(7.3, set()), (7.1, {"P8"})])
+def test_released_pin_explains_an_abort_for_one_second(release_time: float, expected: set[str]):
+    """The session, this pin and the aborted request are on three old versions, with two slots."""
+    released = create_output(3, 6.9, end=release_time)
+    abort = create_output(4, 6.9, end=8.2, outcome="error", error_code="version_unavailable")
+    report = check_history(create_history(released, abort))
     assert report.violated_promises == expected, report.format_violations()
 
 
@@ -181,7 +211,7 @@ def test_correct_history_is_accepted(name: str):
 @pytest.mark.parametrize("name", VIOLATING_CASES)
 def test_violation_is_reported(name: str):
     report = check_history(create_history(*VIOLATING_CASES[name]))
-    assert report.violated_promises == {name[:2]}, report.format_violations()
+    assert report.violated_promises == {name.split()[0]}, report.format_violations()
 
 
 @pytest.mark.parametrize(("update_count", "expected"), [(86, set()), (84, {"P7"})])

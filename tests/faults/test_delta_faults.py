@@ -19,7 +19,7 @@ def test_corrupt_deltas_reach_no_worker_and_no_archive(start_scenario: StartScen
     with injector.corrupt_deltas(recorder.training.learner):
         for _ in range(2):
             recorder.wait_until_served(recorder.publish_versions(1, is_dense=False))
-    assert any("rejected chunk" in origin.read_log() for origin in cluster.origins)
+    assert any("rejected delta" in origin.read_log() for origin in cluster.origins)
     assert recorder.fetch_version(recorder.training.head_version).weights_sha256 is not None
     harness.assert_promises_kept()
 

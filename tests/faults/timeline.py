@@ -37,6 +37,7 @@ class FaultTimeline:
         self._faults = history.get_records(Fault)
         self._intervals: dict[str, list[Interval]] = {}
         self.all_intervals = [self._get_interval(fault) for fault in self._faults]
+        self.learner_faults = [self._get_interval(f) for f in self._faults if not f.targets]
         self.quorum_outages = self._find_quorum_outages(setup.origins)
 
     @staticmethod

@@ -1,0 +1,50 @@
+"""With a majority of origins, publishes, log reads and fetches succeed."""
+
+from collections.abc import Iterator
+
+from tests.faults.check_log import ObservedLog, Violation
+from tests.faults.history import LEARNER_DIED, LEARNER_HUNG, Fault, Fetch, History, LogRead, Publish
+from tests.faults.timeline import FaultTimeline, find_longest_gap, overlaps
+
+# A publish may wait for one lease, and then needs this long at most for the harness's models.
+MAX_PUBLISH_SECONDS = 15.0
+
+
+def check_availability(
+    history: History, log: ObservedLog, timeline: FaultTimeline
+) -> Iterator[Violation]:
+    for fetch in history.get_records(Fetch):
+        if (
+            fetch.weights_sha256 is None
+            and log.published.find_first_time(fetch.version) <= fetch.start
+            and fetch.end < log.find_protection_end(fetch.version, history.setup.max_pin_seconds)
+            and not overlaps(timeline.quorum_outages, fetch.start, fetch.end)
+        ):
+            message = f"version {fetch.version} is unavailable while a request may pin it"
+            yield Violation("P2", message, (fetch,))
+    for read in history.get_records(LogRead):
+        if read.entries is None and not overlaps(timeline.quorum_outages, read.start, read.end):
+            yield Violation("availability", "a log read failed with a majority of origins", (read,))
+    for publish in log.publishes:
+        if publish.error is not None and not _is_failure_justified(publish, history, log, timeline):
+            message = f"no fault explains a publish that failed with {publish.error}"
+            yield Violation("availability", message, (publish,))
+
+
+def _is_failure_justified(
+    publish: Publish, history: History, log: ObservedLog, timeline: FaultTimeline
+) -> bool:
+    if publish.error in (LEARNER_DIED, LEARNER_HUNG):  # `check_log` reports the second.
+        return True
+    if publish.error == "PublisherFencedError":
+        return any(
+            p.publisher != publish.publisher and p.start < publish.end for p in log.publishes
+        )
+    if publish.error == "InsufficientSpaceError":
+        return history.setup.archive_limit_bytes is not None or any(
+            fault.kind.startswith("full_disk") and fault.start < publish.end
+            for fault in history.get_records(Fault)
+        )
+    impairments = timeline.quorum_outages + timeline.learner_faults
+    unimpaired_seconds = find_longest_gap(impairments, publish.start, publish.end)
+    return unimpaired_seconds < history.setup.lease_seconds + MAX_PUBLISH_SECONDS
