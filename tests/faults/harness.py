@@ -37,6 +37,7 @@ class Scenario:
     python_client_count: int = 0  # Processes that serve `weightcast.Client` as further gateways.
     zone_count: int = 1
     has_tls: bool = False
+    uses_publish_async: bool = False
     model_bytes: int = 4 * MIB
     lease_seconds: float = 2.0
     max_pin_seconds: float = 120.0
@@ -253,6 +254,7 @@ def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harnes
             lease_seconds=scenario.lease_seconds,
             max_pin_seconds=scenario.max_pin_seconds,
             archive_limit_bytes=scenario.archive_limit_bytes,
+            uses_publish_async=scenario.uses_publish_async,
             seed=scenario.seed,
         )
         learner_host = cluster.network.add_host()

@@ -34,6 +34,7 @@ class Setup(msgspec.Struct, tag=True, kw_only=True):
     lease_seconds: float = 60.0
     max_pin_seconds: float = 900.0
     archive_limit_bytes: int | None = None
+    uses_publish_async: bool = False  # For every second publish of a learner.
     seed: int = 0
 
 

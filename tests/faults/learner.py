@@ -9,7 +9,10 @@ import os
 import signal
 import sys
 from contextlib import AbstractContextManager, ExitStack
+from functools import partial
 from unittest import mock
+
+import numpy as np
 
 import weightcast
 from tests.faults.reference import Content, WeightsBuilder
@@ -73,6 +76,23 @@ def corrupt_deltas() -> AbstractContextManager:
     return mock.patch.object(Upload, "add_chunk", add_corrupt_chunk)
 
 
+def publish_and_overwrite(
+    publisher: weightcast.Publisher, tensors: dict[str, np.ndarray], **options
+) -> weightcast.PublishedVersion:
+    """Change every element as soon as `publish_async` returns, as the next optimizer step would."""
+
+    def invert_tensors() -> None:
+        for tensor in tensors.values():
+            np.invert(tensor.view(np.uint16), out=tensor.view(np.uint16))
+
+    future = publisher.publish_async(tensors, **options)
+    invert_tensors()
+    try:
+        return future.result()
+    finally:
+        invert_tensors()  # The builder derives the next content from these tensors.
+
+
 def run_learner(model_bytes: int) -> None:
     builder = WeightsBuilder(model_bytes)
     with weightcast.Publisher() as publisher:
@@ -89,7 +109,8 @@ def run_learner(model_bytes: int) -> None:
             print("started", flush=True)
             sys.stdin.readline()  # The recorder answers once it has noted the start time.
             try:
-                published = publisher.publish(
+                publish = partial(publish_and_overwrite, publisher)
+                published = (publish if request["is_async"] else publisher.publish)(
                     tensors,
                     metadata={"request_id": request["request_id"], **request["metadata"]},
                     allow_schema_change=True,

@@ -1,5 +1,6 @@
 """Drives learner processes and records their publishes."""
 
+import itertools
 import json
 import random
 import subprocess
@@ -39,6 +40,7 @@ class Learner:
         self.name = name
         self.corrupts_deltas = False
         self._history = history
+        self._async_choices = itertools.cycle([False, history.setup.uses_publish_async])
         model_bytes = str(history.setup.model_bytes)
         with log_path.open("ab") as log_file:
             self.process = subprocess.Popen(
@@ -69,6 +71,7 @@ class Learner:
             "crash_step": crash_step,
             "pauses_before_commit": pauses_before_commit,
             "corrupts_deltas": self.corrupts_deltas,
+            "is_async": next(self._async_choices),
         }
         has_hung = threading.Event()
 

@@ -28,7 +28,12 @@ def test_tls_connections_recover_from_corruption_and_restarts(start_scenario: St
 
 def test_python_client_resumes_after_host_and_origin_faults(start_scenario: StartScenario):
     harness = start_scenario(
-        seed=72, agent_count=4, gateway_count=1, python_client_count=1, profile=SHORT_REQUESTS
+        seed=72,
+        agent_count=3,
+        uses_publish_async=True,
+        gateway_count=1,
+        python_client_count=1,
+        profile=SHORT_REQUESTS,
     )
     cluster, injector = harness.cluster, harness.injector
     client = cluster.gateways[1]
