@@ -80,14 +80,11 @@ def test_archive_at_its_limit_keeps_every_version_that_may_be_pinned(start_scena
         agent_count=3,
         model_bytes=MIB,
         archive_limit_bytes=8 * MIB,
-        max_pin_seconds=8,
+        max_pin_seconds=6,
         profile=SHORT_REQUESTS,
     )
     cluster, injector, recorder = harness.cluster, harness.injector, harness.recorder
-    wait_until(
-        lambda: recorder.training.attempt_publish(True).error == "InsufficientSpaceError",
-        "the archive was full",
-    )
+    recorder.publish_versions(6, is_dense=True)  # With version 1, these leave no space for another.
     recorder.start_publishing(0.2)
     with injector.kill(cluster.origins[0], *cluster.agents, disk="empty"):
         recorder.fetch_version(recorder.find_oldest_protected_version())
