@@ -4,6 +4,7 @@ import os
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 from hashlib import sha256
 
@@ -56,9 +57,9 @@ def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
                 yield Violation("P1", f"the digest is not that of {version=}", (record,))
             else:
                 outputs.append(record)
-        with ThreadPoolExecutor(max(thread_count, 1)) as executor:
-            check_tokens = partial(_find_wrong_token, weights, step_read_bytes)
-            yield from filter(None, executor.map(check_tokens, outputs))
+        find_violation = partial(_find_wrong_token, weights, step_read_bytes)
+        with ThreadPoolExecutor(thread_count) if thread_count > 1 else nullcontext() as executor:
+            yield from filter(None, (executor.map if executor else map)(find_violation, outputs))
 
 
 def _find_wrong_token(

@@ -131,6 +131,7 @@ class Cluster:
         self.history = History(
             Setup(
                 origins=list(self.config.origins),
+                archive_limit_bytes=shape.archive_limit_bytes,
                 gateways=[gateway.address for gateway in self.gateways],
                 worker_hosts={
                     worker.address: self.get_servers(worker.machine)[0].address
