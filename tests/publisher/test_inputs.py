@@ -11,24 +11,20 @@ import safetensors.torch
 import torch
 
 from weightcast import InvalidWeightsError, RawTensor, SchemaChangeError, WeightcastError
-from weightcast.format.file_pool import FilePool
 from weightcast.format.safetensors import read_schema
-from weightcast.publisher.input_files import InputFiles
-from weightcast.publisher.snapshot import Snapshot, open_source
+from weightcast.publisher.snapshot_factory import SnapshotFactory
 from weightcast.publisher.source import Source
-from weightcast.publisher.spool import Spool
 from weightcast.publisher.tensor_files import build_shard_files, collect_tensors, split_into_shards
 from weightcast.publisher.validation import check_model_layout, check_schema
 
 ONES = numpy.ones(4, numpy.float32)
 
 
-def take_snapshot(weights, extra_files=None, after_opening=lambda: None):
+def take_snapshot(weights, extra_files=None, after_opening=lambda: None, factory=None):
     """Return the content of each file of the version."""
-    with contextlib.closing(InputFiles()) as input_files, contextlib.closing(Spool(None)) as spool:
-        source = open_source(weights, extra_files, input_files, spool)
+    with contextlib.closing(SnapshotFactory(None)) as own_factory:
+        snapshot = (factory or own_factory).create_snapshot(weights, extra_files)
         after_opening()
-        snapshot = Snapshot(source, input_files, FilePool(max_free_versions=0))
         snapshot.copy_all()
     assert read_schema(snapshot.data) == snapshot.schema
     specs, files = snapshot.data.manifest.files, snapshot.data.files

@@ -21,7 +21,7 @@ from weightcast.publisher.publisher import PathLike, Publisher
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.shard_plan import Piece, TensorPlan, plan_ownership
 from weightcast.publisher.snapshot import Snapshot
-from weightcast.publisher.source import Segment, Source, SourceFile
+from weightcast.publisher.source import Segment, SkippedSegment, Source, SourceFile
 from weightcast.publisher.tensor_files import (
     build_shard_files,
     iterate_named_tensors,
@@ -69,10 +69,11 @@ class DistributedPublisher(Publisher):
         def copy_local_pieces() -> None:
             files = _build_files(plans, aliases, local_tensors, group.rank, group.size)
             files += extra_source_files or [
-                SourceFile(spec.name, [_RemoteSegment(spec.size)], is_local=False)
+                SourceFile(spec.name, [SkippedSegment(spec.size)], is_local=False)
                 for spec in inputs[0][1]
             ]
-            snapshots.append(self._allocate_snapshot(Source(files), input_files, request))
+            snapshots.append(self._snapshots.allocate_snapshot(Source(files), input_files))
+            request.scale_default_timeout(snapshots[0].data.manifest.total_size)
             snapshots[0].copy_all()
 
         try:
@@ -86,16 +87,6 @@ class DistributedPublisher(Publisher):
                 snapshot.release()
             raise
         return snapshots[0]
-
-
-class _RemoteSegment:
-    """Bytes that another rank holds. They are not copied, but sent later or never needed."""
-
-    def __init__(self, length: int) -> None:
-        self.length = length
-
-    def copy_to(self, start: int, destination: memoryview) -> None:
-        pass
 
 
 class _LocalTensors:
@@ -169,7 +160,7 @@ def _build_files(
     tensors_by_rank: list[list[FlatTensor]] = [[] for _ in range(rank_count)]
     for plan in plans:
         segments = [
-            local_tensors.segments[plan.name] if rank == own_rank else _RemoteSegment(length)
+            local_tensors.segments[plan.name] if rank == own_rank else SkippedSegment(length)
             for rank, length in plan.sources
         ]
         content = SourceFile(plan.name, segments)

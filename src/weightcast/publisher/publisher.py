@@ -10,16 +10,13 @@ from typing import Any, Self
 
 from weightcast.config import MIB, TlsConfig, load_config
 from weightcast.errors import ConfigurationError, WeightcastError
-from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import Manifest
 from weightcast.format.parallel import get_thread_count
-from weightcast.publisher.input_files import InputFiles
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.publisher.session import PublishSession
-from weightcast.publisher.snapshot import Snapshot, open_source
-from weightcast.publisher.source import Source
-from weightcast.publisher.spool import Spool
+from weightcast.publisher.snapshot import Snapshot
+from weightcast.publisher.snapshot_factory import SnapshotFactory
 from weightcast.publisher.switch_interval import shorten_switch_interval
 
 PathLike = str | os.PathLike[str]
@@ -58,14 +55,14 @@ class Publisher:
         if spool_directory is not None and not os.path.isdir(spool_directory):
             raise ConfigurationError(f"spool_directory={spool_directory} is not a directory")
         self._session = PublishSession(config, self._group)
-        self._spool = Spool(None if spool_directory is None else os.fspath(spool_directory))
-        self._memory_pool = FilePool()
-        self._spool_pool = FilePool(create_file=self._spool.create_mapped_file)
+        self._snapshots = SnapshotFactory(
+            None if spool_directory is None else os.fspath(spool_directory)
+        )
         self._publish_lock = threading.Lock()  # Held from the snapshot until the outcome.
         self._should_preallocate = preallocate
         self._preallocation: threading.Thread | None = None
         self._resources = contextlib.ExitStack()
-        for resource in (self._spool, self._spool_pool, self._memory_pool, self._session):
+        for resource in (self._snapshots, self._session):
             self._resources.callback(resource.close)
         # Frees an unclosed Publisher. The garbage collector may run on its own loop's thread.
         self._finalizer = weakref.finalize(self, _close_in_background, self._resources, os.getpid())
@@ -182,6 +179,7 @@ class Publisher:
         try:
             if self._is_closed:
                 raise ConfigurationError("this Publisher is closed")
+            self._wait_for_preallocation()
             return self._create_snapshot(weights, extra_files, request)
         except BaseException:
             self._publish_lock.release()
@@ -190,20 +188,9 @@ class Publisher:
     def _create_snapshot(
         self, weights: Weights, extra_files: PathLike | None, request: PublishRequest
     ) -> Snapshot:
-        with contextlib.ExitStack() as cleanup:
-            input_files = cleanup.enter_context(contextlib.closing(InputFiles()))
-            source = open_source(weights, extra_files, input_files, self._spool)
-            snapshot = self._allocate_snapshot(source, input_files, request)
-            cleanup.pop_all()
+        snapshot = self._snapshots.create_snapshot(weights, extra_files)
+        request.scale_default_timeout(snapshot.data.manifest.total_size)
         return snapshot
-
-    def _allocate_snapshot(
-        self, source: Source, input_files: InputFiles, request: PublishRequest
-    ) -> Snapshot:
-        request.scale_default_timeout(source.total_size)
-        self._wait_for_preallocation()
-        pool = self._spool_pool if source.is_spooled else self._memory_pool
-        return Snapshot(source, input_files, pool)
 
     def _finish_publish(self, snapshot: Snapshot, request: PublishRequest) -> PublishedVersion:
         try:
@@ -219,7 +206,7 @@ class Publisher:
 
     def _preallocate(self, manifest: Manifest) -> None:
         with contextlib.suppress(WeightcastError):  # The next publish retries, and reports it.
-            self._memory_pool.prepare(manifest)
+            self._snapshots.memory_pool.prepare(manifest)
         if manifest.total_size >= MIN_SIZE_FOR_ENCODER_PROCESSES:
             self._session.start_encoders()
 

@@ -4,18 +4,15 @@ Digests, deltas and uploads are all computed from this copy, never from the call
 files, so nothing that the caller does later can make bytes and digest disagree.
 """
 
-import os
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Sequence
 from functools import cached_property
-from pathlib import Path
-from typing import Any
 
 import msgspec
 
-from weightcast.errors import InvalidWeightsError
 from weightcast.format.digest import DIGEST_SIZE, hash_chunk
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import ChunkRange, FileSpec, Manifest
+from weightcast.format.mapped_file import MappedFile
 from weightcast.format.parallel import run_in_parallel
 from weightcast.format.safetensors import Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
@@ -23,36 +20,21 @@ from weightcast.publisher.input_files import MANY_FILES_COUNT, InputFiles
 from weightcast.publisher.planning import Base, plan_dense_upload
 from weightcast.publisher.source import Source
 from weightcast.publisher.source_copy import SourceCopy
-from weightcast.publisher.spool import Spool, unmap_pages
-from weightcast.publisher.tensor_files import build_shard_files, collect_tensors, split_into_shards
-from weightcast.publisher.validation import check_model_layout
+from weightcast.publisher.spool import unmap_pages
 from weightcast.runtime import raise_descriptor_limit
-
-
-def open_source(weights: Any, extra_files: Any, input_files: InputFiles, spool: Spool) -> Source:
-    """Validate the input. Only an iterator's tensors are read now, since it yields them once."""
-    is_path = isinstance(weights, str | os.PathLike)
-    is_spooled = not (is_path or isinstance(weights, Collection))
-    if is_path:
-        if weights == "":
-            raise InvalidWeightsError("the path of the weights is empty")
-        files = input_files.open_path(Path(weights))
-    else:
-        spool.rewind()
-        tensors, aliases = collect_tensors(weights, spool.store if is_spooled else None)
-        files = build_shard_files(split_into_shards(tensors), aliases)
-    if extra_files is not None:
-        files += input_files.open_path(Path(extra_files), skips_weights=True)
-    source = Source(files, is_spooled=is_spooled)
-    if is_path or extra_files is not None:
-        check_model_layout(source)
-    return source
 
 
 class Snapshot:
     """Files from `pool`, filled from `source` either chunk by chunk or all at once."""
 
-    def __init__(self, source: Source, input_files: InputFiles, pool: FilePool) -> None:
+    def __init__(
+        self,
+        source: Source,
+        input_files: InputFiles,
+        pool: FilePool,
+        files: Sequence[MappedFile] | None = None,
+    ) -> None:
+        """`files`, if given, were acquired from `pool` and already hold the skipped segments."""
         self.headers = source.headers
         self.is_spooled = source.is_spooled
         self._pool = pool
@@ -65,7 +47,9 @@ class Snapshot:
         # The files that other ranks upload take no memory here.
         local_specs = (FileSpec(file.name, file.length * file.is_local) for file in source.files)
         self.local_manifest = msgspec.structs.replace(manifest, files=tuple(local_specs))
-        local_data = pool.acquire(self.local_manifest)
+        local_data = (
+            VersionData(self.local_manifest, files) if files else pool.acquire(self.local_manifest)
+        )
         self.data = VersionData(manifest, local_data.files)
         self._copy = SourceCopy(source, input_files, local_data)
 

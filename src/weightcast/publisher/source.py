@@ -38,6 +38,9 @@ class MemorySegment(msgspec.Struct, gc=False):
         content = numpy.frombuffer(buffer, numpy.uint8)
         return cls(content, len(content))
 
+    def get_view(self) -> memoryview:
+        return self.content.data
+
     def copy_to(self, start: int, destination: memoryview) -> None:
         copy_bytes(destination, self.content.data[start : start + len(destination)])
 
@@ -63,6 +66,15 @@ class FileSegment(msgspec.Struct, gc=False):
             destination = destination[read_length:]
 
 
+class SkippedSegment(msgspec.Struct, gc=False):
+    """Bytes that are not copied: they reach the snapshot in another way, or are never needed."""
+
+    length: int
+
+    def copy_to(self, start: int, destination: memoryview) -> None:
+        pass
+
+
 def read_segment(segment: Segment, length: int) -> bytes:
     """Return the first `length` bytes, or all if there are fewer."""
     content = bytearray(min(length, segment.length))
@@ -84,7 +96,7 @@ class SourceFile:
         self.name = name
         self.header = header  # Set for a safetensors file.
         self.is_local = is_local  # False if another rank uploads it.
-        self._segments = segments
+        self.segments = segments
         self._offsets = [0, *accumulate(segment.length for segment in segments)]
         self.length = self._offsets[-1]
 
@@ -93,7 +105,7 @@ class SourceFile:
         segment_start = start - self._offsets[index]
         position = 0
         while position < len(destination):
-            segment = self._segments[index]
+            segment = self.segments[index]
             end = min(len(destination), position + segment.length - segment_start)
             segment.copy_to(segment_start, destination[position:end])
             position, segment_start, index = end, 0, index + 1

@@ -1,6 +1,5 @@
 """Unnamed temporary files that keep a generator's tensors out of the learner's memory."""
 
-import contextlib
 import mmap
 import os
 import tempfile
@@ -11,7 +10,9 @@ from weightcast.errors import InsufficientSpaceError
 from weightcast.format.manifest import ChunkRange
 from weightcast.format.mapped_file import MappedFile
 from weightcast.format.version_data import VersionData
-from weightcast.publisher.source import FileSegment, Segment
+from weightcast.publisher.source import FileSegment, MemorySegment, Segment
+from weightcast.publisher.tensors import FlatTensor
+from weightcast.publisher.torch_tensors import HostSegment
 
 _BLOCK_SIZE = 1 * MIB
 
@@ -28,24 +29,34 @@ class Spool:
         """Invalidate the stored segments."""
         self._length = 0
 
-    def store(self, segment: Segment) -> Segment:
+    def store(self, tensor: FlatTensor) -> Segment:
         offset = self._length
-        block = memoryview(bytearray(min(_BLOCK_SIZE, segment.length)))
-        with self._convert_errors(offset + segment.length):
-            if self._descriptor is None:
+        self._length += tensor.content.length
+        if self._descriptor is None:
+            try:
                 self._descriptor = self._open_file()
-            for start in range(0, segment.length, _BLOCK_SIZE):
-                unwritten = block[: segment.length - start]
-                segment.copy_to(start, unwritten)
+            except OSError as error:
+                raise self._create_space_error(self._length, error) from error
+        return self.write_segment(tensor.content, self._descriptor, offset)
+
+    def write_segment(self, segment: Segment, descriptor: int, offset: int) -> Segment:
+        """Copy `segment` into a file of the spool directory, without mapping its pages."""
+        position = offset
+        try:
+            for unwritten in _iterate_blocks(segment):
                 while unwritten:
-                    written_length = os.pwrite(self._descriptor, unwritten, self._length)
-                    self._length += written_length
+                    written_length = os.pwrite(descriptor, unwritten, position)
+                    position += written_length
                     unwritten = unwritten[written_length:]
-        return FileSegment("the spool file", self._descriptor, offset, segment.length)
+        except OSError as error:
+            raise self._create_space_error(offset + segment.length, error) from error
+        return FileSegment("the spool file", descriptor, offset, segment.length)
 
     def create_mapped_file(self, size: int) -> MappedFile:
-        with self._convert_errors(size):
+        try:
             return MappedFile(self._open_file(), size)
+        except OSError as error:
+            raise self._create_space_error(size, error) from error
 
     def close(self) -> None:
         if self._descriptor is not None:
@@ -56,15 +67,22 @@ class Spool:
         with tempfile.TemporaryFile(dir=self._directory, prefix="weightcast-") as file:
             return os.dup(file.fileno())
 
-    @contextlib.contextmanager
-    def _convert_errors(self, required_bytes: int) -> Iterator[None]:
-        try:
-            yield
-        except OSError as error:
-            raise InsufficientSpaceError(
-                f"cannot store {required_bytes=} of tensors in "
-                f"spool_directory={self._directory or tempfile.gettempdir()}: {error.strerror}"
-            ) from error
+    def _create_space_error(self, required_bytes: int, error: OSError) -> InsufficientSpaceError:
+        return InsufficientSpaceError(
+            f"cannot store {required_bytes=} of tensors in "
+            f"spool_directory={self._directory or tempfile.gettempdir()}: {error.strerror}"
+        )
+
+
+def _iterate_blocks(segment: Segment) -> Iterator[memoryview]:
+    if isinstance(segment, (MemorySegment, HostSegment)):
+        yield segment.get_view()
+        return
+    buffer = memoryview(bytearray(min(_BLOCK_SIZE, segment.length)))
+    for start in range(0, segment.length, _BLOCK_SIZE):
+        block = buffer[: segment.length - start]
+        segment.copy_to(start, block)
+        yield block
 
 
 def unmap_pages(data: VersionData, byte_range: ChunkRange | None = None) -> None:

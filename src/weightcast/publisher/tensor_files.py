@@ -56,7 +56,7 @@ def iterate_named_tensors(weights: Any) -> Iterator[tuple[Any, Any]]:
 
 
 def collect_tensors(
-    weights: Any, store: Callable[[Segment], Segment] | None = None
+    weights: Any, store: Callable[[FlatTensor], Segment] | None = None
 ) -> tuple[list[FlatTensor], dict[str, str]]:
     """Return the distinct tensors, and the stored name for each other name of a tied tensor.
 
@@ -74,7 +74,7 @@ def collect_tensors(
         ):
             aliases[name] = stored_name
         else:
-            tensor.content = store(tensor.content) if store else tensor.content
+            tensor.content = store(tensor) if store else tensor.content
             tensors[name] = tensor
     return list(tensors.values()), aliases
 

@@ -1,16 +1,23 @@
 """Access to the bytes of torch tensors. It never imports torch: a caller with tensors has."""
 
 import ctypes
+import operator
 import sys
 import weakref
-from collections.abc import MutableMapping
+from collections.abc import Callable, Iterable, MutableMapping, Sequence
 from typing import Any
 
 import msgspec
+import numpy
+from numpy.typing import NDArray
 
 from weightcast.errors import InvalidWeightsError
-from weightcast.format.codec import MIN_LENGTH_TO_RELEASE_GIL
+from weightcast.format.codec import copy_bytes
 from weightcast.publisher.source import MemorySegment, Segment
+
+# A slice of this view is the cheapest way from an address to a buffer. It allocates nothing.
+_ADDRESS_SPACE = memoryview((ctypes.c_char * sys.maxsize).from_address(0)).cast("B").toreadonly()
+_FREED_MESSAGE = "a tensor's storage was freed while it was being published"
 
 
 def is_torch_tensor(tensor: object) -> bool:
@@ -64,16 +71,57 @@ class HostSegment(msgspec.Struct, gc=False):
     def is_in_bounds(self) -> bool:
         return bool(self.storage.data_ptr() and self.offset + self.length <= self.storage.nbytes())
 
-    def copy_to(self, start: int, destination: memoryview) -> None:
-        length = len(destination)
-        assert 0 <= start <= start + length <= self.length, f"{start=} {length=} {self.length=}"
+    def get_view(self) -> memoryview:
+        """The result does not keep the storage alive."""
         if not self.is_in_bounds():
-            raise InvalidWeightsError("a tensor's storage was freed while it was being published")
-        address = self.storage.data_ptr() + self.offset + start
-        if length < MIN_LENGTH_TO_RELEASE_GIL:
-            destination[:] = ctypes.string_at(address, length)
-        else:
-            ctypes.memmove(ctypes.byref(ctypes.c_char.from_buffer(destination)), address, length)
+            raise InvalidWeightsError(_FREED_MESSAGE)
+        address = self.storage.data_ptr() + self.offset
+        return _ADDRESS_SPACE[address : address + self.length]
+
+    def copy_to(self, start: int, destination: memoryview) -> None:
+        copy_bytes(destination, self.get_view()[start : start + len(destination)])
+
+
+def open_host_tensors(
+    tensors: Sequence[Any], types: set[type], lengths: NDArray[numpy.int64], has_complex: bool
+) -> Callable[[slice], list[memoryview]] | None:
+    """Return a function that gives the first `lengths` bytes of a slice of `tensors`.
+
+    Returns None unless `describe_content` would use every tensor's storage as it is.
+    """
+    torch = sys.modules.get("torch")
+    if torch is None or not types <= {torch.Tensor, torch.nn.Parameter}:
+        return None
+    tensor_type, storage_type = torch.Tensor, torch.UntypedStorage
+    if (
+        not all(map(operator.attrgetter("is_cpu"), tensors))
+        or not all(map(tensor_type.is_contiguous, tensors))
+        or any(map(tensor_type.is_neg, tensors))
+        or (has_complex and any(map(tensor_type.is_conj, tensors)))
+    ):
+        return None
+    storages = list(map(tensor_type.untyped_storage, tensors))  # Raises for a sparse layout.
+    storage_addresses = list(map(storage_type.data_ptr, storages))
+    storage_starts = _collect_integers(storage_addresses)
+    storage_ends = storage_starts + _collect_integers(map(storage_type.nbytes, storages))
+    addresses = _collect_integers(map(tensor_type.data_ptr, tensors))
+    ends = addresses + lengths
+    is_in_bounds = (storage_starts > 0) & (storage_starts <= addresses) & (ends <= storage_ends)
+    if not (is_in_bounds | (lengths == 0)).all():
+        return None
+    start_list, end_list = addresses.tolist(), ends.tolist()
+
+    def get_views(indexes: slice) -> list[memoryview]:
+        if list(map(storage_type.data_ptr, storages[indexes])) != storage_addresses[indexes]:
+            raise InvalidWeightsError(_FREED_MESSAGE)
+        bounds = zip(start_list[indexes], end_list[indexes], strict=True)
+        return [_ADDRESS_SPACE[start:end] for start, end in bounds]
+
+    return get_views
+
+
+def _collect_integers(values: Iterable[int]) -> NDArray[numpy.int64]:
+    return numpy.fromiter(values, numpy.int64)
 
 
 class DeviceSegment(msgspec.Struct, gc=False):
@@ -115,3 +163,27 @@ class TiedTensorIndex:
             self._storages[key] = storage
             self._first_names[key] = name
         return self._first_names[key]
+
+
+def find_aliases(names: Sequence[str], values: Sequence[Any]) -> dict[str, str]:
+    """Return the stored name for each other name of a tied tensor among valid `values`."""
+    torch = sys.modules.get("torch")
+    types = set(map(type, values))
+    torch_types = {item for item in types if torch and issubclass(item, torch.Tensor)}
+    if torch is None or not torch_types:
+        return {}
+    if torch_types != types:
+        names = [name for name, item in zip(names, values, strict=True) if is_torch_tensor(item)]
+        values = list(filter(is_torch_tensor, values))
+    try:  # Only tensors that share their address can be tied.
+        addresses = _collect_integers(map(torch.Tensor.data_ptr, values))
+    except RuntimeError:  # A device may hide its addresses.
+        addresses = numpy.zeros(len(values), numpy.int64)
+    sorted_addresses = numpy.sort(addresses)
+    shared_addresses = sorted_addresses[1:][sorted_addresses[1:] == sorted_addresses[:-1]]
+    tied_tensors = TiedTensorIndex(may_keep_tensors=True)
+    stored_names = {
+        names[index]: tied_tensors.find_stored_name(names[index], values[index])
+        for index in numpy.isin(addresses, shared_addresses).nonzero()[0].tolist()
+    }
+    return {name: stored_name for name, stored_name in stored_names.items() if name != stored_name}

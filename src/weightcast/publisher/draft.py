@@ -1,0 +1,43 @@
+"""Writes an iterator's tensors straight to the offsets that they had in the previous version."""
+
+from collections.abc import Mapping
+
+from weightcast.format.safetensors import Header
+from weightcast.format.version_data import VersionData
+from weightcast.publisher.source import Segment, SkippedSegment, Source, SourceFile
+from weightcast.publisher.spool import Spool
+from weightcast.publisher.tensors import FlatTensor
+
+
+class Draft:
+    """Files with an earlier version's layout, which become the snapshot if it is unchanged."""
+
+    def __init__(self, data: VersionData, headers: Mapping[str, Header], spool: Spool) -> None:
+        self.data = data
+        self._headers = headers
+        self._spool = spool
+        self._files_and_specs = [
+            (file, {tensor.name: tensor for tensor in headers[spec.name].tensors})
+            for spec, file in zip(data.manifest.files, data.files, strict=True)
+            if spec.name in headers
+        ]
+
+    def store(self, tensor: FlatTensor) -> Segment:
+        """Copy the content to its previous offset, or to the spool if it has none."""
+        for file, specs in self._files_and_specs:
+            spec = specs.get(tensor.name)
+            if spec is not None and spec.dtype == tensor.dtype and spec.shape == tensor.shape:
+                return self._spool.write_segment(tensor.content, file.descriptor, spec.offset)
+        return self._spool.store(tensor)
+
+    def skip_stored_tensors(self, source: Source) -> Source | None:
+        """Return what remains to be copied into `data`, or None if the layout has changed."""
+        if source.file_specs != self.data.manifest.files or source.headers != self._headers:
+            return None
+        files = (file if file.header is None else _skip_tensors(file) for file in source.files)
+        return Source(files, is_spooled=True)
+
+
+def _skip_tensors(file: SourceFile) -> SourceFile:
+    prefix = file.segments[0]
+    return SourceFile(file.name, [prefix, SkippedSegment(file.length - prefix.length)], file.header)

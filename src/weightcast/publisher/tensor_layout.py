@@ -1,0 +1,161 @@
+"""Reuses the previous version's file layout for tensors with the same names, dtypes and shapes.
+
+Describing tensors one by one costs more than copying small ones. Here each attribute is compared
+for many tensors at once, without a Python frame or a new long-lived object per tensor. Nothing is
+assumed about a tensor from an earlier call. See journal/publisher.md.
+"""
+
+import operator
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any
+
+import msgspec
+import numpy
+
+from weightcast.config import KIB
+from weightcast.format.codec import copy_bytes
+from weightcast.publisher.source import Segment, SourceFile
+from weightcast.publisher.tensor_files import (
+    MAX_SHARD_SIZE,
+    build_shard_files,
+    collect_tensors,
+    iterate_named_tensors,
+    split_into_shards,
+)
+from weightcast.publisher.tensors import FlatTensor, flatten_tensor, get_safetensors_dtype
+from weightcast.publisher.torch_tensors import find_aliases, open_host_tensors
+
+# A batch's tensor objects stay in the L2 cache from one attribute to the next, and a tensor that
+# needs `flatten_tensor` slows only its own batch.
+MAX_BATCH_TENSOR_COUNT = 512
+MAX_JOINED_LENGTH = 256 * KIB  # The joined bytes are copied again, from the L2 cache.
+
+BufferGetter = Callable[[slice], Sequence[Any]]  # Returns the bytes of some tensors of a batch.
+
+_get_dtype = operator.attrgetter("dtype")
+_get_shape = operator.attrgetter("shape")
+_is_c_contiguous = operator.attrgetter("flags.c_contiguous")
+
+
+class _JoinedSegment(msgspec.Struct, gc=False):
+    """One tensor, or several small ones, that are contiguous in host memory."""
+
+    get_buffers: BufferGetter
+    indexes: slice
+    length: int
+
+    def copy_to(self, start: int, destination: memoryview) -> None:
+        buffers = self.get_buffers(self.indexes)
+        end = start + len(destination)
+        if len(buffers) == 1:
+            copy_bytes(destination, numpy.frombuffer(buffers[0], numpy.uint8).data[start:end])
+        else:  # Keeps the GIL: passing it among the copying threads takes longer than this copy.
+            destination[:] = memoryview(b"".join(buffers))[start:end]
+
+
+class _Batch:
+    """Consecutive tensors of one file."""
+
+    def __init__(self, tensors: Sequence[FlatTensor], input_indexes: Mapping[str, int]) -> None:
+        self._names = [tensor.name for tensor in tensors]
+        self._input_indexes = [input_indexes[name] for name in self._names]
+        self._dtypes = [tensor.dtype for tensor in tensors]
+        self._shapes = [tensor.shape for tensor in tensors]
+        self._matching_dtypes: list[Any] = [None] * len(tensors)  # numpy's or torch's objects.
+        lengths = [tensor.content.length for tensor in tensors]
+        self._lengths = numpy.array(lengths, numpy.int64)
+        self._groups = _group_small_tensors(lengths)
+
+    def open_segments(self, input_values: Sequence[Any]) -> list[Segment] | None:
+        """Return None if a dtype or a shape differs."""
+        values = [input_values[index] for index in self._input_indexes]
+        try:
+            get_buffers = self._open_buffers(values)
+        except (ValueError, TypeError, RuntimeError):  # `flatten_tensor` names the tensor.
+            get_buffers = None
+        if get_buffers is not None:
+            return [_JoinedSegment(get_buffers, *group) for group in self._groups]
+        tensors = list(map(flatten_tensor, self._names, values))
+        if [*map(_get_dtype, tensors), *map(_get_shape, tensors)] != self._dtypes + self._shapes:
+            return None
+        return [tensor.content for tensor in tensors]
+
+    def _open_buffers(self, values: list[Any]) -> BufferGetter | None:
+        """Return None unless every tensor matches, and has its published bytes in host memory."""
+        types = set(map(type, values))
+        get_buffers: BufferGetter | None
+        if types == {numpy.ndarray}:
+            get_buffers = values.__getitem__ if all(map(_is_c_contiguous, values)) else None
+        else:
+            get_buffers = open_host_tensors(values, types, self._lengths, "C64" in self._dtypes)
+        if get_buffers is None or not all(map(operator.eq, map(_get_shape, values), self._shapes)):
+            return None
+        if not all(map(operator.is_, map(_get_dtype, values), self._matching_dtypes)):
+            dtypes = list(map(_get_dtype, values))
+            is_big_endian = any(getattr(dtype, "byteorder", "") == ">" for dtype in set(dtypes))
+            if is_big_endian or list(map(get_safetensors_dtype, dtypes)) != self._dtypes:
+                return None
+            self._matching_dtypes = dtypes
+        return get_buffers
+
+
+def _group_small_tensors(lengths: Iterable[int]) -> list[tuple[slice, int]]:
+    """Return the indexes and the total length of each group."""
+    groups: list[tuple[slice, int]] = []
+    for index, length in enumerate(lengths):
+        if groups and groups[-1][1] + length <= MAX_JOINED_LENGTH:
+            indexes, group_length = groups[-1]
+            groups[-1] = slice(indexes.start, index + 1), group_length + length
+        else:
+            groups.append((slice(index, index + 1), length))
+    return groups
+
+
+class TensorLayoutCache:
+    """Holds no reference to any tensor."""
+
+    def __init__(self, max_shard_size: int = MAX_SHARD_SIZE) -> None:
+        self._max_shard_size = max_shard_size
+        self._names: list[str] | None = None  # In the order of the input.
+        self._aliases: dict[str, str] = {}
+        self._alias_indexes: list[int] = []
+        self._files: list[tuple[SourceFile, list[_Batch]]] = []  # Each file without its tensors.
+
+    def build_files(self, weights: Any) -> list[SourceFile]:
+        """Validate a mapping, or a collection of pairs. No content is read."""
+        if not isinstance(weights, Mapping):
+            weights = dict(iterate_named_tensors(weights))
+        names, values = list(weights), list(weights.values())
+        files = self._reuse_layout(names, values) if names == self._names else None
+        return files or self._create_layout(names, values)
+
+    def _reuse_layout(self, names: list[str], values: list[Any]) -> list[SourceFile] | None:
+        files = []
+        for prefix, batches in self._files:
+            segments = list(prefix.segments)
+            for batch in batches:
+                if (batch_segments := batch.open_segments(values)) is None:
+                    return None
+                segments += batch_segments
+            files.append(SourceFile(prefix.name, segments, prefix.header))
+        for index in self._alias_indexes:
+            flatten_tensor(names[index], values[index])  # Raises if it has become invalid.
+        return files if find_aliases(names, values) == self._aliases else None
+
+    def _create_layout(self, names: list[str], values: list[Any]) -> list[SourceFile]:
+        tensors, aliases = collect_tensors(zip(names, values, strict=True))
+        shards = split_into_shards(tensors, self._max_shard_size)
+        files = build_shard_files(shards, aliases)
+        input_indexes = {name: index for index, name in enumerate(names)}
+        layouts = []
+        for file, shard in zip(files, [*shards, []], strict=False):  # An index has no tensors.
+            batches = [
+                _Batch(shard[start : start + MAX_BATCH_TENSOR_COUNT], input_indexes)
+                for start in range(0, len(shard), MAX_BATCH_TENSOR_COUNT)
+            ]
+            layouts.append((SourceFile(file.name, file.segments[:1], file.header), batches))
+        alias_indexes = [input_indexes[name] for name in aliases]
+        self._names = None  # An interrupt must not leave half of each layout.
+        self._aliases, self._alias_indexes, self._files = aliases, alias_indexes, layouts
+        self._names = names
+        return files
