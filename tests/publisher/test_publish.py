@@ -20,7 +20,9 @@ from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast import Publisher
 from weightcast.format.parallel import run_in_parallel
 from weightcast.log.client import LogClient
+from weightcast.publisher import publisher as publisher_module
 from weightcast.publisher.link_meter import LinkMeter, LinkState
+from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.snapshot import Snapshot
 
 
@@ -250,54 +252,61 @@ def test_generator_of_512_mib_needs_a_few_buffers(cluster):
 
 
 @pytest.fixture
-def upload_during_copy(monkeypatch):
-    monkeypatch.setattr("weightcast.publisher.publisher._should_upload_during_copy", lambda _: True)
+def announcement(monkeypatch):
+    """Make a small publish announce itself during its copy, and return an event for that."""
+    is_announced = threading.Event()
+    begin_upload = OriginUpload.begin
+
+    def begin_and_signal(*arguments):
+        begin_upload(*arguments)
+        is_announced.set()
+
+    monkeypatch.setattr(publisher_module, "_should_announce_during_copy", lambda _: True)
+    monkeypatch.setattr(OriginUpload, "begin", begin_and_signal)
+    return is_announced
 
 
-def intercept_caller_copy(monkeypatch, callback):
-    """Call `callback` once the upload has started, before the caller has copied a block."""
+def delay_copy(monkeypatch, event, error_type=None):
+    """Keep the copy from starting until `event` is set, and then optionally fail it."""
 
-    def run_after_callback(*arguments):
-        callback()
+    def run_after_event(*arguments):
+        assert event.wait(30)
+        event.clear()
+        if error_type is not None:
+            raise error_type
         run_in_parallel(*arguments)
 
-    monkeypatch.setattr("weightcast.publisher.source_copy.run_in_parallel", run_after_callback)
+    monkeypatch.setattr("weightcast.publisher.source_copy.run_in_parallel", run_after_event)
 
 
-@pytest.mark.usefixtures("upload_during_copy")
-def test_async_publish_uploads_before_its_copy_has_finished(fetch_version, monkeypatch):
-    expected_words = generate_bf16_words(7_000_000)
-    words = expected_words.copy()
-    with Publisher() as publisher:
-        intercept_caller_copy(
-            monkeypatch, lambda: wait_until(lambda: publisher.uploaded_bytes > 1 << 20)
-        )
-        future = publisher.publish_async({"w": words})
-        words[:] = 0
-        assert_equal_weights(fetch_version(future.result().version), {"w": expected_words})
-
-
-@pytest.mark.usefixtures("upload_during_copy")
-@pytest.mark.parametrize("error_type", [KeyboardInterrupt, weightcast.InvalidWeightsError])
-def test_copy_that_fails_during_the_upload_publishes_nothing(
-    fetch_version, monkeypatch, error_type
+def test_async_publish_announces_before_its_copy_has_finished(
+    fetch_version, monkeypatch, announcement
 ):
-    words = generate_bf16_words(1_000_000)
+    steps = [generate_bf16_words(5_000_000)]
+    steps.append(perturb_words(steps[0], 0.01, 1))
+    words = steps[0].copy()
+    delay_copy(monkeypatch, announcement)
+    with Publisher() as publisher:
+        for expected_words in steps:
+            words[:] = expected_words
+            future = publisher.publish_async({"w": words})
+            words[:] = 0
+            assert_equal_weights(fetch_version(future.result().version), {"w": expected_words})
 
-    def fail_after_upload():
-        wait_until(lambda: publisher.uploaded_bytes >= words.nbytes // 2)
-        raise error_type
 
+@pytest.mark.parametrize("error_type", [KeyboardInterrupt, weightcast.InvalidWeightsError])
+def test_copy_that_fails_after_the_announcement_publishes_nothing(
+    fetch_version, monkeypatch, announcement, error_type
+):
     with Publisher() as publisher:
         with monkeypatch.context() as patch, pytest.raises(error_type):
-            intercept_caller_copy(patch, fail_after_upload)
-            publisher.publish_async({"w": words})
-        words += 1
-        assert publisher.publish_async({"w": words}).result().version == 1
-    assert_equal_weights(fetch_version(1), {"w": words})
+            delay_copy(patch, announcement, error_type)
+            publisher.publish_async(make_weights(1))
+        assert publisher.publish_async(make_weights(2)).result().version == 1
+    assert_equal_weights(fetch_version(1), make_weights(2))
 
 
-@pytest.mark.usefixtures("upload_during_copy")
+@pytest.mark.usefixtures("announcement")
 def test_upload_that_fails_during_the_copy_reports_through_the_future(cluster, monkeypatch):
     is_refused = threading.Event()
     release_snapshot = Snapshot.release
@@ -309,7 +318,7 @@ def test_upload_that_fails_during_the_copy_reports_through_the_future(cluster, m
     with Publisher() as publisher:
         publisher.publish(make_weights(1))
         monkeypatch.setattr(Snapshot, "release", signal_and_release)
-        intercept_caller_copy(monkeypatch, lambda: wait_until(is_refused.is_set))
+        delay_copy(monkeypatch, is_refused)
         future = publisher.publish_async({"other": numpy.ones(3)})
         assert isinstance(future.exception(), weightcast.SchemaChangeError)
         assert publisher.publish(make_weights(2)).version == 2

@@ -23,8 +23,8 @@ PathLike = str | os.PathLike[str]
 Weights = PathLike | Mapping[str, Any] | Iterable[tuple[str, Any]]
 
 MIN_SIZE_FOR_ENCODER_PROCESSES = 64 * MIB
-# Starting the upload holds the GIL for about 2 ms, which is the whole copy of a small model.
-MIN_SIZE_TO_UPLOAD_DURING_COPY = 64 * MIB
+# Announcing an upload holds the GIL for about as long as the copy of a small model takes.
+MIN_SIZE_TO_ANNOUNCE_DURING_COPY = 64 * MIB
 
 
 class Publisher:
@@ -138,7 +138,7 @@ class Publisher:
 
         try:
             thread = threading.Thread(target=finish_publish, name="weightcast-publish")
-            if _should_upload_during_copy(snapshot):
+            if _should_announce_during_copy(snapshot):
                 snapshot.copy_all(on_start=thread.start)
             else:
                 snapshot.copy_all()
@@ -215,8 +215,8 @@ class Publisher:
             self._preallocation.join()
 
 
-def _should_upload_during_copy(snapshot: Snapshot) -> bool:
-    is_large = snapshot.local_manifest.total_size >= MIN_SIZE_TO_UPLOAD_DURING_COPY
+def _should_announce_during_copy(snapshot: Snapshot) -> bool:
+    is_large = snapshot.local_manifest.total_size >= MIN_SIZE_TO_ANNOUNCE_DURING_COPY
     return is_large and get_thread_count() > 1
 
 

@@ -82,12 +82,17 @@ class Snapshot:
     def copy_all(self, on_start: Callable[[], None] = lambda: None) -> None:
         """Copy everything now, after which the caller may change its tensors and files.
 
-        `on_start` may hand the snapshot to another thread, which then uploads it during the copy.
+        `on_start` may hand the snapshot to another thread, which must call `wait_for_copy` before
+        it uses a chunk.
         """
         self._copy.copy_all(on_start)
 
+    def wait_for_copy(self) -> None:
+        """Wait for another thread's `copy_all`, if there is one, and raise if it failed."""
+        self._copy.wait_for_copy()
+
     def copy_chunk(self, index: int) -> None:
-        """Does nothing if the chunk is already copied."""
+        """Does nothing after `copy_all`."""
         self._copy.copy_range(self.data.layout.locate_chunk(index))
 
     def hash_chunk(self, index: int) -> None:

@@ -1,4 +1,4 @@
-"""The copy of a source into a snapshot's files, which the caller and the upload share."""
+"""The copy of a source into a snapshot's files, and what another thread may do meanwhile."""
 
 import threading
 from collections.abc import Callable
@@ -14,92 +14,78 @@ from weightcast.publisher.planning import SPARSE_CHUNK_SIZE
 from weightcast.publisher.source import Source
 from weightcast.publisher.spool import unmap_pages
 
-BLOCK_SIZE = SPARSE_CHUNK_SIZE
-
 
 class SourceCopy:
-    """Copies each block once, on whichever thread needs it first. Thread-safe."""
+    """During `copy_all`, another thread may call any method except `copy_range`."""
 
     def __init__(self, source: Source, input_files: InputFiles, destination: VersionData) -> None:
         self._source: Source | None = source
         self._input_files = input_files
         self._destination = destination
-        manifest = msgspec.structs.replace(destination.manifest, chunk_size=BLOCK_SIZE)
-        self._layout = ChunkLayout(manifest)
-        # A thread reads the source only while it holds `_read_lock` or the lock of a block.
-        self._read_lock = threading.Lock()
-        self._block_locks = [threading.Lock() for _ in range(self._layout.chunk_count)]
-        self._copied_indexes: set[int] = set()
-        self._copy_all_lock = threading.RLock()  # Makes `finish` and `close` wait for `copy_all`.
-        self._failure: BaseException | None = None
+        self._is_spooled = source.is_spooled
+        self._copy_lock = threading.RLock()  # Held throughout `copy_all`.
+        self._read_lock = threading.Lock()  # Keeps `read_range` from outlasting `close`.
+        self._failure_message: str | None = None
 
     def copy_all(self, on_start: Callable[[], None]) -> None:
-        """Call `on_start`, copy the remaining blocks, and `finish`.
+        """Call `on_start`, copy everything, and `finish`.
 
-        Once this returns or raises, no thread reads the source again. If it raises, so does every
-        other thread's `finish`, so a thread that `on_start` started publishes nothing.
+        Once this returns or raises, no thread reads the source again. If it raises, so does
+        `wait_for_copy`, so a thread that `on_start` started publishes nothing.
         """
-        with self._copy_all_lock:
+        with self._copy_lock:
             try:
                 on_start()
-                if (source := self._source) is not None:
-                    copy = self._copy_and_unmap_block if source.is_spooled else self._copy_block
-                    run_in_parallel(copy, range(self._layout.chunk_count), MAX_THREAD_COUNT)
+                if self._source is not None:
+                    self._copy_blocks()
                 self.finish()
             except BaseException as error:
-                self._failure = error
+                self._failure_message = f"the copy of the weights failed: {error!r}"
                 self.close()
                 raise
 
+    def wait_for_copy(self) -> None:
+        """Return once no `copy_all` is running. Raises if one has failed."""
+        with self._copy_lock:
+            if self._failure_message is not None:
+                raise InvalidWeightsError(self._failure_message)
+
     def copy_range(self, byte_range: ChunkRange) -> None:
-        """Return once `byte_range` is in the destination."""
+        """Does nothing after `finish`."""
         if self._source is not None:
-            file_index, offset, length = byte_range
-            indexes = self._layout.get_file_chunks(file_index)
-            for index in indexes[offset // BLOCK_SIZE : (offset + length - 1) // BLOCK_SIZE + 1]:
-                self._copy_block(index)
-        self._raise_if_failed()
+            self._source.copy_range(byte_range, self._get_range(byte_range))
 
     def read_range(self, byte_range: ChunkRange, output: memoryview) -> None:
-        """Read a range without copying its blocks."""
         with self._read_lock:
-            if (source := self._source) is None:
+            if self._source is None:
                 output[:] = self._get_range(byte_range)
             else:
-                source.copy_range(byte_range, output)
+                self._source.copy_range(byte_range, output)
 
     def finish(self) -> None:
-        """Call it once every block is copied. Raises if a source file changed meanwhile."""
-        with self._copy_all_lock:
-            self._raise_if_failed()
-            self._input_files.verify_unchanged()
-            self.close()
+        """Call it once everything is copied. Raises if a source file changed meanwhile."""
+        self.wait_for_copy()
+        self._input_files.verify_unchanged()
+        self.close()
 
     def close(self) -> None:
         """Stop reading the source and writing the destination."""
-        with self._copy_all_lock:
-            if self._source is not None:
-                self._source = None
-                for lock in (self._read_lock, *self._block_locks):
-                    with lock:
-                        pass
+        with self._copy_lock, self._read_lock:
+            self._source = None
             self._input_files.close()
-
-    def _raise_if_failed(self) -> None:
-        if self._failure is not None:
-            raise InvalidWeightsError(f"the copy of the weights failed: {self._failure!r}")
 
     def _get_range(self, byte_range: ChunkRange) -> memoryview:
         file_index, offset, length = byte_range
         return self._destination.files[file_index].view[offset : offset + length]
 
-    def _copy_block(self, index: int) -> None:
-        with self._block_locks[index]:
-            if (source := self._source) is not None and index not in self._copied_indexes:
-                byte_range = self._layout.locate_chunk(index)
-                source.copy_range(byte_range, self._get_range(byte_range))
-                self._copied_indexes.add(index)
+    def _copy_blocks(self) -> None:
+        manifest = self._destination.manifest
+        layout = ChunkLayout(msgspec.structs.replace(manifest, chunk_size=SPARSE_CHUNK_SIZE))
 
-    def _copy_and_unmap_block(self, index: int) -> None:
-        self._copy_block(index)
-        unmap_pages(self._destination, self._layout.locate_chunk(index))
+        def copy_block(index: int) -> None:
+            byte_range = layout.locate_chunk(index)
+            self.copy_range(byte_range)
+            if self._is_spooled:
+                unmap_pages(self._destination, byte_range)
+
+        run_in_parallel(copy_block, range(layout.chunk_count), MAX_THREAD_COUNT)

@@ -6,7 +6,7 @@ assumed about a tensor from an earlier call. See journal/publisher.md.
 """
 
 import operator
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -23,34 +23,57 @@ from weightcast.publisher.tensor_files import (
     split_into_shards,
 )
 from weightcast.publisher.tensors import FlatTensor, flatten_tensor, get_safetensors_dtype
-from weightcast.publisher.torch_tensors import find_aliases, open_host_tensors
+from weightcast.publisher.torch_tensors import HostTensors, find_aliases, open_host_tensors
 
 # A batch's tensor objects stay in the L2 cache from one attribute to the next, and a tensor that
 # needs `flatten_tensor` slows only its own batch.
 MAX_BATCH_TENSOR_COUNT = 512
-MAX_JOINED_LENGTH = 256 * KIB  # The joined bytes are copied again, from the L2 cache.
-
-BufferGetter = Callable[[slice], Sequence[Any]]  # Returns the bytes of some tensors of a batch.
+# A group is copied with the GIL held: passing it among threads takes longer than such a copy.
+MAX_GROUP_LENGTH = 256 * KIB
+# Below this, a second copy from the L2 cache costs less than a byte view of each array.
+_MIN_LENGTH_FOR_ARRAY_VIEWS = 16 * KIB
 
 _get_dtype = operator.attrgetter("dtype")
 _get_shape = operator.attrgetter("shape")
 _is_c_contiguous = operator.attrgetter("flags.c_contiguous")
 
 
-class _JoinedSegment(msgspec.Struct, gc=False):
-    """One tensor, or several small ones, that are contiguous in host memory."""
+class _HostArrays(msgspec.Struct, gc=False):
+    """C-contiguous numpy arrays, with the methods of HostTensors."""
 
-    get_buffers: BufferGetter
+    arrays: list[Any]
+
+    def get_view(self, index: int) -> memoryview:
+        return numpy.frombuffer(self.arrays[index], numpy.uint8).data
+
+    def copy_tensors(self, indexes: slice, destination: memoryview) -> None:
+        arrays = self.arrays[indexes]
+        if len(destination) < _MIN_LENGTH_FOR_ARRAY_VIEWS * len(arrays):
+            destination[:] = b"".join(arrays)
+            return
+        position = 0
+        for view in map(self.get_view, range(indexes.start, indexes.stop)):
+            destination[position : position + len(view)] = view
+            position += len(view)
+
+
+class _GroupSegment(msgspec.Struct, gc=False):
+    """One large tensor, or several small ones."""
+
+    tensors: _HostArrays | HostTensors
     indexes: slice
     length: int
 
     def copy_to(self, start: int, destination: memoryview) -> None:
-        buffers = self.get_buffers(self.indexes)
         end = start + len(destination)
-        if len(buffers) == 1:
-            copy_bytes(destination, numpy.frombuffer(buffers[0], numpy.uint8).data[start:end])
-        else:  # Keeps the GIL: passing it among the copying threads takes longer than this copy.
-            destination[:] = memoryview(b"".join(buffers))[start:end]
+        if self.length > MAX_GROUP_LENGTH:
+            copy_bytes(destination, self.tensors.get_view(self.indexes.start)[start:end])
+        elif len(destination) == self.length:
+            self.tensors.copy_tensors(self.indexes, destination)
+        else:
+            content = memoryview(bytearray(self.length))
+            self.tensors.copy_tensors(self.indexes, content)
+            destination[:] = content[start:end]
 
 
 class _Batch:
@@ -60,35 +83,35 @@ class _Batch:
         self._names = [tensor.name for tensor in tensors]
         self._input_indexes = [input_indexes[name] for name in self._names]
         self._dtypes = [tensor.dtype for tensor in tensors]
+        self._has_complex_dtype = "C64" in self._dtypes
         self._shapes = [tensor.shape for tensor in tensors]
         self._matching_dtypes: list[Any] = [None] * len(tensors)  # numpy's or torch's objects.
-        lengths = [tensor.content.length for tensor in tensors]
-        self._lengths = numpy.array(lengths, numpy.int64)
-        self._groups = _group_small_tensors(lengths)
+        self._lengths = [tensor.content.length for tensor in tensors]
+        self._groups = _group_small_tensors(self._lengths)
 
     def open_segments(self, input_values: Sequence[Any]) -> list[Segment] | None:
         """Return None if a dtype or a shape differs."""
         values = [input_values[index] for index in self._input_indexes]
         try:
-            get_buffers = self._open_buffers(values)
+            host_tensors = self._open_host_tensors(values)
         except (ValueError, TypeError, RuntimeError):  # `flatten_tensor` names the tensor.
-            get_buffers = None
-        if get_buffers is not None:
-            return [_JoinedSegment(get_buffers, *group) for group in self._groups]
+            host_tensors = None
+        if host_tensors is not None:
+            return [_GroupSegment(host_tensors, *group) for group in self._groups]
         tensors = list(map(flatten_tensor, self._names, values))
         if [*map(_get_dtype, tensors), *map(_get_shape, tensors)] != self._dtypes + self._shapes:
             return None
         return [tensor.content for tensor in tensors]
 
-    def _open_buffers(self, values: list[Any]) -> BufferGetter | None:
+    def _open_host_tensors(self, values: list[Any]) -> _HostArrays | HostTensors | None:
         """Return None unless every tensor matches, and has its published bytes in host memory."""
         types = set(map(type, values))
-        get_buffers: BufferGetter | None
+        tensors: _HostArrays | HostTensors | None
         if types == {numpy.ndarray}:
-            get_buffers = values.__getitem__ if all(map(_is_c_contiguous, values)) else None
+            tensors = _HostArrays(values) if all(map(_is_c_contiguous, values)) else None
         else:
-            get_buffers = open_host_tensors(values, types, self._lengths, "C64" in self._dtypes)
-        if get_buffers is None or not all(map(operator.eq, map(_get_shape, values), self._shapes)):
+            tensors = open_host_tensors(values, types, self._lengths, self._has_complex_dtype)
+        if tensors is None or not all(map(operator.eq, map(_get_shape, values), self._shapes)):
             return None
         if not all(map(operator.is_, map(_get_dtype, values), self._matching_dtypes)):
             dtypes = list(map(_get_dtype, values))
@@ -96,14 +119,14 @@ class _Batch:
             if is_big_endian or list(map(get_safetensors_dtype, dtypes)) != self._dtypes:
                 return None
             self._matching_dtypes = dtypes
-        return get_buffers
+        return tensors
 
 
 def _group_small_tensors(lengths: Iterable[int]) -> list[tuple[slice, int]]:
     """Return the indexes and the total length of each group."""
     groups: list[tuple[slice, int]] = []
     for index, length in enumerate(lengths):
-        if groups and groups[-1][1] + length <= MAX_JOINED_LENGTH:
+        if groups and groups[-1][1] + length <= MAX_GROUP_LENGTH:
             indexes, group_length = groups[-1]
             groups[-1] = slice(indexes.start, index + 1), group_length + length
         else:

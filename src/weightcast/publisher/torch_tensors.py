@@ -4,7 +4,7 @@ import ctypes
 import operator
 import sys
 import weakref
-from collections.abc import Callable, Iterable, MutableMapping, Sequence
+from collections.abc import Iterable, MutableMapping, Sequence
 from typing import Any
 
 import msgspec
@@ -82,12 +82,39 @@ class HostSegment(msgspec.Struct, gc=False):
         copy_bytes(destination, self.get_view()[start : start + len(destination)])
 
 
-def open_host_tensors(
-    tensors: Sequence[Any], types: set[type], lengths: NDArray[numpy.int64], has_complex: bool
-) -> Callable[[slice], list[memoryview]] | None:
-    """Return a function that gives the first `lengths` bytes of a slice of `tensors`.
+class HostTensors(msgspec.Struct, gc=False):
+    """What a HostSegment holds, for many tensors, without an object for each."""
 
-    Returns None unless `describe_content` would use every tensor's storage as it is.
+    storages: list[Any]
+    storage_addresses: list[int]
+    addresses: list[int]
+    lengths: list[int]
+
+    def get_view(self, index: int) -> memoryview:
+        self._check_storages(slice(index, index + 1))
+        return _ADDRESS_SPACE[self.addresses[index] : self.addresses[index] + self.lengths[index]]
+
+    def copy_tensors(self, indexes: slice, destination: memoryview) -> None:
+        """Fill `destination` with the concatenation of the tensors at `indexes`."""
+        self._check_storages(indexes)
+        position = 0
+        for address, length in zip(self.addresses[indexes], self.lengths[indexes], strict=True):
+            end = position + length
+            destination[position:end] = _ADDRESS_SPACE[address : address + length]
+            position = end
+
+    def _check_storages(self, indexes: slice) -> None:
+        get_address = sys.modules["torch"].UntypedStorage.data_ptr
+        if list(map(get_address, self.storages[indexes])) != self.storage_addresses[indexes]:
+            raise InvalidWeightsError(_FREED_MESSAGE)
+
+
+def open_host_tensors(
+    tensors: Sequence[Any], types: set[type], lengths: list[int], has_complex_dtype: bool
+) -> HostTensors | None:
+    """Return None unless `describe_content` would use every tensor's storage as it is.
+
+    `types` are those of `tensors`. The caller must check that `lengths` are their sizes in bytes.
     """
     torch = sys.modules.get("torch")
     if torch is None or not types <= {torch.Tensor, torch.nn.Parameter}:
@@ -97,7 +124,7 @@ def open_host_tensors(
         not all(map(operator.attrgetter("is_cpu"), tensors))
         or not all(map(tensor_type.is_contiguous, tensors))
         or any(map(tensor_type.is_neg, tensors))
-        or (has_complex and any(map(tensor_type.is_conj, tensors)))
+        or (has_complex_dtype and any(map(tensor_type.is_conj, tensors)))
     ):
         return None
     storages = list(map(tensor_type.untyped_storage, tensors))  # Raises for a sparse layout.
@@ -105,19 +132,11 @@ def open_host_tensors(
     storage_starts = _collect_integers(storage_addresses)
     storage_ends = storage_starts + _collect_integers(map(storage_type.nbytes, storages))
     addresses = _collect_integers(map(tensor_type.data_ptr, tensors))
-    ends = addresses + lengths
+    ends = addresses + _collect_integers(lengths)
     is_in_bounds = (storage_starts > 0) & (storage_starts <= addresses) & (ends <= storage_ends)
-    if not (is_in_bounds | (lengths == 0)).all():
+    if not (is_in_bounds | (ends == addresses)).all():
         return None
-    start_list, end_list = addresses.tolist(), ends.tolist()
-
-    def get_views(indexes: slice) -> list[memoryview]:
-        if list(map(storage_type.data_ptr, storages[indexes])) != storage_addresses[indexes]:
-            raise InvalidWeightsError(_FREED_MESSAGE)
-        bounds = zip(start_list[indexes], end_list[indexes], strict=True)
-        return [_ADDRESS_SPACE[start:end] for start, end in bounds]
-
-    return get_views
+    return HostTensors(storages, storage_addresses, addresses.tolist(), lengths)
 
 
 def _collect_integers(values: Iterable[int]) -> NDArray[numpy.int64]:
