@@ -9,12 +9,13 @@ from tests.faults.workload import LoadProfile
 from tests.simulation.cluster import ClusterShape, Server
 from tests.simulation.kernel import Machine, Process, kernel
 from tests.simulation.world import World
+from weightcast.config import KIB
 
 FaultFactory = Callable[[], AbstractContextManager[None]]
 
 PUBLISH_TIMEOUT_SECONDS = 5.0
 MAX_SYSTEM_CALL_COUNT = 400  # About what one process makes for one version.
-KIB = 1 << 10
+START_SYSTEM_CALL_COUNT = 100
 
 
 def draw_shape(seed: int) -> ClusterShape:
@@ -26,10 +27,11 @@ def draw_shape(seed: int) -> ClusterShape:
         host_count=generator.choice([1, 2, 3, 4, 4, 6, 10]),  # Only 8 receive from the origins.
         workers_per_host=generator.choice([1, 1, 2]),
         gateway_count=2,
-        max_resident_versions=generator.choice([2, 3, 3, 3, 4]),
+        max_resident_versions=generator.choice([2, 3, 3, 4, 6, 10]),
         lease_seconds=generator.choice([1.0, 2.0, 5.0]),
         max_pin_seconds=max_pin_seconds,
         model_bytes=model_bytes,
+        load_seconds=generator.choice([0.0, 0.0, 0.2, 1.5]),
         archive_limit_bytes=14 * (model_bytes + 8 * KIB) if max_pin_seconds < 900 else None,
     )
 
@@ -115,6 +117,28 @@ class Campaign:
         with fault():
             yield
 
+    @contextmanager
+    def _kill_during_start(self, server: Server) -> Iterator[None]:
+        for _ in range(2):
+            with self._injector.kill(server):
+                pass
+            call_count = self._generator.randint(1, START_SYSTEM_CALL_COUNT)
+            self._injector.pause_at_system_call(server.process, call_count, timeout_seconds=0.5)
+        with self._injector.kill(server):
+            yield
+
+    def _fill_disk(self, server: Server) -> AbstractContextManager[None]:
+        return self._injector.impair_machine("full_disk", server.machine, is_disk_full=True)
+
+    def _overload_processor(self, machine: Machine) -> AbstractContextManager[None]:
+        seconds = self._generator.choice([0.005, 0.05, 0.3])
+        return self._injector.impair_machine(
+            "overloaded_processor",
+            machine,
+            preemption_probability=min(0.5, 0.01 / seconds),
+            mean_preemption_seconds=seconds,
+        )
+
     def _list_network_faults(self, machine: Machine) -> list[FaultFactory]:
         injector, generator = self._injector, self._generator
         machines = [server.machine for server in self._cluster.servers]
@@ -137,12 +161,14 @@ class Campaign:
             partial(self._start_at_random_call, server, partial(injector.kill, server)),
             partial(self._start_at_random_call, server, partial(injector.pause, server)),
             partial(injector.terminate, server),
+            partial(self._kill_during_start, server),
         ]
 
     def _list_server_faults(self, server: Server) -> list[FaultFactory]:
         return [
             *2 * self._list_process_faults(server),
             partial(self._injector.cut_power, server.machine),
+            *2 * [partial(self._overload_processor, server.machine)],
             *self._list_network_faults(server.machine),
         ]
 
@@ -162,13 +188,19 @@ class Campaign:
         return [
             *self._list_server_faults(agent),
             *self._list_disk_faults(agent),
+            partial(self._fill_disk, agent),
             *2 * self._list_process_faults(self._generator.choice(servers[1:])),
             partial(self._injector.pause, *servers),
             partial(self._injector.kill, *servers),
         ]
 
     def _list_origin_faults(self, origin: Server) -> list[FaultFactory]:
-        faults = [*self._list_server_faults(origin), partial(self._injector.slow_disk, origin, 0.3)]
+        slow_disk = partial(self._injector.impair_machine, "slow_disk", disk_latency_seconds=0.3)
+        faults = [
+            *self._list_server_faults(origin),
+            partial(slow_disk, origin.machine),
+            partial(self._fill_disk, origin),
+        ]
         if origin in self._unreliable_origins:
             faults += 4 * self._list_disk_faults(origin)
         return faults

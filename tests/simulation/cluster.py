@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import queue
+import random
 import threading
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
@@ -18,12 +19,14 @@ from tests.simulation.network import network
 from tests.simulation.threads import run_coroutine
 from weightcast.agent.process import serve_agent
 from weightcast.config import KIB, ClusterConfig
+from weightcast.engines.interface import Model
 from weightcast.engines.standin import StandinEngine
 from weightcast.errors import WeightcastError
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.gateway.process import serve_gateway
 from weightcast.origin.process import serve_origin
 from weightcast.publisher.publisher import Publisher
+from weightcast.versions.pin import VersionPin
 from weightcast.worker.executor import Executor
 from weightcast.worker.process import serve_worker
 
@@ -48,6 +51,19 @@ class ClusterShape:
     model_bytes: int = 64 * KIB
     archive_limit_bytes: int | None = None
     step_interval_seconds: float = 0.25
+    load_seconds: float = 0.0  # At most; above 0, new requests trail the host's current version.
+
+
+class SimulatedEngine(StandinEngine):
+    def __init__(self, shape: ClusterShape) -> None:
+        super().__init__(shape.step_interval_seconds, STEP_READ_BYTES)
+        self.has_slow_load = shape.load_seconds > 0
+        self._load_seconds = shape.load_seconds
+
+    def open_model(self, pin: VersionPin) -> Model:
+        model = super().open_model(pin)
+        model.load = partial(asyncio.sleep, random.uniform(0, self._load_seconds))
+        return model
 
 
 def add_machine(ip_address: str, *, has_clock_error: bool = True) -> Machine:
@@ -164,8 +180,7 @@ class Cluster:
         )
 
     async def _serve_worker(self, server: Server, stop: asyncio.Event) -> None:
-        engine = StandinEngine(self.shape.step_interval_seconds, STEP_READ_BYTES)
-        executor = Executor(server.data_directory, engine, server.address)
+        executor = Executor(server.data_directory, SimulatedEngine(self.shape), server.address)
         await serve_worker(self.config, server.address, executor, DRAIN_TIMEOUT_SECONDS, stop)
 
     async def _serve_gateway(self, server: Server, stop: asyncio.Event) -> None:

@@ -5,7 +5,7 @@ import random
 import shutil
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any, Literal
 
@@ -103,7 +103,7 @@ class Injector:
 
     @contextmanager
     def cut_power(self, *machines: Machine, disk: DiskState = "intact") -> Iterator[None]:
-        """No peer is told. The boot clock restarts, and the wall clock may step."""
+        """No peer is told. The boot clock restarts."""
         servers = [server for machine in machines for server in self._cluster.get_servers(machine)]
         kind = "power_loss" if disk == "intact" else f"power_loss_{disk}_disk"
         with self.record_fault(kind, servers, MAX_RETRANSMISSION_SECONDS):
@@ -151,15 +151,13 @@ class Injector:
             yield
 
     @contextmanager
-    def slow_disk(self, server: Server, latency_seconds: float) -> Iterator[None]:
-        machine = server.machine
-        with self.record_fault("slow_disk", [server]):
-            usual_seconds, machine.disk_latency_seconds = (
-                machine.disk_latency_seconds,
-                latency_seconds,
-            )
+    def impair_machine(self, kind: str, machine: Machine, **attributes: float) -> Iterator[None]:
+        """`attributes` are those of `Machine`."""
+        with self.record_fault(kind, self._cluster.get_servers(machine)):
+            usual_attributes = {name: getattr(machine, name) for name in attributes}
+            vars(machine).update(attributes)
             yield
-            machine.disk_latency_seconds = usual_seconds
+            vars(machine).update(usual_attributes)
 
     def save_disk(self, server: Server) -> None:
         """Take a snapshot: no other thread runs during the copy."""
@@ -168,7 +166,7 @@ class Injector:
             server.data_directory, _get_snapshot_directory(server), copy_function=_copy_file
         )
 
-    def _record_network_fault(self, kind: str, machine: Machine):
+    def _record_network_fault(self, kind: str, machine: Machine) -> AbstractContextManager[None]:
         servers = self._cluster.get_servers(machine)
         return self.record_fault(kind, servers, MAX_RETRANSMISSION_SECONDS)
 

@@ -16,8 +16,6 @@ from typing import Any, NoReturn
 from blake3 import blake3
 
 MEAN_WAKEUP_SECONDS = 50e-6
-PREEMPTION_PROBABILITY = 0.03  # Per system call.
-MEAN_PREEMPTION_SECONDS = 0.001
 
 
 class Machine:
@@ -25,9 +23,11 @@ class Machine:
         self.ip_address = ip_address
         self.clock_rate = clock_rate
         self.is_powered = True
+        self.is_disk_full = False
         self.boot_count = 0
         self.boot_offset_seconds = 0.0
-        self.wall_offset_seconds = 0.0
+        self.preemption_probability = 0.03  # Per system call.
+        self.mean_preemption_seconds = 0.001
         self.disk_latency_seconds = 0.002
         self.processes: list[Process] = []
 
@@ -165,8 +165,9 @@ class Kernel:
             return
         if process.on_system_call is not None:
             process.on_system_call()
-        if process.is_paused or self.generator.random() < PREEMPTION_PROBABILITY:
-            self.sleep(self.generator.expovariate(1 / MEAN_PREEMPTION_SECONDS))
+        machine = process.machine
+        if process.is_paused or self.generator.random() < machine.preemption_probability:
+            self.sleep(self.generator.expovariate(1 / machine.mean_preemption_seconds))
 
     def resume(self, process: Process) -> None:
         process.is_paused = False

@@ -6,6 +6,7 @@ real; the simulation adds their latency, and releases what a killed process held
 
 import concurrent.futures
 import contextlib
+import errno
 import fcntl
 import functools
 import importlib
@@ -41,13 +42,9 @@ def install_system_calls() -> None:
 
 
 def _replace_clocks() -> None:
-    def get_unix_seconds() -> float:
-        offset_seconds = kernel.process.machine.wall_offset_seconds if kernel.thread else 0.0
-        return EPOCH_UNIX_SECONDS + kernel.now_seconds + offset_seconds
-
     time.monotonic = time.perf_counter = threading._time = queue.time = kernel.get_boot_seconds
     time.clock_gettime = lambda clock_id: kernel.get_boot_seconds()
-    time.time = get_unix_seconds
+    time.time = lambda: EPOCH_UNIX_SECONDS + kernel.now_seconds
     time.thread_time = time.process_time = lambda: 0.0
     time.sleep = kernel.sleep
 
@@ -93,11 +90,34 @@ def _wait_for_disk() -> None:
         kernel.sleep(kernel.generator.expovariate(1 / kernel.process.machine.disk_latency_seconds))
 
 
+def _is_disk_full() -> bool:
+    return kernel.thread is not None and kernel.process.machine.is_disk_full
+
+
+def _require_space(function: Callable[..., Any]) -> Callable[..., Any]:
+    def write_if_space(descriptor: int, *arguments: Any) -> Any:
+        if _is_disk_full() and os.fstat(descriptor).st_nlink:  # A file in memory has no link.
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return function(descriptor, *arguments)
+
+    return write_if_space
+
+
+def _get_disk_usage(path: object) -> tuple[int, int, int]:
+    used_bytes = DISK_BYTES * _is_disk_full()
+    return shutil._ntuple_diskusage(DISK_BYTES, used_bytes, DISK_BYTES - used_bytes)
+
+
 class _Database(sqlite3.Connection):
     """A process can die just before a transaction is durable, and just after."""
 
     def __exit__(self, *exception_info: Any) -> Any:
         _wait_for_disk()
+        if _is_disk_full():
+            self.rollback()
+            error = sqlite3.OperationalError("database or disk is full")
+            error.sqlite_errorcode = sqlite3.SQLITE_FULL
+            raise error
         result = super().__exit__(*exception_info)
         _wait_for_disk()
         return result
@@ -135,19 +155,19 @@ def _intercept_files() -> None:
 
     def connect_tracked_database(*arguments: Any, **options: Any) -> sqlite3.Connection:
         database = connect_database(*arguments, factory=_Database, **options)
-        database.execute("PRAGMA synchronous = OFF")
         kernel.process.resources[database] = database.close
         return database
 
     os.open = add_preemption(track_descriptor(os.open))
     os.memfd_create = track_descriptor(os.memfd_create)
     os.close = close_tracked_descriptor
+    os.writev, os.posix_fallocate = _require_space(os.writev), _require_space(os.posix_fallocate)
     for name in ("pread", "pwrite", "rename", "writev"):
         setattr(os, name, add_preemption(getattr(os, name)))
     fcntl.flock = add_preemption(fcntl.flock)
     os.fsync = lambda descriptor: _wait_for_disk()
     sqlite3.connect = connect_tracked_database
-    shutil.disk_usage = lambda path: shutil._ntuple_diskusage(DISK_BYTES, 0, DISK_BYTES)
+    shutil.disk_usage = _get_disk_usage
 
 
 _hashes: dict[int, tuple[int, object]] = {}  # The reference keeps the address from being reused.
