@@ -4,11 +4,13 @@ import asyncio
 import io
 import json
 
+import aiohttp
 import openai
 import pytest
 
 import weightcast
 from tests.support.http_api import compute_tokens, get_token_ids, open_http_api, publish_version
+from weightcast.api import link
 from weightcast.api.requests import MAX_BODY_BYTES
 from weightcast.api.responses import assemble_stream
 from weightcast.cluster.local import ClusterSpec, LocalCluster
@@ -128,6 +130,21 @@ async def test_large_prompt_is_served(api):
 async def test_worker_rejects_a_session_and_a_link_without_the_fleet_token(api, cluster):
     assert (await api.complete(cluster.workers[0], "0" * 32, prompt="a"))[0] == 400
     assert (await api.call("GET", "/internal/link", cluster.workers[0]))[0] == 401
+
+
+async def test_corrupt_link_handshake_is_rejected_without_a_traceback(cluster):
+    headers = {
+        "Authorization": link.LinkCredentials(cluster.config).upgrade_authorization,
+        link.PROTOCOL_HEADER: link.PROTOCOL_VERSION,
+        "Connection": "Upgrade",
+        "Upgrade": "websocket",
+        "Sec-WebSocket-Version": "13",
+        "Sec-WebSocket-Key": "\N{LATIN SMALL LETTER E WITH ACUTE}",
+    }
+    url = f"http://{cluster.workers[0].address}{link.LINK_PATH}"
+    async with aiohttp.request("GET", url, headers=headers) as response:
+        assert response.status == 400
+    assert "Traceback" not in cluster.workers[0].read_log()
 
 
 async def test_stalled_reader_holds_no_pin_and_loses_no_token(api, server):

@@ -219,7 +219,10 @@ class LinkServer:
             receive_timeout=GATEWAY_TIMEOUT_SECONDS,
             compress=False,
         )
-        await socket.prepare(request)
+        try:
+            await socket.prepare(request)
+        except ValueError as error:  # aiohttp lets this escape for a key that is not ASCII.
+            raise InvalidRequestError(f"the WebSocket handshake is malformed: {error}") from error
         try:
             channel = await self._credentials.authenticate(socket, is_worker=True)
             session = self._sessions[socket] = _LinkSession(self._executor, channel)
