@@ -37,16 +37,14 @@ def draw_shape(seed: int) -> ClusterShape:
 
 
 class Campaign:
-    """Stays within the fault model: only a fixed minority of the origins loses disks."""
+    """Stays within the fault model: until every origin is healthy, one minority loses disks."""
 
     def __init__(self, world: World) -> None:
         self._world = world
-        self._cluster = cluster = world.cluster
+        self._cluster = world.cluster
         self._injector = world.injector
         self._generator = world.generator
-        self._unreliable_origins = world.generator.sample(
-            cluster.origins, len(cluster.origins) // 2
-        )
+        self._unreliable_origins: list[Server] = []
 
     def run(self, round_count: int) -> None:
         world, generator = self._world, self._generator
@@ -66,8 +64,10 @@ class Campaign:
         world.repeat_function(self._read_archive, 3.0)
         for index in range(round_count):
             if index == 0 or generator.random() < 0.2:
-                for server in [*self._unreliable_origins, *self._cluster.agents]:
+                for server in [*self._cluster.origins, *self._cluster.agents]:
                     self._injector.save_disk(server)
+            if all(map(world.read_health, origins := self._cluster.origins)):
+                self._unreliable_origins = generator.sample(origins, len(origins) // 2)
             self._run_round()
 
     def _attempt_publish(self) -> bool:

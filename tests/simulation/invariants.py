@@ -37,7 +37,7 @@ class Invariants(logging.Handler):
         super().__init__()
         self.entries: list[LogEntry] = []  # Those that any origin has learned.
         self.admitted_versions: Counter[str] = Counter()  # The highest, by worker name.
-        self.unreliable_origins: list[Server] = []  # They have had an old or empty disk.
+        self.unreliable_origins: list[Server] = []  # They may not have refilled a lost disk.
         self.counts: Counter[str] = Counter()
         self._cluster = cluster
         self._chosen_times: list[float] = []
@@ -55,19 +55,28 @@ class Invariants(logging.Handler):
             kernel.fail("exception", f"{kernel.process.name} logged {self.format(record)}")
         return True
 
+    def list_protected_entries(self) -> list[LogEntry]:
+        """Return the entries of the versions that a request can still pin."""
+        expiry_seconds = kernel.now_seconds - MIN_CLOCK_RATIO * self._cluster.shape.max_pin_seconds
+        expired_count = sum(seconds < expiry_seconds for seconds in self._chosen_times)
+        return self.entries[max(expired_count - MAX_VERSION_LAG - 1, 0) :]
+
+    def check_bytes(self, entry: LogEntry) -> None:
+        origins = self._cluster.origins
+        stored_count = sum(
+            origin in self.unreliable_origins
+            or (origin.data_directory / "archive" / f"{entry.update_id}.pack").exists()
+            for origin in origins
+        )
+        if stored_count <= len(origins) // 2:
+            kernel.fail("P2", f"{stored_count} origins store the bytes of {entry}")
+
     def _check_entry(self, learn_entry: Callable, replica: Replica, entry: LogEntry) -> None:
         if entry.version <= len(self.entries):
             if entry != self.entries[entry.version - 1]:
                 kernel.fail("P2", f"{entry} replaces {self.entries[entry.version - 1]}")
         else:
-            origins = self._cluster.origins
-            stored_count = sum(
-                origin in self.unreliable_origins
-                or (origin.data_directory / "archive" / f"{entry.update_id}.pack").exists()
-                for origin in origins
-            )
-            if stored_count <= len(origins) // 2:
-                kernel.fail("P2", f"{entry} is chosen while {stored_count} origins store its bytes")
+            self.check_bytes(entry)
             self.entries.append(entry)
             self._chosen_times.append(kernel.now_seconds)
         learn_entry(replica, entry)
@@ -91,9 +100,7 @@ class Invariants(logging.Handler):
     ) -> Any:
         """No pack may go that rebuilds a version which a request can still pin."""
         update_ids = list(update_ids)
-        expiry_seconds = kernel.now_seconds - MIN_CLOCK_RATIO * self._cluster.shape.max_pin_seconds
-        expired_count = sum(seconds < expiry_seconds for seconds in self._chosen_times)
-        for entry in self.entries[max(expired_count - MAX_VERSION_LAG - 1, 0) :]:
+        for entry in self.list_protected_entries():
             for pack in store.get_chain(entry.update_id) or ():
                 if pack.summary.update_id in update_ids:
                     kernel.fail("P2", f"{kernel.process.name} drops a pack of {entry}")

@@ -7,7 +7,10 @@ import threading
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from contextlib import suppress
+from functools import partial
 from typing import Any, TypeVar
+
+import aiohttp
 
 from tests.faults.clients import RecordingClient
 from tests.faults.history import Completion, Entry, Fetch, LogRead, Publish, get_time
@@ -76,6 +79,7 @@ class World:
         )
         for result in results:
             result.result()
+        self._wait_until_healthy()
         self.wait_until(lambda: self.read_log().entries, "liveness", "the log is read")
         version = self.training.head_version
         self.wait_until(
@@ -173,9 +177,7 @@ class World:
     def read_log(self) -> LogRead:
         read = LogRead(start=get_time(), end=0.0, entries=None)
         with suppress(WeightcastError):
-            entries = asyncio.run_coroutine_threadsafe(
-                self._log.read_entries(), self._loop
-            ).result()
+            entries = self._call_coroutine(self._log.read_entries())
             read.entries = [Entry(item.version, item.digest, item.request_id) for item in entries]
         read.end = get_time()
         self.history.add_record(read)
@@ -186,13 +188,42 @@ class World:
         directory = ROOT_DIRECTORY / f"fetch-{kernel.event_count}"
         try:
             operation = fetch_version(self.cluster.config, version, directory)
-            asyncio.run_coroutine_threadsafe(operation, self._loop).result()
+            self._call_coroutine(operation)
             fetch.weights_sha256 = hash_directory_weights(directory)
         except WeightcastError as error:
             fetch.detail = str(error)
         fetch.end = get_time()
         self.history.add_record(fetch)
         return fetch
+
+    def read_health(self, server: Server) -> bytes | None:
+        """Return the body of a healthy server's answer."""
+
+        async def request_health() -> bytes | None:
+            url, timeout = f"http://{server.address}/health", aiohttp.ClientTimeout(total=1.0)
+            with suppress(aiohttp.ClientError, OSError):
+                async with aiohttp.request("GET", url, timeout=timeout) as response:
+                    return await response.read() if response.ok else None
+
+        return self._call_coroutine(request_health())
+
+    def _wait_until_healthy(self) -> None:
+        """Every server has caught up, and every gateway would route to every worker."""
+        cluster = self.cluster
+        routing_field = b'"admitting_worker_count":%d}' % len(cluster.workers)
+
+        def is_healthy(server: Server) -> bool:
+            body = self.read_health(server)
+            return body is not None and (server not in cluster.gateways or routing_field in body)
+
+        for server in cluster.servers:
+            self.wait_until(partial(is_healthy, server), "liveness", f"{server.name} is healthy")
+        self.invariants.unreliable_origins.clear()
+        for entry in self.invariants.list_protected_entries():
+            self.invariants.check_bytes(entry)
+
+    def _call_coroutine(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
     async def _initialize(self) -> None:
         config, shape = self.cluster.config, self.cluster.shape

@@ -29,6 +29,7 @@ logger = logging.getLogger(__name__)
 
 COPY_TIMEOUT_SECONDS = 2.0
 COPY_INTERVAL_SECONDS = 0.5
+CATCH_UP_REASON = "the origin is copying sessions from the other origins"
 
 
 class SessionService:
@@ -50,7 +51,7 @@ class SessionService:
         self._unsaved_records: list[SessionRecord] = []
         self._is_save_due = asyncio.Event()
         # With an old or empty disk, this origin may lack a write that it acknowledged.
-        self._has_caught_up = asyncio.Event()
+        self.has_caught_up = asyncio.Event()
         self._copied_origins: dict[PersistentConnection, bool] = {}  # True if it had caught up.
         self._check_caught_up()
         self._save_result = asyncio.Future[WeightcastError | None]()  # Of `_unsaved_records`.
@@ -82,11 +83,11 @@ class SessionService:
         return SessionRecords([])
 
     async def _read_session(self, _: Connection, message: ReadSession) -> SessionRecords:
-        has_caught_up = self._has_caught_up
+        has_caught_up = self.has_caught_up
         if not (
             has_caught_up.is_set() or await wait_for_event(has_caught_up, COPY_TIMEOUT_SECONDS)
         ):
-            raise NotReadyError("the origin is copying sessions from the other origins")
+            raise NotReadyError(CATCH_UP_REASON)
         self.expire_sessions()
         record = self._store.get_record(message.session_id, get_boot_seconds())
         return SessionRecords([] if record is None else [record])
@@ -128,7 +129,7 @@ class SessionService:
         required_count = peer_count + 2 - get_majority_count(peer_count + 1)
         copied_origins = self._copied_origins
         if len(copied_origins) == peer_count or sum(copied_origins.values()) >= required_count:
-            self._has_caught_up.set()
+            self.has_caught_up.set()
 
     async def _copy_forever(self, origin: PersistentConnection) -> None:
         cursor = ChangeCursor()
@@ -143,7 +144,7 @@ class SessionService:
                 cursor = changes.cursor
                 if changes.has_more:
                     continue
-                if not (self._has_caught_up.is_set() or self._copied_origins.get(origin)):
+                if not (self.has_caught_up.is_set() or self._copied_origins.get(origin)):
                     self._copied_origins[origin] = cursor.log_id == caught_up_log_id
                     self._check_caught_up()
                     await origin.call(
