@@ -20,6 +20,7 @@ from weightcast.broadcast.chunk_store import ChunkStore
 from weightcast.broadcast.link_set import LinkSet
 from weightcast.fleet.eviction import HandoffWindow
 from weightcast.fleet.planner import RetentionPlanner, _PlanningRound
+from weightcast.fleet.sessions import SessionClient
 from weightcast.gateway.worker_link import WorkerLink
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.content_service import ContentService
@@ -179,6 +180,11 @@ SIMULATED_DEFECTS = {
     ),
     "origin_answers_for_sessions_before_it_has_caught_up": SimulatedDefect(
         "deleted_session", "P6", [Defect(SessionService._check_caught_up, "== peer_count", ">= 1")]
+    ),
+    "session_write_is_not_confirmed": SimulatedDefect(
+        "overlapping_deletion",
+        "P6",
+        [Defect(SessionClient._write_record, ", connections))", ", []))")],
     ),
     "origin_needs_every_peer_to_answer_for_sessions": SimulatedDefect(
         "replaced_session_origin",

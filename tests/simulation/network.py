@@ -189,7 +189,7 @@ class Socket:
         if not self._inbox:
             self._raise_if_failed()
             return b""
-        if flags & socket.MSG_PEEK:
+        if flags and flags & socket.MSG_PEEK:
             return bytes(self._inbox[0][:max_length])
         parts = []
         while self._inbox and max_length and (self.type == socket.SOCK_STREAM or not parts):

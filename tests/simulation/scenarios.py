@@ -5,6 +5,8 @@ The seed still decides every delay and thread switch of a schedule.
 
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import ExitStack
+from functools import partial
 from typing import Any, NamedTuple
 
 from tests.faults.history import Completion, Publish
@@ -13,6 +15,7 @@ from tests.simulation.cluster import ClusterShape, Server
 from tests.simulation.kernel import kernel
 from tests.simulation.world import World
 from weightcast.config import KIB
+from weightcast.fleet.session_store import SessionStore
 from weightcast.log.client import LogClient
 from weightcast.log.proposer import Proposer
 
@@ -184,6 +187,33 @@ def restore_origin_that_stored_a_deletion(world: World) -> None:
         world.start_request(gateway, 0.25, session_id)
     kernel.sleep(1.5)
     world.wait_for_outcome([world.start_request(gateway, 0.25, session_id)], "session_expired")
+
+
+@add_schedule("overlapping_deletion", origin_count=3, gateway_count=1)
+def restore_origin_during_a_deletion(world: World) -> None:
+    """One origin acknowledges the deletion, loses it and catches up, before another stores it."""
+    (gateway,), (first, second, third) = world.cluster.gateways, world.cluster.origins
+    injector, session_id = world.injector, create_session(world)
+    isolate_first = partial(
+        injector.partition, first.machine, "both", [second.machine, third.machine]
+    )
+    kernel.sleep(1.1)  # Every origin has copied the session from every other.
+    injector.save_disk(second)
+    with ExitStack() as stack:
+        with injector.partition(gateway.machine, "outbound", [first.machine]):
+            with isolate_first():
+                injector.set_breakpoint(third.process, SessionStore, "merge_record")
+                deletion = world.run_coroutine(
+                    world.client.delete_session(gateway.address, session_id)
+                )
+                kernel.sleep(0.1)
+                with injector.kill(third), injector.kill(second, disk="old"):
+                    pass
+            kernel.sleep(0.7)
+            stack.enter_context(isolate_first())
+        assert deletion.result()
+        with injector.kill(first):
+            world.start_request(gateway, 0.25, session_id)
 
 
 @add_schedule("replaced_session_origin", origin_count=5, gateway_count=1)

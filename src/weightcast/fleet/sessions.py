@@ -8,11 +8,21 @@ from collections.abc import Callable
 import msgspec
 
 from weightcast.errors import ConnectionFailedError, LimitExceededError, WeightcastError
-from weightcast.fleet.messages import ReadSession, SessionRecord, SessionRecords, WriteSession
+from weightcast.fleet.messages import (
+    ReadRosterSummary,
+    ReadSession,
+    RosterSummary,
+    SessionRecord,
+    SessionRecords,
+    WriteSession,
+)
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
-from weightcast.transport.persistent import OriginConnections
+from weightcast.tasks import run_all
+from weightcast.transport.connection import Connection
+from weightcast.transport.persistent import OriginConnections, PersistentConnection
 
 SESSION_ID_PATTERN = re.compile("[0-9a-f]{32}")
+WRITE_ATTEMPT_COUNT = 3
 
 
 class SessionClient:
@@ -28,7 +38,7 @@ class SessionClient:
         """Pin `version` for `max_pin_seconds`. `digest` is stored for the caller, unchecked."""
         record = SessionRecord(secrets.token_hex(16), version, digest, age_seconds=0.0)
         try:
-            await self._call_majority(WriteSession(record), lambda _: True)
+            await self._write_record(record)
         except BaseException:  # No caller will learn the ID, so nothing else would delete it.
             for origin in self._origins:
                 origin.send(WriteSession(SessionRecord(record.session_id, 0, "", 0.0)))
@@ -40,7 +50,7 @@ class SessionClient:
         if not SESSION_ID_PATTERN.fullmatch(session_id):
             return None
         # A restarted origin may lack the record, so "unknown" needs every origin that answers.
-        records = await self._call_majority(ReadSession(session_id), bool)
+        records, _ = await self._call_majority(ReadSession(session_id), bool)
         if not records or any(record.version == 0 for record in records):
             return None
         return max(records, key=lambda record: record.age_seconds)
@@ -49,38 +59,64 @@ class SessionClient:
         """Return whether the session was open."""
         record = await self.get_session(session_id)
         if record is not None:
-            tombstone = SessionRecord(session_id, 0, "", record.age_seconds)
-            await self._call_majority(WriteSession(tombstone), lambda _: True)
+            await self._write_record(SessionRecord(session_id, 0, "", record.age_seconds))
         return record is not None
+
+    async def _write_record(self, record: SessionRecord) -> None:
+        """Return once a majority has held `record` at one instant.
+
+        Otherwise one origin could lose its copy and catch up before another stores it. A second
+        reply on the same connection proves that an origin has not restarted since the first.
+        """
+        for attempt_number in range(1, WRITE_ATTEMPT_COUNT + 1):
+            _, connections = await self._call_majority(WriteSession(record), lambda _: True)
+            try:
+                await run_all(map(self._confirm_connection, connections))
+                return
+            except WeightcastError:
+                if attempt_number == WRITE_ATTEMPT_COUNT:
+                    raise
+
+    async def _confirm_connection(self, connection: Connection) -> None:
+        await connection.call(
+            ReadRosterSummary(), RosterSummary, timeout_seconds=self._timeout_seconds
+        )
 
     async def _call_majority(
         self, message: msgspec.Struct, is_conclusive: Callable[[list[SessionRecord]], bool]
-    ) -> list[SessionRecord]:
-        """Collect replies until a majority's are conclusive, or no connected origin is left."""
+    ) -> tuple[list[SessionRecord], list[Connection]]:
+        """Collect replies until a majority's are conclusive, or no connected origin is left.
+
+        Also returns the connections on which they arrived.
+        """
+
+        timeout_seconds = self._timeout_seconds
+
+        async def call_origin(origin: PersistentConnection) -> tuple[SessionRecords, Connection]:
+            connection = await origin.wait_connected(timeout_seconds)
+            reply = await connection.call(message, SessionRecords, timeout_seconds=timeout_seconds)
+            return reply, connection
+
         majority_count = self._origins.config.majority_count
-        pending = {
-            asyncio.create_task(
-                origin.call(message, SessionRecords, timeout_seconds=self._timeout_seconds)
-            ): origin
-            for origin in self._origins
-        }
+        pending = {asyncio.create_task(call_origin(origin)): origin for origin in self._origins}
         records: list[SessionRecord] = []
         failures: list[WeightcastError] = []
-        reply_count = 0
+        connections: list[Connection] = []
         try:
             while pending:
                 done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
                 for task in done:
                     del pending[task]
                     try:
-                        records += task.result().records
-                        reply_count += 1
+                        reply, connection = task.result()
+                        records += reply.records
+                        connections.append(connection)
                     except WeightcastError as error:
                         failures.append(error)
-                if reply_count >= majority_count and (
+                if len(connections) >= majority_count and (
                     is_conclusive(records) or not any(o.connection for o in pending.values())
                 ):
-                    return records
+                    return records, connections
         finally:
             for task in pending:
                 task.cancel()
@@ -88,6 +124,6 @@ class SessionClient:
             if isinstance(failure, LimitExceededError):
                 raise failure
         raise ConnectionFailedError(
-            f"sessions need {majority_count} origins, but {reply_count} answered: "
+            f"sessions need {majority_count} origins, but {len(connections)} answered: "
             + "; ".join(map(str, failures))
         )
