@@ -5,14 +5,14 @@ from collections.abc import Callable
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
-from weightcast.config import GIB, MIB
+from weightcast.config import GIB
 from weightcast.format.codec_pool import CodecPool
 from weightcast.format.codec_process import SOCKETS_PER_PROCESS
 from weightcast.format.manifest import Manifest
 from weightcast.format.parallel import get_thread_count
 
-# Decoding a chunk takes the GIL a fixed number of times, so only large chunks feed many threads.
-CHUNK_SIZE_PER_THREAD = 2 * MIB
+# Each block releases the GIL, so more threads take more CPU time and finish no sooner.
+MAX_DECODER_THREAD_COUNT = 2
 # Processes cost memory and a second set of page tables. See journal/large-models.md.
 MIN_SIZE_FOR_PROCESSES = 1 * GIB
 MIN_CORES_FOR_PROCESSES = 3
@@ -46,7 +46,7 @@ def uses_processes(manifest: Manifest) -> bool:
 def count_decoders(manifest: Manifest) -> int:
     if uses_processes(manifest):
         return get_thread_count()
-    return min(max(manifest.chunk_size // CHUNK_SIZE_PER_THREAD, 2), get_thread_count())
+    return min(MAX_DECODER_THREAD_COUNT, get_thread_count())
 
 
 def start_processes(manifest: Manifest) -> CodecPool | None:

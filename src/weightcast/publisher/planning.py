@@ -29,7 +29,7 @@ DENSE_CHUNK_COUNT = 512
 SPARSE_CHUNK_COUNT = 64
 SPARSE_CHUNK_SIZE = 4 * MIB
 MAX_SPARSE_UPDATE_FRACTION = 0.2
-_LARGE_CHUNK_COUNT = 1 << 15  # Chunks grow beyond SPARSE_CHUNK_SIZE only to stay below this.
+_MAX_SIZE_CHUNK_COUNT = 1024  # The fewest dense chunks of MAX_CHUNK_SIZE.
 _SAMPLE_COUNT = 48
 _SAMPLE_LENGTH = 1 * KIB
 
@@ -47,7 +47,7 @@ def plan_dense_upload(files: tuple[FileSpec, ...]) -> Manifest:
     total_size = sum(file.size for file in files)
     chunk_size = MIN_CHUNK_SIZE
     while chunk_size < MAX_CHUNK_SIZE and total_size >= 2 * chunk_size * (
-        DENSE_CHUNK_COUNT if chunk_size < SPARSE_CHUNK_SIZE else _LARGE_CHUNK_COUNT // 2
+        DENSE_CHUNK_COUNT if 2 * chunk_size < MAX_CHUNK_SIZE else _MAX_SIZE_CHUNK_COUNT
     ):
         chunk_size *= 2
     return Manifest(secrets.token_hex(UPDATE_ID_LENGTH // 2), files, chunk_size)
