@@ -10,7 +10,7 @@ import time
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 from weightcast.broadcast import download, link_set, node, topology
-from weightcast.broadcast.masks import pack_mask
+from weightcast.broadcast.masks import SEGMENT_LENGTH, pack_mask
 from weightcast.broadcast.messages import CancelChunks
 from weightcast.broadcast.schedule import ChunkSchedule
 
@@ -55,6 +55,10 @@ class StripeTopology:
         return (*parents, *spares, *(self._origins if rank % 16 == 0 else ()))
 
 
+def join_offers(source):
+    return sum(mask << segment * SEGMENT_LENGTH for segment, mask in source.offered.items())
+
+
 class StripeSchedule(ChunkSchedule):
     """Leaves a chunk to the per-chunk rule only when it is late."""
 
@@ -86,7 +90,7 @@ class StripeSchedule(ChunkSchedule):
         super().handle_tick(now_seconds)
         offered = 0
         for source in self._sources.values():
-            offered |= 0 if source.rank else source.offered
+            offered |= 0 if source.rank else join_offers(source)
         self._offer_history = [*self._offer_history[-50:], (now_seconds, offered)]
         for seconds, mask in self._offer_history:
             self._late |= mask if now_seconds - seconds > LATE_SECONDS else 0
@@ -115,9 +119,11 @@ class StripeSchedule(ChunkSchedule):
         """Move to the least used source that is ahead, which cannot be a descendant."""
         needed = self._stripes[stripe] & self.missing
         candidates = [
-            (self._parents.count(link), -(source.offered & needed).bit_count(), id(link), link)
+            (self._parents.count(link), -(join_offers(source) & needed).bit_count(), id(link), link)
             for link, source in self._sources.items()
-            if source.offered & needed and not source.rank and link is not self._parents[stripe]
+            if join_offers(source) & needed
+            and not source.rank
+            and link is not self._parents[stripe]
         ]
         if candidates:
             self._set_parent(stripe, min(candidates)[-1], now_seconds)

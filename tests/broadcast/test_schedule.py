@@ -1,5 +1,6 @@
 import random
 
+from weightcast.broadcast.masks import SEGMENT_LENGTH, get_lowest_index, iterate_indexes, split_mask
 from weightcast.broadcast.messages import SourceRank
 from weightcast.broadcast.schedule import MAX_WINDOW, MIN_WINDOW, ChunkSchedule
 
@@ -90,6 +91,57 @@ def test_origin_is_asked_only_in_a_stall_and_the_publisher_only_for_the_remainde
     schedule.handle_chunk(source, mask.bit_length() - 1, 3.01)
     requests = first_requests | schedule.plan_requests(3.01, UNLIMITED)
     assert requests == {"origin": 0b010, "publisher": 0b100}
+
+
+def test_masks_agree_with_sets_across_segments():
+    generator = random.Random(1)
+    for _ in range(200):
+        start, length = generator.randrange(3 * SEGMENT_LENGTH), 2 ** generator.randrange(2, 14)
+        indexes = sorted(generator.sample(range(start, start + length), generator.randint(1, 4)))
+        mask = sum(1 << index for index in indexes)
+        assert get_lowest_index(mask) == indexes[0]
+        assert indexes == [
+            segment * SEGMENT_LENGTH + offset
+            for segment, segment_mask in split_mask(mask)
+            for offset in iterate_indexes(segment_mask)
+        ]
+
+
+def test_every_chunk_of_several_segments_is_requested_once():
+    generator, chunk_count = random.Random(1), 2 * SEGMENT_LENGTH + 5
+    schedule = create_schedule(chunk_count)
+    unoffered_indexes = generator.sample(range(chunk_count), chunk_count)
+    offers, requested_indexes = set(), []
+    for _ in range(chunk_count):
+        if unoffered_indexes:
+            index = unoffered_indexes.pop()
+            for source in generator.sample(range(4), 2):
+                schedule.handle_offer(source, 1 << index, SourceRank.RELAY, 0.0)
+                offers.add((source, index))
+        for source, mask in schedule.plan_requests(0.0, generator.choice([0, UNLIMITED])).items():
+            for index in iterate_indexes(mask):
+                assert (source, index) in offers
+                requested_indexes.append(index)
+                schedule.handle_chunk(source, index, 0.0)
+    for _ in range(schedule.missing_count):
+        for source, mask in schedule.plan_requests(0.0, 1).items():
+            requested_indexes.append(get_lowest_index(mask))
+            schedule.handle_chunk(source, requested_indexes[-1], 0.0)
+    assert sorted(requested_indexes) == list(range(chunk_count))
+    assert (schedule.missing, schedule.missing_count, schedule.outstanding_count) == (0, 0, 0)
+
+
+def test_chunk_of_a_finished_segment_can_be_missing_again():
+    first, last = 1, 1 << 3 * SEGMENT_LENGTH
+    schedule = ChunkSchedule(first | last, 0.0, random.Random(1))
+    for source in ("kept", "revoked"):
+        schedule.handle_offer(source, first | last, SourceRank.RELAY, 0.0)
+    schedule.handle_chunk("origin", 0, 0.0)
+    schedule.handle_revocation("kept", last)
+    schedule.handle_revocation("revoked", first)
+    assert schedule.plan_requests(0.0, UNLIMITED) == {"revoked": last}
+    schedule.missing |= first
+    assert schedule.plan_requests(0.0, UNLIMITED) == {"kept": first}
 
 
 def test_paced_download_does_not_count_as_stalled():

@@ -63,7 +63,7 @@ class Download:
 
     @property
     def missing_count(self) -> int:
-        return self._schedule.missing.bit_count() + self._decoding_count if self._schedule else 0
+        return self._schedule.missing_count + self._decoding_count if self._schedule else 0
 
     async def wait_complete(self) -> None:
         """Return when every chunk is verified. The caller sets the timeout."""

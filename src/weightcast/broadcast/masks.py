@@ -7,8 +7,30 @@ from weightcast.format.manifest import MAX_CHUNK_COUNT
 
 PackedMask = tuple[int, bytes]  # The lowest index, and the mask shifted right by it.
 
+# An operation on an integer takes time in proportion to its length, so per-chunk bookkeeping uses
+# one mask for each segment of this many indexes.
+SEGMENT_LENGTH = 2048
+
+
+def split_mask(mask: int) -> list[tuple[int, int]]:
+    """Return the index and the shifted mask of each nonempty segment, in ascending order."""
+    if mask.bit_length() <= SEGMENT_LENGTH:
+        return [(0, mask)] if mask else []
+    segments = []
+    while mask:
+        segment_index = (mask.bit_length() - 1) // SEGMENT_LENGTH
+        segment_mask = mask >> segment_index * SEGMENT_LENGTH
+        segments.append((segment_index, segment_mask))
+        high_mask = segment_mask << segment_index * SEGMENT_LENGTH
+        mask = 0 if mask == high_mask else mask ^ high_mask
+    return segments[::-1]
+
 
 def get_lowest_index(mask: int) -> int:
+    # The members are usually close together, and this test is faster than the general case.
+    shift = mask.bit_length() - SEGMENT_LENGTH
+    if shift > 0 and (high_mask := mask >> shift) << shift == mask:
+        return shift + get_lowest_index(high_mask)
     return (mask & -mask).bit_length() - 1
 
 

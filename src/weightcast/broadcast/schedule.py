@@ -1,15 +1,17 @@
 """Chooses a parent for each chunk of one download. No I/O; the caller passes the time.
 
 A chunk is requested from whichever source offers it and has room in its window, so fast sources
-deliver more, and each chunk follows its own spanning tree.
+deliver more, and each chunk follows its own spanning tree. The masks are kept by segment, so
+that the cost of a chunk does not depend on the size of the version.
 """
 
 import random
+from collections import defaultdict
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
-from weightcast.broadcast.masks import get_lowest_index
+from weightcast.broadcast.masks import SEGMENT_LENGTH, get_lowest_index, split_mask
 from weightcast.broadcast.messages import SourceRank
 
 SourceT = TypeVar("SourceT", bound=Hashable)
@@ -29,19 +31,22 @@ FALLBACK_HANG_SECONDS = 1.0  # Then a request to an origin no longer counts agai
 
 @dataclass(slots=True)
 class _Source:
-    offered: int = 0
+    offered: dict[int, int] = field(default_factory=dict)  # By segment index.
+    # Includes every segment in which it offers a missing chunk. The values are unused.
+    open_segments: dict[int, None] = field(default_factory=dict)
     rank: SourceRank = SourceRank.RELAY
     request_times: dict[int, float] = field(default_factory=dict)  # Oldest first.
-    overdue: int = 0  # Requests that other sources may duplicate.
+    overdue: set[int] = field(default_factory=set)  # Requests that other sources may duplicate.
     window: float = MIN_WINDOW
     min_latency_seconds: float = float("inf")
 
 
 class ChunkSchedule(Generic[SourceT]):
     def __init__(self, missing: int, now_seconds: float, generator: random.Random) -> None:
-        self.missing = missing
-        self._requested = 0  # Requested and not overdue.
         self._sources: dict[SourceT, _Source] = {}
+        self.missing = missing
+        self.outstanding_count = 0  # Requested and not overdue.
+        self._requested: defaultdict[int, int] = defaultdict(int)  # Those chunks, by segment index.
         self._generator = generator
         self._latency_seconds = INITIAL_LATENCY_SECONDS
         # Origins may be behind a much slower link than the relays, so requests to them start with
@@ -51,20 +56,31 @@ class ChunkSchedule(Generic[SourceT]):
         self._activity_seconds = now_seconds  # Of the last push, or chunk from a regular source.
 
     @property
-    def outstanding_count(self) -> int:
-        return self._requested.bit_count()
+    def missing(self) -> int:
+        return self._missing
+
+    @missing.setter
+    def missing(self, mask: int) -> None:
+        self._missing = mask
+        self._missing_segments = defaultdict(int, split_mask(mask))
+        self.missing_count = mask.bit_count()
+        for source in self._sources.values():
+            source.open_segments = dict.fromkeys(source.offered)
 
     def handle_offer(self, key: SourceT, mask: int, rank: SourceRank, now_seconds: float) -> None:
         source = self._sources.get(key) or self._sources.setdefault(key, _Source())
-        if rank is not SourceRank.RELAY and not source.offered:
+        if rank is not SourceRank.RELAY and not any(source.offered.values()):
             self._activity_seconds = now_seconds
-        source.offered |= mask
+        for segment, segment_mask in split_mask(mask):
+            source.offered[segment] = source.offered.get(segment, 0) | segment_mask
+            source.open_segments[segment] = None
         source.rank = rank
 
     def handle_revocation(self, key: SourceT, mask: int) -> None:
         """Forget the offers and requests in `mask`, after a revocation or a failed chunk."""
         if (source := self._sources.get(key)) is not None:
-            source.offered &= ~mask
+            for segment in source.offered:
+                source.offered[segment] &= ~(mask >> segment * SEGMENT_LENGTH)
             for index in [index for index in source.request_times if mask >> index & 1]:
                 self._finish_request(source, index)
 
@@ -74,8 +90,11 @@ class ChunkSchedule(Generic[SourceT]):
 
     def handle_chunk(self, key: SourceT, index: int, now_seconds: float) -> list[SourceT]:
         """Record a verified chunk; return the other sources whose request for it to cancel."""
-        bit = 1 << index
-        self.missing &= ~bit
+        segment, offset = divmod(index, SEGMENT_LENGTH)
+        if self._missing_segments[segment] >> offset & 1:
+            self._missing_segments[segment] ^= 1 << offset
+            self._missing ^= 1 << index
+            self.missing_count -= 1
         source = self._sources.get(key)
         self._record_fallback_latency(index, now_seconds)
         if source is None or index not in source.request_times:
@@ -99,7 +118,7 @@ class ChunkSchedule(Generic[SourceT]):
 
     def handle_tick(self, now_seconds: float) -> None:
         """Let other sources duplicate the requests that have taken too long."""
-        is_final = not self.missing & ~self._requested or self._is_idle(now_seconds)
+        is_final = self.missing_count <= self.outstanding_count or self._is_idle(now_seconds)
         limit_seconds = self._scale_limit(FINAL_OVERDUE_LIMIT if is_final else OVERDUE_LIMIT)
         for source in self._sources.values():
             for index, request_seconds in list(source.request_times.items()):
@@ -107,48 +126,83 @@ class ChunkSchedule(Generic[SourceT]):
                     break
                 if now_seconds - request_seconds > self._scale_limit(LOST_LIMIT):
                     self._finish_request(source, index)
-                elif not source.overdue >> index & 1:
-                    source.overdue |= 1 << index
-                    self._requested &= ~(1 << index)
+                elif index not in source.overdue:
+                    source.overdue.add(index)
+                    self._clear_requested(index)
 
     def plan_requests(self, now_seconds: float, max_count: int) -> dict[SourceT, int]:
         """Return the mask to request from each source, at most `max_count` chunks in all."""
         if max_count <= 0:
             self._activity_seconds = now_seconds  # A paced download is not a stalled one.
             return {}
-        needed = self.missing & ~self._requested
-        offered, offered_twice = [0] * len(SourceRank), 0
-        candidates = []
-        for key, source in self._sources.items():
-            if source.overdue:
-                continue
-            offered_twice |= offered[source.rank] & source.offered
-            offered[source.rank] |= source.offered
-            if len(source.request_times) + 1 <= source.window and source.offered & needed:
-                candidates.append((key, source))
+        candidates = [
+            (key, source)
+            for key, source in self._sources.items()
+            if len(source.request_times) + 1 <= source.window
+            and source.open_segments
+            and not source.overdue
+            and self._find_chunks(source)
+        ]
+        if not candidates:
+            return {}
+        common_offers: dict[int, int] = {}
         fallback_count = self._get_fallback_allowance(now_seconds)
-        fallback_mask = ~offered[SourceRank.RELAY] if fallback_count > 0 else 0
-        rank_masks = (-1, fallback_mask, fallback_mask & ~offered[SourceRank.FALLBACK])
         self._generator.shuffle(candidates)
         requests: dict[SourceT, int] = {}
         # Sources take turns, so that a few chunks spread over many sources.
         for key, source in candidates:
-            useful = source.offered & needed & rank_masks[source.rank]
-            if not useful:
+            is_fallback = source.rank is not SourceRank.RELAY
+            if is_fallback and fallback_count <= 0:
                 continue
-            if max_count <= 0:
-                break
-            if source.rank is not SourceRank.RELAY and (fallback_count := fallback_count - 1) < 0:
+            if (chunks := self._find_chunks(source, min_rank=source.rank)) is None:
                 continue
-            index = self._choose_index(useful & ~offered_twice or useful)
-            max_count -= 1
-            needed &= ~(1 << index)
-            self._requested |= 1 << index
+            segment, useful = chunks
+            if segment not in common_offers:
+                common_offers[segment] = self._find_common_offers(segment)
+            offset = self._choose_index(useful & ~common_offers[segment] or useful)
+            index = segment * SEGMENT_LENGTH + offset
+            self._requested[segment] |= 1 << offset
+            self.outstanding_count += 1
             source.request_times[index] = now_seconds
             requests[key] = requests.get(key, 0) | 1 << index
+            fallback_count -= is_fallback
+            if (max_count := max_count - 1) <= 0:
+                break
             if len(source.request_times) + 1 <= source.window:
                 candidates.append((key, source))
         return requests
+
+    def _find_chunks(self, source: _Source, min_rank: int = 0) -> tuple[int, int] | None:
+        """Return a segment, and the chunks in it that could be requested from `source`.
+
+        Chunks that a source with a rank below `min_rank` offers are left out.
+        """
+        chunks, closed_segments = None, []
+        for segment in source.open_segments:
+            if not (useful := source.offered[segment] & self._missing_segments[segment]):
+                closed_segments.append(segment)
+                continue
+            useful &= ~self._requested[segment]
+            if min_rank:
+                for other in self._sources.values():
+                    if other.rank < min_rank and not other.overdue:
+                        useful &= ~other.offered.get(segment, 0)
+            if useful:
+                chunks = segment, useful
+                break
+        for segment in closed_segments:
+            del source.open_segments[segment]
+        return chunks
+
+    def _find_common_offers(self, segment: int) -> int:
+        """Return the chunks of `segment` that two sources of the same rank offer."""
+        offered, offered_twice = [0] * len(SourceRank), 0
+        for source in self._sources.values():
+            if not source.overdue:
+                mask = source.offered.get(segment, 0)
+                offered_twice |= offered[source.rank] & mask
+                offered[source.rank] |= mask
+        return offered_twice
 
     def _get_fallback_allowance(self, now_seconds: float) -> int:
         """Return how many more chunks to request from sources that are not relays."""
@@ -166,7 +220,7 @@ class ChunkSchedule(Generic[SourceT]):
     def _record_fallback_latency(self, index: int, now_seconds: float) -> None:
         """If another source has delivered `index`, the sample is a lower bound."""
         for source in self._sources.values():
-            if source.rank is not SourceRank.RELAY and index in source.request_times:
+            if index in source.request_times and source.rank is not SourceRank.RELAY:
                 latency_seconds = now_seconds - source.request_times[index]
                 mean_seconds = self._fallback_latency_seconds or latency_seconds
                 self._fallback_latency_seconds = (mean_seconds + latency_seconds) / 2
@@ -190,10 +244,14 @@ class ChunkSchedule(Generic[SourceT]):
 
     def _finish_request(self, source: _Source, index: int) -> None:
         del source.request_times[index]
-        if source.overdue >> index & 1:
-            source.overdue &= ~(1 << index)
+        if index in source.overdue:
+            source.overdue.remove(index)
         else:
-            self._requested &= ~(1 << index)
+            self._clear_requested(index)
+
+    def _clear_requested(self, index: int) -> None:
+        self._requested[index // SEGMENT_LENGTH] ^= 1 << index % SEGMENT_LENGTH
+        self.outstanding_count -= 1
 
     def _scale_limit(self, limit: tuple[float, float]) -> float:
         return max(limit[0], limit[1] * self._latency_seconds)
