@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left
 from collections.abc import Iterator
-from itertools import accumulate
+from itertools import accumulate, dropwhile
 from statistics import median, quantiles
 from typing import NamedTuple
 
@@ -87,7 +87,8 @@ def measure_throughput(
     history: History, update_spans: dict[int, Interval], timeline: FaultTimeline
 ) -> Throughput | None:
     """Compare the fault-free windows during each update with those during none."""
-    samples = history.get_records(TokenCount)
+    # The load starts before version 1 is served. That time must not lower the steady rate.
+    samples = list(dropwhile(lambda sample: not sample.count, history.get_records(TokenCount)))
     ends = [sample.end for sample in samples]
     totals = [0, *accumulate(sample.count for sample in samples)]
     steady_rates: list[float] = []

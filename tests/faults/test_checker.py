@@ -220,6 +220,7 @@ def test_throughput_during_an_update_is_compared_with_steady_state(update_count,
         TokenCount(start=time, end=time + 1, count=update_count if time == 6 else 100)
         for time in range(30)
     ]
+    samples[:0] = [TokenCount(start=time, end=time + 1, count=0) for time in range(-40, 0)]
     report = check_history(create_history(*samples), is_throughput_checked=True)
     assert report.violated_promises == expected
 
