@@ -159,10 +159,6 @@ class Host:
         resident = self._residents.get(version)
         return resident.data if resident and resident.is_adopted else None
 
-    def get_entry(self, version: int) -> LogEntry | None:
-        resident = self._residents.get(version)
-        return resident.entry if resident and resident.is_adopted else None
-
     def get_worker_process_ids(self) -> list[int]:
         return self._link.get_process_ids() if self._link else []
 

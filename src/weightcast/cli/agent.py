@@ -24,12 +24,12 @@ def run_agent(
     """Receive, relay and hold versions for the workers of this host."""
     from weightcast.agent.process import serve_agent
     from weightcast.config import load_config, select_advertised_address
-    from weightcast.format.heap import share_main_arena
+    from weightcast.format.heap import configure_server_heap
     from weightcast.runtime import run_service
 
     address = select_advertised_address(listen, advertise)
     config = load_config(origins)
-    share_main_arena()
+    configure_server_heap()
     run_service(
         partial(serve_agent, config, listen, address, data_directory, max_resident_versions, zone)
     )

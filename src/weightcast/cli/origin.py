@@ -27,7 +27,7 @@ def run_origin(
 ) -> None:
     """Run one replica of the manifest log and the archive."""
     from weightcast.config import load_config, select_advertised_address
-    from weightcast.format.heap import share_main_arena
+    from weightcast.format.heap import configure_server_heap
     from weightcast.origin.process import serve_origin
     from weightcast.runtime import run_service
 
@@ -35,5 +35,5 @@ def run_origin(
     address = advertise or listen
     if address not in config.origins:
         address = select_advertised_address(listen, advertise)
-    share_main_arena()
+    configure_server_heap()
     run_service(partial(serve_origin, config, listen, address, data_directory, archive_limit_bytes))

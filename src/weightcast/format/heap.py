@@ -9,7 +9,9 @@ import ctypes
 import mmap
 
 MAX_HEAP_BUFFER_LENGTH = 2 << 20
-_M_ARENA_MAX = -8
+# A lower threshold makes each chunk fault its arrays in again. `trim_heap` releases the rest.
+_SERVER_THRESHOLD_BYTES = 16 << 20
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 
 def trim_heap() -> None:
@@ -17,10 +19,12 @@ def trim_heap() -> None:
         malloc_trim(0)
 
 
-def share_main_arena() -> None:
-    """Make later threads allocate from the main arena. It is not for a caller's own process."""
+def configure_server_heap() -> None:
+    """Make later threads allocate from the main arena. Never call it in a learner or engine."""
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_ARENA_MAX, 1)
+        mallopt(_M_MMAP_THRESHOLD, _SERVER_THRESHOLD_BYTES)
+        mallopt(_M_TRIM_THRESHOLD, _SERVER_THRESHOLD_BYTES)
 
 
 def allocate_buffer(length: int) -> memoryview:
