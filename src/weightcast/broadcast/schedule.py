@@ -32,7 +32,7 @@ FALLBACK_HANG_SECONDS = 1.0  # Then a request to an origin no longer counts agai
 @dataclass(slots=True)
 class _Source:
     offered: dict[int, int] = field(default_factory=dict)  # By segment index.
-    # Includes every segment in which it offers a missing chunk. The values are unused.
+    # Includes every segment in which it offers a missing, unrequested chunk.
     open_segments: dict[int, None] = field(default_factory=dict)
     rank: SourceRank = SourceRank.RELAY
     request_times: dict[int, float] = field(default_factory=dict)  # Oldest first.
@@ -138,8 +138,8 @@ class ChunkSchedule(Generic[SourceT]):
         candidates = [
             (key, source)
             for key, source in self._sources.items()
-            if len(source.request_times) + 1 <= source.window
-            and source.open_segments
+            if source.open_segments
+            and len(source.request_times) + 1 <= source.window
             and not source.overdue
             and self._find_chunks(source)
         ]
@@ -179,11 +179,10 @@ class ChunkSchedule(Generic[SourceT]):
         """
         chunks, closed_segments = None, []
         for segment in source.open_segments:
-            if not (useful := source.offered[segment] & self._missing_segments[segment]):
+            needed = self._missing_segments[segment] & ~self._requested[segment]
+            if not (useful := source.offered[segment] & needed):
                 closed_segments.append(segment)
-                continue
-            useful &= ~self._requested[segment]
-            if min_rank:
+            elif min_rank:
                 for other in self._sources.values():
                     if other.rank < min_rank and not other.overdue:
                         useful &= ~other.offered.get(segment, 0)
@@ -250,8 +249,13 @@ class ChunkSchedule(Generic[SourceT]):
             self._clear_requested(index)
 
     def _clear_requested(self, index: int) -> None:
-        self._requested[index // SEGMENT_LENGTH] ^= 1 << index % SEGMENT_LENGTH
+        segment, offset = divmod(index, SEGMENT_LENGTH)
+        self._requested[segment] ^= 1 << offset
         self.outstanding_count -= 1
+        if self._missing_segments[segment] >> offset & 1:
+            for source in self._sources.values():
+                if segment in source.offered:
+                    source.open_segments[segment] = None
 
     def _scale_limit(self, limit: tuple[float, float]) -> float:
         return max(limit[0], limit[1] * self._latency_seconds)
