@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from benchmarks.large_models.bound import measure_bounds
 from benchmarks.large_models.metadata import measure_metadata
 from benchmarks.large_models.publish import measure_publishes
 from benchmarks.large_models.receive import UpdateKind, measure_downloads
@@ -48,6 +49,13 @@ def run_downloads(
         cores = parse_cores(host_cores)
         for result in measure_downloads(size, chunk_size, kind, version_count, cores):
             print(json.dumps(labels | result), flush=True)
+
+
+@app.command("bound")
+def run_bounds(host_cores: CoresOption) -> None:
+    """GB/s of hashing, copying and rebuilding in one independent process per core."""
+    for cores in parse_cores(host_cores):
+        print(json.dumps({"core_count": len(cores)} | measure_bounds(cores)), flush=True)
 
 
 @app.command("publish")

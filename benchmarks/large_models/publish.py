@@ -39,6 +39,7 @@ def measure_publishes(
     # The offsets differ, because tensors with the same address would be stored once.
     tensors = {f"w{index}": words[index:][: PATTERN_SIZE // 2] for index in range(tensor_count)}
     seconds: dict[str, list[float]] = {}
+    uncached_mib = 0  # The agent's peak before it has cached a delta.
     with LocalCluster(spec) as cluster, contextlib.ExitStack() as stack:
         os.environ.update(cluster.variables)
         stack.callback(os.sched_setaffinity, 0, cores := os.sched_getaffinity(0))
@@ -50,6 +51,7 @@ def measure_publishes(
         )
         for seed, kind in enumerate(["first", *update_kinds]):
             if kind == "sparse":
+                uncached_mib = uncached_mib or round(agent.peak_mib)
                 apply_sparse_step(words, seed)
             else:
                 words[:] = generate_pattern(seed, tensor_count)
@@ -61,4 +63,8 @@ def measure_publishes(
             seconds.setdefault(f"{kind}_commit_seconds", []).append(round(commit_seconds, 2))
             seconds.setdefault(f"{kind}_seconds", []).append(round(activation_seconds, 2))
             time.sleep(ALLOCATION_SECONDS_PER_GB * size / 1e9 if seed < 2 else 0.5)
-    return {**seconds, "agent": agent.get_summary(), "origin": origin.get_summary()}
+    return {
+        **seconds,
+        "agent": agent.get_summary() | {"dense_peak_mib": uncached_mib},
+        "origin": origin.get_summary(),
+    }
