@@ -14,6 +14,8 @@ from weightcast.publisher.planning import SPARSE_CHUNK_SIZE
 from weightcast.publisher.source import Source
 from weightcast.publisher.spool import unmap_pages
 
+_MIN_BLOCKS_PER_THREAD = 4  # Waking a thread takes about as long as copying one block.
+
 
 class SourceCopy:
     """During `copy_all`, another thread may call any method except `copy_range`."""
@@ -88,4 +90,5 @@ class SourceCopy:
             if self._is_spooled:
                 unmap_pages(self._destination, byte_range)
 
-        run_in_parallel(copy_block, range(layout.chunk_count), MAX_THREAD_COUNT)
+        thread_count = min(MAX_THREAD_COUNT, layout.chunk_count // _MIN_BLOCKS_PER_THREAD)
+        run_in_parallel(copy_block, range(layout.chunk_count), max(1, thread_count))
