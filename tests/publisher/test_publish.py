@@ -18,12 +18,8 @@ import weightcast
 from tests.support.cluster import wait_until
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast import Publisher
-from weightcast.format.parallel import run_in_parallel
 from weightcast.log.client import LogClient
-from weightcast.publisher import publisher as publisher_module
 from weightcast.publisher.link_meter import LinkMeter, LinkState
-from weightcast.publisher.origin_upload import OriginUpload
-from weightcast.publisher.snapshot import Snapshot
 
 
 def make_weights(value):
@@ -251,74 +247,20 @@ def test_generator_of_512_mib_needs_a_few_buffers(cluster):
     assert len(list_versions(cluster)) == 2
 
 
-@pytest.fixture
-def announcement(monkeypatch):
-    """Make a small publish announce itself during its copy, and return an event for that."""
-    is_announced = threading.Event()
-    begin_upload = OriginUpload.begin
+@pytest.mark.parametrize("wrap", [dict, iter])
+def test_many_tensors_may_change_once_async_publish_returns(fetch_version, wrap):
+    steps = [generate_bf16_words(3_000_000)]
+    steps += [perturb_words(steps[0], 0.01, seed) for seed in (1, 2)]
 
-    def begin_and_signal(*arguments):
-        begin_upload(*arguments)
-        is_announced.set()
+    def split_words(words):
+        return {f"w{index}": part for index, part in enumerate(numpy.array_split(words, 700))}
 
-    monkeypatch.setattr(publisher_module, "_should_announce_during_copy", lambda _: True)
-    monkeypatch.setattr(OriginUpload, "begin", begin_and_signal)
-    return is_announced
-
-
-def delay_copy(monkeypatch, event, error_type=None):
-    """Keep the copy from starting until `event` is set, and then optionally fail it."""
-
-    def run_after_event(*arguments):
-        assert event.wait(30)
-        event.clear()
-        if error_type is not None:
-            raise error_type
-        run_in_parallel(*arguments)
-
-    monkeypatch.setattr("weightcast.publisher.source_copy.run_in_parallel", run_after_event)
-
-
-def test_async_publish_announces_before_its_copy_has_finished(
-    fetch_version, monkeypatch, announcement
-):
-    steps = [generate_bf16_words(5_000_000)]
-    steps.append(perturb_words(steps[0], 0.01, 1))
     words = steps[0].copy()
-    delay_copy(monkeypatch, announcement)
+    tensors = split_words(words)
     with Publisher() as publisher:
         for expected_words in steps:
             words[:] = expected_words
-            future = publisher.publish_async({"w": words})
+            publisher.publish_async(wrap(tensors.items()))
             words[:] = 0
-            assert_equal_weights(fetch_version(future.result().version), {"w": expected_words})
-
-
-@pytest.mark.parametrize("error_type", [KeyboardInterrupt, weightcast.InvalidWeightsError])
-def test_copy_that_fails_after_the_announcement_publishes_nothing(
-    fetch_version, monkeypatch, announcement, error_type
-):
-    with Publisher() as publisher:
-        with monkeypatch.context() as patch, pytest.raises(error_type):
-            delay_copy(patch, announcement, error_type)
-            publisher.publish_async(make_weights(1))
-        assert publisher.publish_async(make_weights(2)).result().version == 1
-    assert_equal_weights(fetch_version(1), make_weights(2))
-
-
-@pytest.mark.usefixtures("announcement")
-def test_upload_that_fails_during_the_copy_reports_through_the_future(cluster, monkeypatch):
-    is_refused = threading.Event()
-    release_snapshot = Snapshot.release
-
-    def signal_and_release(snapshot):
-        is_refused.set()
-        release_snapshot(snapshot)
-
-    with Publisher() as publisher:
-        publisher.publish(make_weights(1))
-        monkeypatch.setattr(Snapshot, "release", signal_and_release)
-        delay_copy(monkeypatch, is_refused)
-        future = publisher.publish_async({"other": numpy.ones(3)})
-        assert isinstance(future.exception(), weightcast.SchemaChangeError)
-        assert publisher.publish(make_weights(2)).version == 2
+    for version, expected_words in enumerate(steps, 1):
+        assert_equal_weights(fetch_version(version), split_words(expected_words))

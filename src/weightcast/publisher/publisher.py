@@ -11,7 +11,6 @@ from typing import Any, Self
 from weightcast.config import MIB, TlsConfig, load_config
 from weightcast.errors import ConfigurationError, WeightcastError
 from weightcast.format.manifest import Manifest
-from weightcast.format.parallel import get_thread_count
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.publisher.session import PublishSession
@@ -23,8 +22,6 @@ PathLike = str | os.PathLike[str]
 Weights = PathLike | Mapping[str, Any] | Iterable[tuple[str, Any]]
 
 MIN_SIZE_FOR_ENCODER_PROCESSES = 64 * MIB
-# Announcing an upload holds the GIL for about as long as the copy of a small model takes.
-MIN_SIZE_TO_ANNOUNCE_DURING_COPY = 64 * MIB
 
 
 class Publisher:
@@ -102,7 +99,7 @@ class Publisher:
         means that this call published nothing; a retry with the same `request_id` publishes once.
         """
         request = PublishRequest(metadata, allow_schema_change, timeout_seconds, request_id)
-        snapshot = self._start_publish(weights, extra_files, request)
+        snapshot = self._start_publish(weights, extra_files, request, copies_now=False)
         return self._finish_publish(snapshot, request)
 
     def publish_async(
@@ -121,14 +118,11 @@ class Publisher:
         in the future, which cannot be cancelled.
         """
         request = PublishRequest(metadata, allow_schema_change, timeout_seconds, request_id)
-        snapshot = self._start_publish(weights, extra_files, request)
+        snapshot = self._start_publish(weights, extra_files, request, copies_now=True)
         future: Future[PublishedVersion] = Future()
         future.set_running_or_notify_cancel()
-        ownership = threading.Lock()  # Whoever takes it releases the snapshot and the publish lock.
 
         def finish_publish() -> None:
-            if not ownership.acquire(blocking=False):
-                return
             try:
                 published = self._finish_publish(snapshot, request)
             except BaseException as error:
@@ -136,18 +130,7 @@ class Publisher:
             else:
                 future.set_result(published)
 
-        try:
-            thread = threading.Thread(target=finish_publish, name="weightcast-publish")
-            if _should_announce_during_copy(snapshot):
-                snapshot.copy_all(on_start=thread.start)
-            else:
-                snapshot.copy_all()
-                thread.start()
-        except BaseException:
-            if ownership.acquire(blocking=False):
-                snapshot.release()
-                self._publish_lock.release()
-            raise
+        threading.Thread(target=finish_publish, name="weightcast-publish").start()
         return future
 
     def close(self) -> None:
@@ -169,21 +152,29 @@ class Publisher:
         self.close()
 
     def _start_publish(
-        self, weights: Weights, extra_files: PathLike | None, request: PublishRequest
+        self,
+        weights: Weights,
+        extra_files: PathLike | None,
+        request: PublishRequest,
+        *,
+        copies_now: bool,
     ) -> Snapshot:
-        """Take the lock, which `_finish_publish` releases, and allocate the snapshot."""
+        """Take the lock, which `_finish_publish` releases, and snapshot the weights."""
         if os.getpid() != self._process_id:
             raise ConfigurationError("a Publisher cannot be used after fork; create a new one")
         if not self._publish_lock.acquire(timeout=request.remaining_seconds):
             raise request.create_timeout_error("the previous publish has not finished")
-        try:
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(self._publish_lock.release)
             if self._is_closed:
                 raise ConfigurationError("this Publisher is closed")
             self._wait_for_preallocation()
-            return self._create_snapshot(weights, extra_files, request)
-        except BaseException:
-            self._publish_lock.release()
-            raise
+            snapshot = self._create_snapshot(weights, extra_files, request)
+            cleanup.callback(snapshot.release)
+            if copies_now:
+                snapshot.copy_all()
+            cleanup.pop_all()
+        return snapshot
 
     def _create_snapshot(
         self, weights: Weights, extra_files: PathLike | None, request: PublishRequest
@@ -213,11 +204,6 @@ class Publisher:
     def _wait_for_preallocation(self) -> None:
         if self._preallocation is not None:
             self._preallocation.join()
-
-
-def _should_announce_during_copy(snapshot: Snapshot) -> bool:
-    is_large = snapshot.local_manifest.total_size >= MIN_SIZE_TO_ANNOUNCE_DURING_COPY
-    return is_large and get_thread_count() > 1
 
 
 def _close_in_background(resources: contextlib.ExitStack, owner_process_id: int) -> None:

@@ -149,8 +149,6 @@ class PublishSession:
         self, snapshot: Snapshot, load_chunks: Callable[[], None], request: PublishRequest
     ) -> str:
         def hash_own_chunks() -> list[tuple[int, bytes]]:
-            # Encoding during the copy would triple the time for which `publish_async` blocks.
-            snapshot.wait_for_copy()
             load_chunks()
             snapshot.detach_source()
             return snapshot.get_chunk_digests()

@@ -4,24 +4,25 @@ Digests, deltas and uploads are all computed from this copy, never from the call
 files, so nothing that the caller does later can make bytes and digest disagree.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import cached_property
 
 import msgspec
 
 from weightcast.format.digest import DIGEST_SIZE, hash_chunk
 from weightcast.format.file_pool import FilePool
-from weightcast.format.manifest import ChunkRange, FileSpec, Manifest
+from weightcast.format.manifest import ChunkLayout, ChunkRange, FileSpec, Manifest
 from weightcast.format.mapped_file import MappedFile
-from weightcast.format.parallel import run_in_parallel
+from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.format.safetensors import Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.input_files import MANY_FILES_COUNT, InputFiles
-from weightcast.publisher.planning import Base, plan_dense_upload
+from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, Base, plan_dense_upload
 from weightcast.publisher.source import Source
-from weightcast.publisher.source_copy import SourceCopy
 from weightcast.publisher.spool import unmap_pages
 from weightcast.runtime import raise_descriptor_limit
+
+_MIN_BLOCKS_PER_THREAD = 4  # A model of a few blocks is copied sooner without waking threads.
 
 
 class Snapshot:
@@ -32,12 +33,14 @@ class Snapshot:
         source: Source,
         input_files: InputFiles,
         pool: FilePool,
-        files: Sequence[MappedFile] | None = None,
+        files: Sequence[MappedFile] = (),
     ) -> None:
         """`files`, if given, were acquired from `pool` and already hold the skipped segments."""
         self.headers = source.headers
         self.is_spooled = source.is_spooled
         self._pool = pool
+        self._source: Source | None = source
+        self._input_files = input_files
         self.local_file_indexes = [
             index for index, file in enumerate(source.files) if file.is_local
         ]
@@ -47,11 +50,7 @@ class Snapshot:
         # The files that other ranks upload take no memory here.
         local_specs = (FileSpec(file.name, file.length * file.is_local) for file in source.files)
         self.local_manifest = msgspec.structs.replace(manifest, files=tuple(local_specs))
-        local_data = (
-            VersionData(self.local_manifest, files) if files else pool.acquire(self.local_manifest)
-        )
-        self.data = VersionData(manifest, local_data.files)
-        self._copy = SourceCopy(source, input_files, local_data)
+        self.data = VersionData(manifest, files or pool.acquire(self.local_manifest).files)
 
     @cached_property
     def schema(self) -> Schema:
@@ -77,23 +76,30 @@ class Snapshot:
         return [(start, bytes(self.data.chunk_digests[start:end])) for start, end in bounds]
 
     def read_range(self, byte_range: ChunkRange, destination: memoryview) -> None:
-        self._copy.read_range(byte_range, destination)
+        if self._source is None:
+            destination[:] = self._get_range(byte_range)
+        else:
+            self._source.copy_range(byte_range, destination)
 
-    def copy_all(self, on_start: Callable[[], None] = lambda: None) -> None:
-        """Copy everything now, after which the caller may change its tensors and files.
+    def copy_all(self) -> None:
+        """Copy everything now, after which the caller may change its tensors and files."""
+        layout = ChunkLayout(
+            msgspec.structs.replace(self.local_manifest, chunk_size=SPARSE_CHUNK_SIZE)
+        )
 
-        `on_start` may hand the snapshot to another thread, which must call `wait_for_copy` before
-        it uses a chunk.
-        """
-        self._copy.copy_all(on_start)
+        def copy_block(index: int) -> None:
+            byte_range = layout.locate_chunk(index)
+            self._copy_range(byte_range)
+            self.unmap_range(byte_range)
 
-    def wait_for_copy(self) -> None:
-        """Wait for another thread's `copy_all`, if there is one, and raise if it failed."""
-        self._copy.wait_for_copy()
+        if self._source is not None:
+            thread_count = min(MAX_THREAD_COUNT, layout.chunk_count // _MIN_BLOCKS_PER_THREAD)
+            run_in_parallel(copy_block, range(layout.chunk_count), max(1, thread_count))
+        self.detach_source()
 
     def copy_chunk(self, index: int) -> None:
         """Does nothing after `copy_all`."""
-        self._copy.copy_range(self.data.layout.locate_chunk(index))
+        self._copy_range(self.data.layout.locate_chunk(index))
 
     def hash_chunk(self, index: int) -> None:
         self.data.set_chunk_digest(index, hash_chunk(self.data.get_chunk(index)))
@@ -113,7 +119,9 @@ class Snapshot:
 
     def detach_source(self) -> None:
         """Call it once every chunk is copied. Raises if a source file changed meanwhile."""
-        self._copy.finish()
+        self._input_files.verify_unchanged()
+        self._input_files.close()
+        self._source = None
 
     def unmap_range(self, byte_range: ChunkRange | None = None) -> None:
         if self.is_spooled:
@@ -123,5 +131,14 @@ class Snapshot:
         return Base(self.data, self.headers)
 
     def release(self) -> None:
-        self._copy.close()
+        self._input_files.close()
+        self._source = None
         self._pool.release(self.data)
+
+    def _get_range(self, byte_range: ChunkRange) -> memoryview:
+        file_index, offset, length = byte_range
+        return self.data.files[file_index].view[offset : offset + length]
+
+    def _copy_range(self, byte_range: ChunkRange) -> None:
+        if self._source is not None:
+            self._source.copy_range(byte_range, self._get_range(byte_range))
