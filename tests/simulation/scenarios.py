@@ -243,6 +243,8 @@ def commit_expired_upload(world: World) -> None:
     attempt = start_publish_until(world, LogClient, "append")
     with world.injector.reset_connections(process.machine, share=1.0):
         kernel.sleep(UPLOAD_EXPIRY_SECONDS)
+    if not world.invariants.counts["dropped_pack"]:
+        kernel.fail("retention", "an upload that no entry names has not expired")
     kernel.resume(process)
     attempt.result()
 
@@ -264,6 +266,16 @@ def complete_entry_of_one_origin(world: World) -> None:
     world.wait_until_admitted(2)
 
 
+@add_schedule("replaced_origins", origin_count=3)
+def replace_each_origin_in_turn(world: World) -> None:
+    """The next one loses its disk as soon as the previous one reports that it is healthy."""
+    world.advance_fleet(3)
+    for origin in world.cluster.origins:
+        with world.injector.kill(origin, disk="empty"):
+            pass
+        world.wait_until(partial(world.read_health, origin), "liveness", "the origin is healthy")
+
+
 @add_schedule("archive_limit", max_pin_seconds=1.0, archive_limit_bytes=5 * 72 * KIB)
 def publish_at_archive_limit(world: World) -> None:
     """Chains of deltas start at versions that no request can pin any more."""
@@ -271,7 +283,7 @@ def publish_at_archive_limit(world: World) -> None:
         world.publish_versions(is_dense=is_dense)
         kernel.sleep(0.1)
     if not world.invariants.counts["dropped_pack"]:
-        kernel.fail("liveness", "the archive dropped no pack at its limit")
+        kernel.fail("retention", "the archive dropped no pack at its limit")
 
 
 @add_schedule("outpaced_host", lease_seconds=1.0, model_bytes=600 * KIB)
