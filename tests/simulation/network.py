@@ -1,4 +1,4 @@
-"""Simulated TCP and Unix sockets, with the selector and the poller that wait for them.
+"""Simulated TCP and Unix sockets.
 
 As in TCP, a lost or blocked segment is retransmitted and delays those behind it, until the
 connection times out.
@@ -7,7 +7,6 @@ connection times out.
 import errno
 import itertools
 import os
-import selectors
 import socket
 import struct
 from collections import Counter, deque
@@ -16,7 +15,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Any, Self
 
-from tests.simulation.kernel import Machine, Thread, kernel
+from tests.simulation.kernel import Machine, Process, Thread, kernel
 
 BUFFER_BYTES = 128 << 10  # Less than a chunk, so that a sender blocks inside one.
 MIN_RETRANSMISSION_SECONDS = 0.2
@@ -74,10 +73,14 @@ class Socket:
     """Replaces `socket.socket`."""
 
     def __init__(
-        self, family: int = socket.AF_INET, type: int = socket.SOCK_STREAM, proto: int = 0
+        self,
+        family: int = socket.AF_INET,
+        type: int = socket.SOCK_STREAM,
+        proto: int = 0,
+        process: Process | None = None,
     ) -> None:
         self.family, self.type, self.proto = family, type & ~socket.SOCK_NONBLOCK, proto
-        self.selector: Selector | None = None
+        self.on_change: Callable[[Socket], None] | None = None
         self.waiters: list[Thread] = []
         self._timeout_seconds: float | None = 0.0 if type & socket.SOCK_NONBLOCK else None
         self._user_timeout_seconds = DEFAULT_USER_TIMEOUT_SECONDS
@@ -91,10 +94,7 @@ class Socket:
         self._unread_bytes = 0  # Sent by this end, and not yet read by the peer.
         self._error_number = 0
         self._is_connected = self._is_closed = self._has_sent_fin = self._is_at_end = False
-        if kernel.thread is not None:
-            self._attach(kernel.process)
-
-    def _attach(self, process: Any) -> None:
+        process = process or kernel.process
         self._process, self._machine = process, process.machine
         self._address: Any = (process.machine.ip_address, 20000 + self._descriptor % 40000)
         process.resources[self] = self.close
@@ -235,6 +235,14 @@ class Socket:
         self._inbox.clear()
         self._notify()
 
+    def reset_connection(self, machine: Machine) -> None:
+        """Act as if a middlebox dropped this connection, if it joins `machine` to a server."""
+        excluded_peers = None, machine, network.client_machine
+        if self._machine is machine and self._peer_machine not in excluded_peers:
+            self._fail(errno.ECONNRESET)
+            if self._peer is not None:
+                self._send_segment(Control.RST)
+
     def is_readable(self) -> bool:
         return bool(self._inbox or self._backlog or self._is_at_end or self._has_failed())
 
@@ -264,8 +272,8 @@ class Socket:
 
     def _notify(self) -> None:
         kernel.wake_all(self.waiters)
-        if self.selector is not None:
-            self.selector.add_candidate(self)
+        if self.on_change is not None:
+            self.on_change(self)
 
     def _get_listener_key(self, address: Any) -> tuple[str, object]:
         if self.family == socket.AF_UNIX:  # A machine has one agent, and so one Unix listener.
@@ -277,10 +285,7 @@ class Socket:
         if listener is None:
             self._fail(errno.ECONNREFUSED)
             return
-        thread, kernel.thread = kernel.thread, None
-        accepted = Socket(self.family, self.type, socket.IPPROTO_TCP)
-        kernel.thread = thread
-        accepted._attach(listener._process)
+        accepted = Socket(self.family, self.type, socket.IPPROTO_TCP, listener._process)
         accepted._address = listener._address
         self._join(accepted)
         listener._backlog.append(accepted)
@@ -377,17 +382,6 @@ class Socket:
         self._outbox.clear()
         self._notify()
 
-    def reset_connection(self, machine: Machine) -> None:
-        """Act as if a middlebox dropped this connection, if it joins `machine` to a server."""
-        if self._machine is machine and self._peer_machine not in (
-            None,
-            machine,
-            network.client_machine,
-        ):
-            self._fail(errno.ECONNRESET)
-            if self._peer is not None:
-                self._send_segment(Control.RST)
-
 
 def create_socket_pair() -> tuple[Socket, Socket]:
     first, second = Socket(socket.AF_UNIX), Socket(socket.AF_UNIX)
@@ -400,71 +394,3 @@ def send_file(socket_descriptor: int, descriptor: int, offset: int, length: int)
     if (target := network.sockets.get(socket_descriptor)) is None:
         raise _create_error(errno.EBADF)
     return target.send(content)
-
-
-class Selector(selectors.SelectSelector):
-    """Level-triggered. It examines only the sockets that have changed or were ready last time."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self._keys: dict[Socket, selectors.SelectorKey] = {}
-        self._sockets: dict[int, Socket] = {}
-        self._candidates: dict[Socket, None] = {}
-        self._waiters: list[Thread] = []
-
-    def register(self, fileobj: Any, events: int, data: Any = None) -> selectors.SelectorKey:
-        key = super().register(fileobj, events, data)
-        target = self._sockets[key.fd] = network.sockets[key.fd]
-        target.selector, self._keys[target] = self, key
-        self._candidates[target] = None
-        return key
-
-    def unregister(self, fileobj: Any) -> selectors.SelectorKey:
-        key = super().unregister(fileobj)
-        target = self._sockets.pop(key.fd)
-        target.selector = None
-        del self._keys[target]
-        self._candidates.pop(target, None)
-        return key
-
-    def modify(self, fileobj: Any, events: int, data: Any = None) -> selectors.SelectorKey:
-        self.unregister(fileobj)
-        return self.register(fileobj, events, data)
-
-    def add_candidate(self, target: Socket) -> None:
-        self._candidates[target] = None
-        kernel.wake_all(self._waiters)
-
-    def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
-        # Even a call that does not block takes time, so a busy loop cannot stop the clock.
-        self._waiters.append(kernel.thread)
-        kernel.wait(0.0 if self._candidates and self._find_ready() else timeout)
-        self._waiters.clear()
-        return self._find_ready()
-
-    def _find_ready(self) -> list[tuple[selectors.SelectorKey, int]]:
-        ready = []
-        for target in list(self._candidates):
-            key = self._keys[target]
-            events = target.is_readable() * selectors.EVENT_READ
-            if key.events & selectors.EVENT_WRITE:
-                events |= target.is_writable() * selectors.EVENT_WRITE
-            if events & key.events and target.fileno() >= 0:
-                ready.append((key, events & key.events))
-            else:
-                del self._candidates[target]
-        return ready
-
-
-class Poller:
-    """Replaces `select.poll`, for one socket and POLLIN."""
-
-    def register(self, target: Socket, events: int) -> None:
-        self._socket, self._events = target, events
-
-    def poll(self, timeout_milliseconds: float) -> list[tuple[int, int]]:
-        target = self._socket
-        is_ready = kernel.wait_until(
-            target.is_readable, target.waiters, timeout_milliseconds / 1000
-        )
-        return [(target.fileno(), self._events)] if is_ready else []

@@ -97,7 +97,11 @@ def _flatten_figures(figures: dict) -> dict[str, int]:
         "publish": figures["publish_outcomes"],
         **figures["outcomes"],
     }
-    counts = {name[:-6]: value for name, value in figures.items() if name.endswith("_count")}
+    counts = {
+        name.removesuffix("_count"): value
+        for name, value in figures.items()
+        if name.endswith("_count")
+    }
     return counts | {f"{group} {name}": n for group in groups for name, n in groups[group].items()}
 
 

@@ -24,7 +24,7 @@ from collections.abc import Callable
 from types import SimpleNamespace
 from typing import Any
 
-from tests.simulation import network, threads
+from tests.simulation import network, polling, threads
 from tests.simulation.kernel import kernel
 
 EPOCH_UNIX_SECONDS = 1_800_000_000.0
@@ -80,7 +80,7 @@ def _replace_sockets() -> None:
     socket.getaddrinfo = lambda host, port, *arguments, **options: [
         (socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_TCP, "", (host, port))
     ]
-    select.poll = network.Poller
+    select.poll = polling.Poller
     os.sendfile = network.send_file
 
 

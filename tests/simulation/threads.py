@@ -11,7 +11,7 @@ from functools import partial
 from typing import Any
 
 from tests.simulation.kernel import Process, Thread, kernel
-from tests.simulation.network import Selector
+from tests.simulation.polling import Selector
 
 DEFAULT_POOL_SIZE = 8
 
