@@ -128,13 +128,56 @@ The scenarios at `ae7a2dc` gave 91 passes and 3 failures. The three runs with a 
 did not start: the harness replaced `PYTHONPATH`, so their servers imported another checkout with
 another protocol version. With that fixed, all 94 pass at `e9a849a`.
 
+## Third check
+
+The documents promised more than the harness ran or the checker required.
+
+| Gap | Change |
+|---|---|
+| TLS, zones, an archive at its limit | A scenario each, and campaign options. Campaigns also cut off or kill a whole zone |
+| `weightcast.Client` | A small process serves it over HTTP and is listed as a gateway, so every fault and rule applies. Inside the driver it could not have been killed or partitioned |
+| `publish_async` | Every second publish of a campaign, with all tensors inverted as soon as it returns |
+| A wrong base and a corrupt delta were tested only within one process | A scenario each. The learner corrupts a delta before its payload digest is computed, so relays forward it |
+| No test established that an uncommitted version was completely staged | The learner stops between its upload and its log entry, and another takes the version number |
+| Failed fetches, publishes and log reads were ignored, so losing a pinned version broke no rule | They need a fault that explains them. With an archive limit, the reader fetches the oldest version that may be pinned |
+| P8 counted the head, which needs no retained slot, and a lack of slots excused any code, even `session_expired` | Neither does now. The unit test for unlabeled aborts expects a violation with one host fewer |
+| P7's steady state included the time before the first token, which could lower its median | That time is omitted. `--only-updates` enforces P7 per version |
+
+The campaign's added faults come from a second generator, so a seed's other faults are unchanged.
+
+P8's allowance of 1 s stays. None of the 104 `version_unavailable` aborts below needed it, but without
+it the rule is unsound: the planner decides from heartbeats up to 0.5 s old, and a gateway reuses the
+decision for 1 s, so a correct abort can follow the release of a slot. It is already below that sum.
+
+Measured on 8 cores shared with other jobs, at a load average of 20 to 106 on the machine. Every
+campaign is listed; each had two zones and one Python client. Seeds 31 and 32 preceded the stricter
+availability and P8 rules, and were checked again with them.
+
+| Seed | Origins, hosts, model | Options | Faults | Finished outputs | Result |
+|---|---|---|---|---|---|
+| 31 | 3, 6, 4 MiB | TLS | 96 | 9,520 | Clean |
+| 32 | 3, 6, 4 MiB | Archive of 48 MiB | 92 | 19,312 | Clean; 63 publishes refused for space |
+| 33 | 5, 4, 16 MiB | TLS, archive of 160 MiB | 111 | 8,121 | **One P4 violation: 31.0 s** |
+| 34 | 3, 4, 64 MiB | `publish_async` | 72 | 23,104 | Clean |
+| 35 | 3, 6, 4 MiB | All three | 119 | 9,909 | Clean |
+
+In seed 33, at the peak of the load, a restarted agent finished nothing for 10 s while the head moved on,
+then took 19.2 s for 16 MiB that its neighbor received in 5.4 s. The cause is not established. The pacer
+allows 22 s from the start of each download, even on a host that refuses all work. But a recovering
+origin, which is not paced, took 14 s, so the low-priority bulk threads may simply have been starved.
+At the same load, `learner_death_at_each_step` exceeded pytest's 300 s in its final `fetch`.
+
+`--only-updates` ran once, on those shared cores, and reported 61%, 107% and 32%. That shows only that
+the mode fails a run. With TLS, uvloop in the driver sometimes logs `Fatal error on SSL protocol` for a
+connection that is already closed. No server logged it, and seven kinds of abrupt close did not provoke it.
+
 ## Not covered
 
 - Power loss and clock steps ran once, on separate machines and before the three fixes above
   (`docs/guarantees.md`).
-- The harness does not cover TLS, `weightcast.Client`, engines other than the stand-in, an archive at
-  its limit, or more than one zone.
-- The checker does not require a publish or a `fetch` to succeed, except for those that a test waits for.
+- The harness does not cover engines other than the stand-in, or `DistributedPublisher`.
+- With an archive limit, the checker accepts every `InsufficientSpaceError`.
+- No campaign had more than 8 hosts in a zone, so in each of them every host was a seed host.
 - In campaigns the P8 rule is lenient: a publish every 0.7 s often pins more versions than the fleet
   has slots, and then any abort is accepted.
 - The log and the broadcast have deterministic simulations of their own. None runs the whole protocol.
