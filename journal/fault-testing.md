@@ -143,7 +143,7 @@ The documents promised more than the harness ran or the checker required.
 | P8 counted the head, which needs no retained slot, and a lack of slots excused any code, even `session_expired` | Neither does now. The unit test for unlabeled aborts expects a violation with one host fewer |
 | P7's steady state included the time before the first token, which could lower its median | That time is omitted. `--only-updates` enforces P7 per version |
 
-The campaign's added faults come from a second generator, so a seed's other faults are unchanged.
+The campaign's added faults come from a second generator, so the CI campaign keeps its other faults.
 
 P8's allowance of 1 s stays. None of the 104 `version_unavailable` aborts below needed it, but without
 it the rule is unsound: the planner decides from heartbeats up to 0.5 s old, and a gateway reuses the
@@ -169,7 +169,7 @@ At the same load, `learner_death_at_each_step` exceeded pytest's 300 s in its fi
 
 `--only-updates` ran once, on those shared cores, and reported 61%, 107% and 32%. That shows only that
 the mode fails a run. With TLS, uvloop in the driver sometimes logs `Fatal error on SSL protocol` for a
-connection that is already closed. No server logged it, and seven kinds of abrupt close did not provoke it.
+connection that is already closed. No server logged it, and six kinds of abrupt close did not provoke it.
 
 ## Not covered
 
@@ -180,7 +180,6 @@ connection that is already closed. No server logged it, and seven kinds of abrup
 - No campaign had more than 8 hosts in a zone, so in each of them every host was a seed host.
 - In campaigns the P8 rule is lenient: a publish every 0.7 s often pins more versions than the fleet
   has slots, and then any abort is accepted.
-- The log and the broadcast have deterministic simulations of their own. None runs the whole protocol.
 
 ## Separate machines
 
