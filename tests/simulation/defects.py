@@ -1,9 +1,5 @@
-"""Known ways to get the design wrong, outside the log, and the check that must notice each.
+"""Known ways to get the design wrong, outside the log, and the check that must notice each."""
 
-As a pytest plugin, it injects the defect that WEIGHTCAST_TEST_DEFECT names into that process.
-"""
-
-import os
 from typing import NamedTuple
 
 import pytest
@@ -279,11 +275,6 @@ UNIT_TESTED_DEFECTS = {
 }
 
 
-def inject_defect(name: str) -> None:
-    """It lasts until the process ends."""
+def inject_defect(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     for edit in (SIMULATED_DEFECTS | UNIT_TESTED_DEFECTS)[name].edits:
-        edit.inject(pytest.MonkeyPatch())
-
-
-def pytest_configure() -> None:
-    inject_defect(os.environ["WEIGHTCAST_TEST_DEFECT"])
+        edit.inject(monkeypatch)

@@ -14,6 +14,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
+import pytest
 
 from tests.faults.checker import check_history
 from tests.simulation.cluster import add_machine
@@ -61,7 +62,7 @@ def _simulate(run: Run, is_verbose: bool) -> Result:
     kernel.generator.seed(f"kernel-{run.seed}")
     random.seed(f"processes-{run.seed}")
     if run.defect is not None:
-        inject_defect(run.defect)
+        inject_defect(run.defect, pytest.MonkeyPatch())
     scenario = SCENARIOS[run.scenario]
     world = World(scenario.get_shape(run.seed), run.seed, scenario.timeout_seconds)
     counts = world.invariants.counts

@@ -1,12 +1,12 @@
 """A simulation needs its own interpreter, so these tests run `python -m tests.simulation`."""
 
 import os
+import re
 import subprocess
 import sys
 from collections import Counter
 
 import msgspec
-import pytest
 
 from tests.faults.publishers import REPOSITORY_ROOT
 from tests.simulation.defects import SIMULATED_DEFECTS, UNIT_TESTED_DEFECTS
@@ -68,12 +68,9 @@ def test_simulation_detects_each_injected_defect():
     assert missed == {}
 
 
-@pytest.mark.parametrize("name", UNIT_TESTED_DEFECTS)
-def test_unit_test_detects_injected_defect(name):
-    options = "-q", "-p", "tests.simulation.defects", "-p", "no:cacheprovider", "-p", "asyncio"
-    result = run_python(
-        *("-m", "pytest", *options, f"tests/{UNIT_TESTED_DEFECTS[name].test}"),
-        WEIGHTCAST_TEST_DEFECT=name,
-        PYTEST_DISABLE_PLUGIN_AUTOLOAD="1",
-    )
-    assert result.returncode == pytest.ExitCode.TESTS_FAILED, result.stdout
+def test_unit_tests_detect_each_injected_defect():
+    tests = sorted({f"tests/{defect.test}" for defect in UNIT_TESTED_DEFECTS.values()})
+    options = "-p", "tests.simulation.defect_plugin", "-p", "no:cacheprovider", "--tb=no", "-rf"
+    output = run_python("-m", "pytest", *options, *tests).stdout
+    detected_names = re.findall(r"^FAILED \S+\[(\w+)\]", output, re.MULTILINE)
+    assert sorted(detected_names) == sorted(UNIT_TESTED_DEFECTS), output

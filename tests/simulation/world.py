@@ -31,7 +31,7 @@ from weightcast.log.entry import ClusterSettings
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
-DRAIN_TIMEOUT_SECONDS = 300.0
+DRAIN_TIMEOUT_SECONDS = 60.0  # Below the timeouts of clients and gateways, which would end a stall.
 POLL_SECONDS = 0.05
 
 ResultT = TypeVar("ResultT")
