@@ -1,11 +1,20 @@
-"""Tasks and blocking calls that must not outlive their owner."""
+"""Tasks and blocking calls that must not outlive their owner, and thread priority."""
 
 import asyncio
+import contextlib
+import os
 from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import Executor
 from typing import Any, TypeVar
 
 ResultT = TypeVar("ResultT")
+
+
+def lower_thread_priority(niceness: int) -> None:
+    """Reduce the calling thread's CPU share, and keep it from preempting others when it wakes."""
+    with contextlib.suppress(OSError):  # A sandbox may forbid it.
+        os.nice(niceness)  # On Linux, both calls affect this thread only.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
 def start_task(

@@ -1,6 +1,10 @@
 """The updater, with a real host and broadcast node, and a mock origin."""
 
 import asyncio
+import math
+from unittest.mock import MagicMock
+
+from msgspec.structs import replace
 
 from tests.support.cluster import wait_until_async
 from tests.support.host import install_version, open_host
@@ -40,3 +44,18 @@ async def test_lagging_origin_announces_a_resident_version_as_staged(tmp_path):
             assert not task.done(), task.exception()
             assert node.find_store(notice.manifest.update_id).data is host.get_data(1)
             await cancel_tasks([task])
+
+
+async def test_pacing_deadline_counts_from_the_oldest_version_that_is_not_served(tmp_path):
+    config = ClusterConfig(("127.0.0.1:1",), FLEET_TOKEN, PUBLISH_TOKEN)
+    origins = MagicMock(config=config)
+    async with open_host(tmp_path) as host:
+        head = await install_version(host, 1)
+        updater = Updater(origins, BroadcastNode(config, NodeKind.AGENT), host)
+        deadlines = []
+        for version in range(1, 6):
+            updater.set_head(replace(head, version=version, update_id=f"{version:032}"))
+            deadlines.append(updater._get_pacing_deadline())
+        assert deadlines[0] == math.inf
+        assert 0 < deadlines[1] == deadlines[2] == deadlines[3] < math.inf
+        assert deadlines[4] == 0  # The host refuses new work.

@@ -1,26 +1,20 @@
-from weightcast.broadcast.pacing import (
-    BURST_SECONDS,
-    LOSS_RATE,
-    MAX_DEBT_SECONDS,
-    MAX_PACED_SECONDS,
-    Pacer,
-)
+import asyncio
+import time
+
+import pytest
+
+from tests.support.cluster import wait_until_async
+from tests.support.swarm import Swarm, assert_downloaded, upload_chunks
+from weightcast.broadcast.pacing import BURST_SECONDS, LOSS_RATE, MAX_DEBT_SECONDS, Pacer
+from weightcast.broadcast.seeding import MAX_HOST_WINDOW
+from weightcast.config import KIB, MIB
 
 CHUNK_COUNT = 1000
+REFILL_SECONDS = (MAX_DEBT_SECONDS + BURST_SECONDS) / LOSS_RATE
 
 
-def get_allowance(pacer, *, age_seconds=0.0, received_count=10, outstanding_count=0):
-    return pacer.get_request_allowance(
-        age_seconds=age_seconds,
-        chunk_count=CHUNK_COUNT,
-        missing_count=CHUNK_COUNT - received_count,
-        outstanding_count=outstanding_count,
-    )
-
-
-def create_pacer(loss_seconds):
-    """Return a pacer that has seen 10 chunks cost `loss_seconds` in all."""
-    pacer = Pacer()
+def record_chunks(pacer, loss_seconds):
+    """Make `pacer` see 10 chunks cost `loss_seconds` in all, and return it."""
     for _ in range(10):
         pacer.record_chunk()
     pacer.record_sample(0.025, loss_seconds)
@@ -28,33 +22,67 @@ def create_pacer(loss_seconds):
 
 
 def test_transfer_that_costs_the_workers_nothing_is_not_limited():
-    assert get_allowance(create_pacer(0.0)) >= CHUNK_COUNT
+    assert record_chunks(Pacer(), 0.0).get_allowance() >= CHUNK_COUNT
 
 
-def test_outstanding_and_unsampled_chunks_use_the_allowance():
-    pacer = create_pacer(BURST_SECONDS / 2)
-    allowance = get_allowance(pacer)
+def test_unsampled_chunks_use_the_allowance():
+    pacer = record_chunks(Pacer(), BURST_SECONDS / 2)
+    allowance = pacer.get_allowance()
     assert 0 < allowance < CHUNK_COUNT
     pacer.record_chunk()
-    assert get_allowance(pacer, outstanding_count=3) == allowance - 4
+    assert pacer.get_allowance() == allowance - 1
 
 
 def test_debt_stops_requests_for_a_bounded_time():
-    pacer = create_pacer(MAX_DEBT_SECONDS + 2 * BURST_SECONDS)
-    assert get_allowance(pacer) <= 0
-    pacer.record_sample((MAX_DEBT_SECONDS + BURST_SECONDS) / LOSS_RATE, 0.0)
-    assert get_allowance(pacer) > 0
+    pacer = record_chunks(Pacer(), 100.0)
+    assert pacer.get_allowance() <= 0
+    pacer.record_sample(REFILL_SECONDS, 0.0)
+    assert pacer.get_allowance() > 0  # Although one chunk costs more than the bucket holds.
 
 
 def test_idle_time_earns_no_more_than_the_burst():
-    pacer = create_pacer(BURST_SECONDS)
+    pacer = record_chunks(Pacer(), BURST_SECONDS)
     pacer.record_sample(2 * BURST_SECONDS / LOSS_RATE, 0.0)
-    allowance = get_allowance(pacer)
+    allowance = pacer.get_allowance()
     pacer.record_sample(3600.0, 0.0)
-    assert get_allowance(pacer) == allowance
+    assert pacer.get_allowance() == allowance
 
 
-def test_deadline_overrides_any_debt():
-    pacer = create_pacer(100.0)
-    assert get_allowance(pacer, age_seconds=MAX_PACED_SECONDS / 2) == CHUNK_COUNT // 2 - 10
-    assert get_allowance(pacer, age_seconds=MAX_PACED_SECONDS) == CHUNK_COUNT - 10
+@pytest.mark.parametrize("chunk_cost_seconds", [0.0005, 0.003, 0.015])
+def test_loss_in_any_second_stays_within_the_promise(chunk_cost_seconds):
+    pacer, losses = record_chunks(Pacer(), 10 * chunk_cost_seconds), []
+    pacer.record_sample(REFILL_SECONDS, 0.0)
+    for _ in range(400):
+        chunk_count = max(pacer.get_allowance(), 0)
+        for _ in range(chunk_count):
+            pacer.record_chunk()
+        losses.append(chunk_count * chunk_cost_seconds)
+        pacer.record_sample(0.025, losses[-1])
+    assert max(sum(losses[start : start + 40]) for start in range(360)) <= 0.15
+    assert sum(losses) >= 0.9 * LOSS_RATE * 10
+
+
+@pytest.mark.parametrize("is_sparse", [False, True])
+@pytest.mark.parametrize("ending", ["refill", "deadline"])
+async def test_paused_host_is_neither_pushed_nor_decodes_until_the_pause_ends(is_sparse, ending):
+    async with Swarm() as swarm:
+        publisher, origins, (agent,) = await swarm.add_fleet(1)
+        base = swarm.create_version(1, size=32 * MIB) if is_sparse else None
+        version = swarm.create_version(2, base, size=32 * MIB)
+        origin_downloads = [swarm.start_download(origin, version, base) for origin in origins]
+        download = swarm.start_download(agent, version, base)
+        download.pacing_deadline_seconds += 1e6
+        record_chunks(agent.pacer, 100.0)
+        upload_chunks(publisher.start_upload(version), version, base)
+        await assert_downloaded(version, *origin_downloads)
+        await wait_until_async(lambda: agent.downloaded_bytes)
+        await asyncio.sleep(0.3)
+        assert agent.downloaded_bytes <= len(origins) * MAX_HOST_WINDOW * 256 * KIB
+        if is_sparse:
+            assert not any(map(download.store.is_verified, range(2, version.layout.chunk_count)))
+        if ending == "refill":
+            agent.pacer.start_download()
+            agent.pacer.record_sample(REFILL_SECONDS, 0.0)
+        else:
+            download.pacing_deadline_seconds = time.monotonic()
+        await assert_downloaded(version, download)

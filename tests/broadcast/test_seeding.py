@@ -54,3 +54,18 @@ def test_only_receiver_is_never_pushed_a_chunk_twice():
     seeder.handle_tick(60.0)
     assert list(seeder.plan_pushes(60.0)) == []
     assert seeder.is_waiting
+
+
+def test_paused_receiver_is_skipped_and_keeps_its_chunks_unless_it_hangs():
+    fresh_indexes = [0, 1]
+    seeder = create_seeder(fresh_indexes, "paused", "other")
+    list(seeder.plan_pushes(0.0))
+    seeder.handle_acknowledgement("other", 1, 0.01)
+    seeder.handle_pause("paused", True, 0.02)
+    fresh_indexes += [2, 3]
+    seeder.handle_tick(1.0)
+    assert list(seeder.plan_pushes(1.0)) == [("other", 2), ("other", 3)]
+    for index in (2, 3):
+        seeder.handle_acknowledgement("other", index, 1.01)
+    seeder.handle_tick(60.0)
+    assert list(seeder.plan_pushes(60.0)) == [("other", 0)]

@@ -10,7 +10,7 @@ import weightcast
 from weightcast.broadcast.pipes import _HEADER
 from weightcast.transport.handshake import PROTOCOL_VERSION
 
-FINGERPRINTS = {2: "7063fdd77592bbeb"}  # By protocol version.
+FINGERPRINTS = {2: "de015e5023091be7"}  # By protocol version.
 OTHER_MODULES = ("format.manifest", "log.entry", "versions.state", "transport.bulk")
 
 

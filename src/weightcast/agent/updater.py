@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import time
 
@@ -10,6 +11,8 @@ from weightcast.agent.retention import RetentionController
 from weightcast.agent.staging import StagedUploads
 from weightcast.archive.reader import ArchiveReader
 from weightcast.broadcast.node import BroadcastNode, Download
+from weightcast.broadcast.pacing import MAX_PACED_SECONDS
+from weightcast.config import MAX_VERSION_LAG
 from weightcast.errors import (
     ChecksumMismatchError,
     InsufficientSpaceError,
@@ -19,7 +22,7 @@ from weightcast.errors import (
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
-from weightcast.log.entry import LogEntry
+from weightcast.log.entry import LogEntry, get_version
 from weightcast.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
@@ -54,12 +57,15 @@ class Updater:
         self._staged = StagedUploads(origins, self._changed.set)
         self._head: LogEntry | None = None
         self._recent_entries: dict[str, LogEntry] = {}
+        self._commit_times: dict[int, float] = {}  # By version: when this agent learned of it.
         self._is_seed = False
         self._yield_count = 0
         host.add_change_callback(self._changed.set)
 
     def set_head(self, entry: LogEntry) -> None:
         self._head = self._recent_entries[entry.update_id] = entry
+        if len(self._commit_times) < REMEMBERED_ENTRY_COUNT and self._is_behind():
+            self._commit_times.setdefault(entry.version, time.monotonic())
         if len(self._recent_entries) > REMEMBERED_ENTRY_COUNT:
             del self._recent_entries[next(iter(self._recent_entries))]
         self._staged.head_version = entry.version
@@ -175,6 +181,9 @@ class Updater:
             self._changed.clear()
             now_seconds = time.monotonic()
             entry = self._recent_entries.get(update_id)
+            download.pacing_deadline_seconds = min(
+                download.pacing_deadline_seconds, self._get_pacing_deadline()
+            )
             if entry is not None and not download.missing_count:
                 return entry
             if entry is None:
@@ -201,8 +210,16 @@ class Updater:
     def _is_behind(self) -> bool:
         return self._head is not None and self._head.version > self._host.current_version
 
+    def _get_pacing_deadline(self) -> float:
+        """P4 counts from the oldest version not served. A host that refuses work is not paced."""
+        current_version = self._host.current_version
+        if not current_version or get_version(self._head) - current_version > MAX_VERSION_LAG:
+            return 0.0
+        return min(self._commit_times.values(), default=math.inf) + MAX_PACED_SECONDS
+
     def _activate(self, entry: LogEntry) -> None:
         self._host.activate(entry.version)
+        self._commit_times = {v: s for v, s in self._commit_times.items() if v > entry.version}
         self._yield_count = 0
         logger.info("activated version=%d", entry.version)
         if (data := self._host.get_data(entry.version)) is not None:

@@ -6,7 +6,10 @@ threads spend waiting for a core, which Linux reports in /proc/PID/task/TID/sche
 
 import asyncio
 import contextlib
+import os
+import statistics
 import time
+from collections import deque
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -15,14 +18,21 @@ from weightcast.broadcast.node import BroadcastNode
 from weightcast.runtime import wait_for_event
 
 TRANSFER_SAMPLE_SECONDS = 0.025
+PAUSED_SAMPLE_SECONDS = 0.1
 IDLE_SAMPLE_SECONDS = 1.0
+BASELINE_SAMPLE_COUNT = 5
+# Above this CPU share the agent is relaying or prefaulting, so the workers' wait is not the usual.
+MAX_BASELINE_CPU_SHARE = 0.02
 # The network stack and tunnels can cost a few times the agent's own CPU time. Any loss beyond that
 # has another cause, which pacing would not cure.
 MAX_LOSS_PER_CPU_SECOND = 3.0
 MAX_THREAD_COUNT = 8  # The busiest threads stand for the rest.
 # A thread that mostly sleeps loses only this part of its wait, because several steps become due
-# during one wait. See journal/broadcast.md.
+# during one wait.
 MIN_WAIT_WEIGHT = 0.6
+# One that never sleeps loses more than its wait: interrupts count as its run time, and the transfer
+# evicts its cache lines. See journal/pacing.md.
+MAX_WAIT_WEIGHT = 2.0
 MIN_BUSY_SHARE = 0.03  # Less than this is housekeeping, not inference.
 
 
@@ -35,7 +45,11 @@ def _read_thread_times(paths: Iterable[Path]) -> dict[Path, _ThreadTimes]:
     times = {}
     for path in paths:
         with contextlib.suppress(OSError):  # The thread has ended.
-            run_nanoseconds, wait_nanoseconds, _ = map(int, path.read_bytes().split())
+            descriptor = os.open(path, os.O_RDONLY)  # A file object costs more than the read.
+            try:
+                run_nanoseconds, wait_nanoseconds, _ = map(int, os.read(descriptor, 256).split())
+            finally:
+                os.close(descriptor)
             times[path] = _ThreadTimes(run_nanoseconds / 1e9, wait_nanoseconds / 1e9)
     return times
 
@@ -56,7 +70,8 @@ class WorkerDelayMonitor:
         self._get_process_ids = get_process_ids
         self._busy_paths: list[Path] = []
         self._wait_weight = 1.0
-        self._usual_wait_share = 0.0  # Of the busy time, between transfers.
+        # Of the busy time, between transfers.
+        self._usual_wait_shares: deque[float] = deque(maxlen=BASELINE_SAMPLE_COUNT)
 
     async def run(self) -> None:
         while True:
@@ -71,6 +86,7 @@ class WorkerDelayMonitor:
             for path in Path(f"/proc/{process_id}/task").glob("*/schedstat")
         ]
         start_seconds, start_times = time.monotonic(), _read_thread_times(paths)
+        start_cpu_seconds = time.process_time()
         await wait_for_event(self._node.download_started, IDLE_SAMPLE_SECONDS)
         elapsed_seconds = time.monotonic() - start_seconds
         self._node.pacer.record_sample(elapsed_seconds, 0.0)
@@ -81,22 +97,26 @@ class WorkerDelayMonitor:
         self._busy_paths = sorted(busy_paths, key=lambda path: -sum(times[path]))[:MAX_THREAD_COUNT]
         if busy_seconds := sum(sum(times[path]) for path in self._busy_paths):
             busy_share = busy_seconds / elapsed_seconds / len(self._busy_paths)
-            self._wait_weight = min(max(busy_share, MIN_WAIT_WEIGHT), 1.0)
-            wait_seconds = sum(times[path].wait_seconds for path in self._busy_paths)
-            self._usual_wait_share = min(wait_seconds / busy_seconds, 0.99)
+            self._wait_weight = max(min(busy_share, 1.0) * MAX_WAIT_WEIGHT, MIN_WAIT_WEIGHT)
+            if time.process_time() - start_cpu_seconds < MAX_BASELINE_CPU_SHARE * elapsed_seconds:
+                wait_seconds = sum(times[path].wait_seconds for path in self._busy_paths)
+                self._usual_wait_shares.append(min(wait_seconds / busy_seconds, 0.99))
 
     async def _measure_transfer(self) -> None:
         previous_seconds, previous_times = time.monotonic(), _read_thread_times(self._busy_paths)
+        usual_share = statistics.median_low(self._usual_wait_shares or [0.0])
+        pacer = self._node.pacer
         while self._node.is_downloading:
             start_cpu_seconds = time.process_time()
-            await asyncio.sleep(TRANSFER_SAMPLE_SECONDS)
+            await asyncio.sleep(
+                PAUSED_SAMPLE_SECONDS if pacer.is_paused else TRANSFER_SAMPLE_SECONDS
+            )
             now_seconds, times = time.monotonic(), _read_thread_times(self._busy_paths)
             changes = _subtract_times(times, previous_times).values()
-            usual_share = self._usual_wait_share
             added_wait_seconds = sum(wait - usual_share * (run + wait) for run, wait in changes)
             loss_seconds = added_wait_seconds / (1 - usual_share) / max(len(changes), 1)
             max_seconds = MAX_LOSS_PER_CPU_SECOND * (time.process_time() - start_cpu_seconds)
-            self._node.pacer.record_sample(
+            pacer.record_sample(
                 now_seconds - previous_seconds, min(loss_seconds * self._wait_weight, max_seconds)
             )
             previous_seconds, previous_times = now_seconds, times

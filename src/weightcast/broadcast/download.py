@@ -3,8 +3,10 @@
 import asyncio
 import functools
 import logging
+import math
 import random
 import time
+from collections import deque
 from collections.abc import Callable, Collection
 
 from weightcast.broadcast.decoders import count_decoders, get_decoder_pool, uses_processes
@@ -12,21 +14,24 @@ from weightcast.broadcast.links import SourceLink
 from weightcast.broadcast.masks import pack_mask
 from weightcast.broadcast.messages import (
     CancelChunks,
+    PausePushes,
     ReportBadChunk,
     RequestChunks,
     SourceRank,
     StopChunks,
     WantChunks,
 )
-from weightcast.broadcast.pacing import Pacer
+from weightcast.broadcast.pacing import MAX_PACED_SECONDS, Pacer
 from weightcast.broadcast.pipes import Arrival, Outcome
 from weightcast.broadcast.schedule import ChunkSchedule
 from weightcast.broadcast.supply import Supply
 from weightcast.errors import VersionUnavailableError
+from weightcast.format.encoding import EncodedChunk
 
 logger = logging.getLogger(__name__)
 
 TICK_SECONDS = 0.02
+PAUSED_TICK_SECONDS = 0.1
 
 
 class Download:
@@ -44,6 +49,8 @@ class Download:
         self.progress_seconds = time.monotonic()  # When the last new chunk arrived.
         self.on_complete: Callable[[], object] | None = None
         self._start_seconds = self.progress_seconds
+        # The pacer yields to the rate that would finish the download by then.
+        self.pacing_deadline_seconds = self._start_seconds + MAX_PACED_SECONDS
         self._received_bytes = self._duplicate_count = 0
         self._supply = supply
         self._sources = sources
@@ -56,6 +63,10 @@ class Download:
         manifest = self.store.data.manifest
         self._decoder_pool = get_decoder_pool(count_decoders(manifest), uses_processes(manifest))
         self._decoding_count = 0
+        # It grows with each result, so that the pacer learns the cost before much is queued.
+        self._max_decoding_count = 2 * count_decoders(manifest)
+        self._undecoded: deque[tuple[int, EncodedChunk]] = deque()
+        self._pushing_links: dict[SourceLink, bool] = {}  # Whether each was told to pause.
         self._is_planning_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
         self._finished = asyncio.Event()
@@ -63,7 +74,9 @@ class Download:
 
     @property
     def missing_count(self) -> int:
-        return self._schedule.missing_count + self._decoding_count if self._schedule else 0
+        if self._schedule is None:
+            return 0
+        return self._schedule.missing_count + len(self._undecoded) + self._decoding_count
 
     async def wait_complete(self) -> None:
         """Return when every chunk is verified. The caller sets the timeout."""
@@ -103,6 +116,7 @@ class Download:
     def remove_source(self, link: SourceLink) -> None:
         if self._schedule is not None:
             self._schedule.remove_source(link)
+            self._pushing_links.pop(link, None)
             self._schedule_planning()
 
     def handle_offer(self, link: SourceLink, mask: int, rank: SourceRank) -> None:
@@ -125,7 +139,11 @@ class Download:
         is_verified = arrival.outcome is Outcome.VERIFIED and self.store.is_verified(index)
         is_new = is_verified or arrival.outcome is Outcome.RESERVED
         if arrival.is_pushed:
-            self._supply.acknowledge_push(link, index, is_new=is_new)
+            self._announce_pause(link)
+            if is_new:
+                self._supply.acknowledge_when_relayed(link, index)
+            else:
+                self._supply.acknowledge_push(link, index)
         if is_new:
             for other_link in schedule.handle_chunk(link, index, time.monotonic()):
                 other_link.connection.send(CancelChunks(self._update_id, pack_mask(bit)))
@@ -135,7 +153,8 @@ class Download:
             if is_verified:
                 self._record_progress()
             else:
-                self._start_decoding(arrival)
+                self._undecoded.append((index, arrival.chunk))
+                self._start_decoders()
         elif arrival.outcome is Outcome.FAILED:
             self._reject_chunk(index)
             link.connection.send(ReportBadChunk(self._update_id, index))
@@ -148,20 +167,27 @@ class Download:
     def stop(self) -> None:
         if self._schedule is not None:
             self._schedule = self.store.base = None
+            self._undecoded.clear()
+            self._supply.is_paced = False
+            self._pushing_links.clear()
             self._finished.set()
             if self._timer is not None:
                 self._timer.cancel()
             for link in self._sources:
                 link.connection.send(StopChunks(self._update_id))
 
-    def _start_decoding(self, arrival: Arrival) -> None:
-        self._decoding_count += 1
-        self._loop.run_in_executor(
-            self._decoder_pool, self.store.write_reserved_chunk, arrival.chunk_index, arrival.chunk
-        ).add_done_callback(functools.partial(self._finish_decoding, arrival.chunk_index))
+    def _start_decoders(self) -> None:
+        max_count = min(self._get_allowance(), self._max_decoding_count) if self._undecoded else 0
+        while self._undecoded and self._decoding_count < max_count:
+            index, chunk = self._undecoded.popleft()
+            self._decoding_count += 1
+            self._loop.run_in_executor(
+                self._decoder_pool, self.store.write_reserved_chunk, index, chunk
+            ).add_done_callback(functools.partial(self._finish_decoding, index))
 
     def _finish_decoding(self, index: int, result: asyncio.Future[None]) -> None:
         self._decoding_count -= 1
+        self._max_decoding_count += 1
         error = result.exception()
         if self._schedule is None:
             return
@@ -184,11 +210,12 @@ class Download:
         if self.missing_count:
             return
         logger.info(
-            "downloaded update_id=%s seconds=%.3f received_bytes=%d duplicate_count=%d",
+            "downloaded update_id=%s seconds=%.3f received_bytes=%d duplicate_count=%d paced=%s",
             self._update_id,
             self.progress_seconds - self._start_seconds,
             self._received_bytes,
             self._duplicate_count,
+            self._pacer.has_paused,
         )
         self.stop()
         if self.on_complete is not None:
@@ -202,22 +229,35 @@ class Download:
 
     def _handle_tick(self) -> None:
         assert self._schedule is not None
+        self._supply.is_paced = self._pacer.has_paused
+        for link in self._pushing_links:
+            self._announce_pause(link)
         self._schedule.handle_tick(time.monotonic())
         self._send_requests()
-        self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
+        tick_seconds = PAUSED_TICK_SECONDS if self._pacer.is_paused else TICK_SECONDS
+        self._timer = self._loop.call_later(tick_seconds, self._handle_tick)
+
+    def _announce_pause(self, link: SourceLink) -> None:
+        is_paused = self._pacer.is_paused and time.monotonic() < self.pacing_deadline_seconds
+        if self._pushing_links.setdefault(link, False) != is_paused:
+            self._pushing_links[link] = is_paused
+            link.connection.send(PausePushes(self._update_id, is_paused))
+
+    def _get_allowance(self) -> int:
+        if (remaining_seconds := self.pacing_deadline_seconds - time.monotonic()) <= 0:
+            return self.missing_count
+        remaining_share = remaining_seconds / (self.pacing_deadline_seconds - self._start_seconds)
+        undue_count = math.ceil(remaining_share * self.store.data.layout.chunk_count)
+        return max(self._pacer.get_allowance(), self.missing_count - undue_count)
 
     def _send_requests(self) -> None:
         self._is_planning_scheduled = False
         if self._schedule is None:
             return
-        now_seconds = time.monotonic()
-        max_count = self._pacer.get_request_allowance(
-            age_seconds=now_seconds - self._start_seconds,
-            chunk_count=self.store.data.layout.chunk_count,
-            missing_count=self.missing_count,
-            outstanding_count=self._schedule.outstanding_count + self._decoding_count,
-        )
-        for link, mask in self._schedule.plan_requests(now_seconds, max_count).items():
+        self._start_decoders()
+        busy_count = self._schedule.outstanding_count + self._decoding_count + len(self._undecoded)
+        max_count = self._get_allowance() - busy_count
+        for link, mask in self._schedule.plan_requests(time.monotonic(), max_count).items():
             if raw_mask := mask & self._raw_required:
                 link.connection.send(RequestChunks(self._update_id, pack_mask(raw_mask), True))
             if mask != raw_mask:

@@ -8,7 +8,7 @@ from enum import Enum, auto
 from typing import Protocol
 
 from weightcast.broadcast.chunk_store import ChunkStore
-from weightcast.broadcast.links import ReceiverLink, SourceLink
+from weightcast.broadcast.links import ZONE_GROUP_PREFIX, ReceiverLink, SourceLink
 from weightcast.broadcast.messages import LinkPurpose, OpenLink, SourceRank
 from weightcast.broadcast.pipes import Arrival, Pipe
 from weightcast.config import ClusterConfig
@@ -90,7 +90,9 @@ class LinkSet:
         elif connection.role is Role.PUBLISH:  # Every other origin gets every fresh chunk.
             pipe = self._add_receiver(connection, SourceRank.FALLBACK, f"origin {connection.peer}")
         elif message.purpose is LinkPurpose.PULL:
-            pipe = self._add_receiver(connection, SourceRank.FALLBACK, f"zone {message.zone}")
+            pipe = self._add_receiver(
+                connection, SourceRank.FALLBACK, ZONE_GROUP_PREFIX + message.zone
+            )
         else:
             rescue_count = sum(link.seed_group is None for link in self.receivers.values())
             if rescue_count >= MAX_RESCUE_LINK_COUNT:

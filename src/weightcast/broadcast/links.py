@@ -8,6 +8,8 @@ from weightcast.broadcast.messages import SourceRank
 from weightcast.broadcast.pipes import Arrival, ReceivingPipe, SendingPipe
 from weightcast.transport.connection import Connection
 
+ZONE_GROUP_PREFIX = "zone "  # Of the seed groups whose receivers are hosts.
+
 
 class SourceLink:
     """The receiving end."""

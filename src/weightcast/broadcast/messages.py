@@ -61,6 +61,12 @@ class AcknowledgeChunks(LinkMessage, frozen=True):
     mask: PackedMask
 
 
+class PausePushes(LinkMessage, frozen=True):
+    """Receiver: push nothing, and expect no acknowledgement, until `is_paused` is false again."""
+
+    is_paused: bool
+
+
 class ReportBadChunk(LinkMessage, frozen=True):
     """Receiver: this chunk failed verification."""
 

@@ -116,6 +116,7 @@ class BroadcastNode:
         store = ChunkStore(data, base, on_chunk, is_complete=False)
         download = self._register(Supply(store, self._cache, base.update_id if base else None))
         download.fetch_chunks((1 << data.layout.chunk_count) - 1)
+        self.pacer.start_download()
         self.download_started.set()
         return download
 
@@ -177,6 +178,7 @@ class BroadcastNode:
         router.add(messages.RequestChunks, self._handle_request)
         router.add(messages.CancelChunks, self._handle_cancel)
         router.add(messages.AcknowledgeChunks, self._handle_acknowledgement)
+        router.add(messages.PausePushes, self._handle_pause)
         router.add(messages.ReportBadChunk, self._handle_bad_chunk)
         router.add(messages.OfferChunks, self._handle_offer)
         router.add(messages.RevokeChunks, self._handle_revocation)
@@ -236,6 +238,11 @@ class BroadcastNode:
         link, supply = self._get_receiver(connection, message)
         if supply is not None:
             supply.handle_acknowledgement(link, unpack_mask(message.mask))
+
+    def _handle_pause(self, connection: Connection, message: messages.PausePushes) -> None:
+        link, supply = self._get_receiver(connection, message)
+        if supply is not None:
+            supply.handle_pause(link, message.is_paused)
 
     async def _handle_bad_chunk(
         self, connection: Connection, message: messages.ReportBadChunk

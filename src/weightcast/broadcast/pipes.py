@@ -21,6 +21,7 @@ from weightcast.broadcast.payload_buffers import receive_payload
 from weightcast.errors import ChecksumMismatchError, ProtocolError, WeightcastError
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import MAX_CHUNK_COUNT, MAX_CHUNK_SIZE
+from weightcast.tasks import lower_thread_priority
 from weightcast.transport.bulk import interrupt_socket, receive_exactly
 
 logger = logging.getLogger(__name__)
@@ -49,13 +50,6 @@ class Arrival(NamedTuple):
     payload_length: int
     outcome: Outcome
     chunk: EncodedChunk  # The payload is empty if it went straight into the files.
-
-
-def lower_thread_priority() -> None:
-    """Keep the calling thread from preempting workers and the event loop when it wakes."""
-    with contextlib.suppress(OSError):  # A sandbox may forbid it.
-        os.nice(THREAD_NICENESS)  # On Linux, both calls affect this thread only.
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
 def _compute_checksum(header: bytes | memoryview) -> bytes:
@@ -96,7 +90,7 @@ class Pipe(ABC):
 
     def _run(self, open_socket: Callable[[], socket.socket]) -> None:
         try:
-            lower_thread_priority()
+            lower_thread_priority(THREAD_NICENESS)
             bulk_socket = open_socket()
             with self._lock:
                 self._socket = bulk_socket

@@ -12,15 +12,19 @@ ReceiverT = TypeVar("ReceiverT", bound=Hashable)
 
 GROUP_WINDOW = 48  # Unacknowledged chunks, divided among the receivers.
 MIN_RECEIVER_WINDOW = 2
+MAX_HOST_WINDOW = 6  # A host cannot pace the chunks that are already on their way.
 MIN_STALL_SECONDS = 0.3
 STALL_LATENCY_MULTIPLE = 6
+PAUSED_STALL_SECONDS = 3.0  # A paused receiver may have hung since.
 
 
 @dataclass(slots=True)
 class _Receiver:
+    max_window: int
     push_times: dict[int, float] = field(default_factory=dict)  # Oldest first.
     push_count: int = 0
     is_stalled: bool = False
+    is_paused: bool = False
 
 
 class Seeder(Generic[ReceiverT]):
@@ -37,12 +41,17 @@ class Seeder(Generic[ReceiverT]):
     def is_waiting(self) -> bool:
         return any(receiver.push_times for receiver in self._receivers.values())
 
-    def add_receiver(self, key: ReceiverT) -> None:
-        self._receivers.setdefault(key, _Receiver())
+    def add_receiver(self, key: ReceiverT, max_window: int = GROUP_WINDOW) -> None:
+        self._receivers.setdefault(key, _Receiver(max_window))
 
     def remove_receiver(self, key: ReceiverT) -> None:
         if (receiver := self._receivers.pop(key, None)) is not None:
             self._retry_indexes.extend(receiver.push_times)
+
+    def handle_pause(self, key: ReceiverT, is_paused: bool, now_seconds: float) -> None:
+        if (receiver := self._receivers.get(key)) is not None:
+            receiver.is_paused = is_paused
+            receiver.push_times = dict.fromkeys(receiver.push_times, now_seconds)
 
     def handle_acknowledgement(self, key: ReceiverT, index: int, now_seconds: float) -> None:
         if (receiver := self._receivers.get(key)) is None:
@@ -66,7 +75,8 @@ class Seeder(Generic[ReceiverT]):
         limit_seconds = max(MIN_STALL_SECONDS, STALL_LATENCY_MULTIPLE * self._latency_seconds)
         for receiver in self._receivers.values():
             oldest_seconds = next(iter(receiver.push_times.values()), now_seconds)
-            if now_seconds - oldest_seconds > limit_seconds and any(
+            timeout_seconds = max(limit_seconds, receiver.is_paused * PAUSED_STALL_SECONDS)
+            if now_seconds - oldest_seconds > timeout_seconds and any(
                 not other.is_stalled for other in self._receivers.values() if other is not receiver
             ):
                 receiver.is_stalled = True
@@ -76,11 +86,12 @@ class Seeder(Generic[ReceiverT]):
     def plan_pushes(self, now_seconds: float) -> Iterator[tuple[ReceiverT, int]]:
         receivers = [item for item in self._receivers.items() if not item[1].is_stalled]
         window = max(GROUP_WINDOW // max(len(receivers), 1), MIN_RECEIVER_WINDOW)
+        receivers = [item for item in receivers if not item[1].is_paused]
         while receivers and (self._retry_indexes or self.pushed_count < len(self._fresh_indexes)):
             key, receiver = min(
                 receivers, key=lambda item: (len(item[1].push_times), item[1].push_count)
             )
-            if len(receiver.push_times) >= window:
+            if len(receiver.push_times) >= min(window, receiver.max_window):
                 return
             if self._retry_indexes:
                 index = self._retry_indexes.popleft()

@@ -4,11 +4,11 @@ import asyncio
 import time
 
 from weightcast.broadcast.chunk_store import ChunkStore
-from weightcast.broadcast.links import Interest, ReceiverLink, SourceLink
+from weightcast.broadcast.links import ZONE_GROUP_PREFIX, Interest, ReceiverLink, SourceLink
 from weightcast.broadcast.masks import iterate_indexes, pack_mask
 from weightcast.broadcast.messages import AcknowledgeChunks, OfferChunks, RevokeChunks, SourceRank
 from weightcast.broadcast.payload_cache import PayloadCache
-from weightcast.broadcast.seeding import Seeder
+from weightcast.broadcast.seeding import GROUP_WINDOW, MAX_HOST_WINDOW, Seeder
 from weightcast.format.encoding import EncodedChunk
 
 # Offers are batched for a fraction of the transfer's age: short transfers need low latency, and
@@ -16,6 +16,7 @@ from weightcast.format.encoding import EncodedChunk
 MIN_OFFER_INTERVAL_SECONDS = 0.01
 MAX_OFFER_INTERVAL_SECONDS = 0.04
 FALLBACK_OFFER_INTERVAL_SECONDS = 0.1  # Origins and publishers push, so their offers can wait.
+PACED_OFFER_INTERVAL_SECONDS = 0.2
 OFFER_INTERVAL_AGE_FRACTION = 0.03
 SEED_TICK_SECONDS = 0.05
 
@@ -26,6 +27,7 @@ class Supply:
         self.store = store
         self.available = 0  # Offered: verified, or held as a delta that is yet to be decoded.
         self.verified = 0
+        self.is_paced = False  # Then CPU time matters more than latency.
         self._cache = cache
         self._manifest = store.data.manifest
         self._base_update_id = base_update_id
@@ -47,9 +49,9 @@ class Supply:
         # A receiver without the base would spread raw chunks where deltas suffice.
         has_base = self._manifest.base_update_id in (None, interest.base_update_id)
         if link.seed_group is not None and has_base:
-            self._seeders.setdefault(link.seed_group, Seeder(self._fresh_indexes)).add_receiver(
-                link
-            )
+            seeder = self._seeders.setdefault(link.seed_group, Seeder(self._fresh_indexes))
+            is_host = link.seed_group.startswith(ZONE_GROUP_PREFIX)
+            seeder.add_receiver(link, MAX_HOST_WINDOW if is_host else GROUP_WINDOW)
             self._push_chunks()
 
     def remove_receiver(self, link: ReceiverLink) -> None:
@@ -79,12 +81,15 @@ class Supply:
             self._loop.call_later(self._next_offer_seconds - time.monotonic(), self._flush_offers)
         self._unoffered |= 1 << index
 
-    def acknowledge_push(self, link: SourceLink, index: int, *, is_new: bool) -> None:
+    def acknowledge_when_relayed(self, link: SourceLink, index: int) -> None:
         """A seed host acknowledges a chunk when it relays it, so a slow one is pushed fewer."""
-        if is_new and self._has_relay_receivers():
+        if self._has_relay_receivers():
             self._unrelayed[index] = link
         else:
-            link.connection.send(AcknowledgeChunks(self._manifest.update_id, pack_mask(1 << index)))
+            self.acknowledge_push(link, index)
+
+    def acknowledge_push(self, link: SourceLink, index: int) -> None:
+        link.connection.send(AcknowledgeChunks(self._manifest.update_id, pack_mask(1 << index)))
 
     def update_verified(self, mask: int) -> None:
         """Add `mask` to the verified chunks, and answer the requests that waited."""
@@ -117,6 +122,11 @@ class Supply:
                 seeder.handle_acknowledgement(link, index, time.monotonic())
             self._push_chunks()
 
+    def handle_pause(self, link: ReceiverLink, is_paused: bool) -> None:
+        if (seeder := self._seeders.get(link.seed_group or "")) is not None:
+            seeder.handle_pause(link, is_paused, time.monotonic())
+            self._push_chunks()
+
     def close(self) -> None:
         self._revoke_chunks(-1)
         self._receivers.clear()
@@ -140,7 +150,7 @@ class Supply:
     def _acknowledge_chunks(self, indexes: list[int]) -> None:
         for index in indexes:
             if (link := self._unrelayed.pop(index, None)) is not None:
-                self.acknowledge_push(link, index, is_new=False)
+                self.acknowledge_push(link, index)
 
     def _send_chunk(self, link: ReceiverLink, index: int, *, is_pushed: bool) -> None:
         chunk = self._cache.find_chunk(
@@ -163,6 +173,8 @@ class Supply:
         )
         if self._receivers and not self._has_relay_receivers():
             interval_seconds = FALLBACK_OFFER_INTERVAL_SECONDS
+        if self.is_paced:
+            interval_seconds = PACED_OFFER_INTERVAL_SECONDS
         self._next_offer_seconds = now_seconds + interval_seconds
         mask, self._unoffered = self._unoffered & self.available, 0
         for link in self._receivers:

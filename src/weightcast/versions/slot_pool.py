@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import os
 import shutil
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -13,10 +15,15 @@ from weightcast.format.manifest import Manifest
 from weightcast.format.parallel import hash_all_chunks
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
+from weightcast.tasks import lower_thread_priority
 from weightcast.versions.layout import SLOTS_DIRECTORY, VERSIONS_DIRECTORY
 from weightcast.versions.slot import Slot
 
 logger = logging.getLogger(__name__)
+
+# Allocation takes 0.7 CPU seconds per GiB. At this niceness, divided by the square root of the
+# core count, its thread takes at most about 7% of a host whose workers are busy on every core.
+ALLOCATION_NICENESS = 13
 
 
 class SlotPool:
@@ -29,6 +36,8 @@ class SlotPool:
         self._spare_slots: list[Slot] = []
         self._stop_prefault = threading.Event()
         self._allocation_lock = asyncio.Lock()
+        niceness = round(ALLOCATION_NICENESS / len(os.sched_getaffinity(0)) ** 0.5)
+        self._allocator = ThreadPoolExecutor(1, "allocator", lambda: lower_thread_priority(niceness))
         self.is_out_of_space = False  # The last allocation failed.
 
     @property
@@ -114,6 +123,7 @@ class SlotPool:
     def close(self) -> None:
         """Delete the spare slots and unmap the others. Blocks."""
         self._stop_prefault.set()
+        self._allocator.shutdown()
         for slot in self._slots:
             slot.close()
         shutil.rmtree(self._directory / SLOTS_DIRECTORY, ignore_errors=True)
@@ -129,7 +139,7 @@ class SlotPool:
 
     async def _allocate_slot(self, slot: Slot, manifest: Manifest) -> VersionData:
         try:
-            return await asyncio.to_thread(slot.allocate, manifest)
+            return await asyncio.wrap_future(self._allocator.submit(slot.allocate, manifest))
         except InsufficientSpaceError:
             self._slots.discard(slot)
             raise
