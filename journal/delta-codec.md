@@ -57,6 +57,25 @@ sizes on bf16 (67.0%), fp16 (84.3%), fp32 (83.5%), fp8 (81.9%), a small fp32 ste
 **Fewer calls in the decoder** (16-bit gaps, joined planes, `numpy.add.at`) did not help: 4.0 against 4.0 GB/s on four
 threads, and 5.9 against 8.9 on eight with large chunks. It was dropped.
 
+## Blocks in the encoder
+
+The encoder read a chunk from memory twice, to compare it and to hash it, and gathered the changed words after they
+had left the L2 cache. The encoder processes now compare, gather and hash one 256 KiB leaf at a time. Threads keep whole
+chunks, because a leaf releases the GIL seven times. Median CPU ms to encode and hash 256 MiB, of seven alternating runs
+on one core; every variant produces the same bytes:
+
+| Changed | Whole chunks | By leaf (chosen) | By leaf, with three levels |
+|---|---|---|---|
+| 0.2% | 144 | 122 | 129 |
+| 1% | 222 | 172 | 160 |
+| 3% | 327 | 230 | 253 |
+
+At 1%, in another run, comparing by leaf without the hash gained 21 ms (166 to 145), and the hash of cached leaves 22
+more. The bound under that load was about 120 ms: 67 to read both buffers, and the rest to hash. `nonzero` takes 35, as it
+mispredicts a branch for each result, and the planes 21. Blocks of 128 and 512 KiB were no faster. Gathering rows of 16
+words, subtracting before comparing, and padding the mask so that `nonzero` takes its branchless path each gained about 15
+ms at 1%, lost 5 at 0.2%, and were within the noise at 3%.
+
 ## The limit is the GIL, not the memory
 
 I expected threads to scale, because numpy, zstandard and blake3 all release the GIL. Total GB/s from

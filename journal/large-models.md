@@ -53,14 +53,93 @@ exceeded the usual limit of 1,024. The publisher now raises the limit.
 One decoder thread on two cores takes 71 ms of CPU and of wall time, against 90 and 54 for two. It may
 suit a host whose transfers are paced by CPU time; that was not measured on a fleet.
 
+## The bound on a rebuild
+
+CPU ms per 256 MiB with 1% changed, on one core, medians of 15 alternating runs on a busy machine:
+
+| Work | ms |
+|---|---|
+| Copy and hash by leaf: the bound. BLAKE3 on cached bytes takes 39 to 46 of it | 81 |
+| Slicing through numpy, and the Merkle parents | +7 |
+| `numpy.add.at` | +7 |
+| Decoding the changes, of which zstd takes 5.6 | +10 |
+| The decoded arrays' cache misses, by subtraction | +4 |
+
+The rebuild is at 74% of its bound, and no single part of the rest is large. With eight processes the
+copy alone slows from about 30 to between 58 and 75 ms, so the machine's memory is the limit that varies.
+
+| Option | Result |
+|---|---|
+| No copy: applying two deltas to the slot that holds the version before the base | 200 against 173 ms. The hash then waits for memory, and each further slot adds a delta |
+| Copying through a cached buffer | 96 against 88 ms for copy and hash |
+| Interleaving the copy and the hash every 32 or 16 KiB | 120 and 130 against 117 ms, eight processes |
+| Copying with a numpy ufunc instead of `memcpy` | 137 against 117 ms |
+| Indexed `+=`, or take and put, instead of `numpy.add.at` | 96 and 99 against 94 ms |
+| Huge pages for shared memory, through `MADV_COLLAPSE` | Rebuild: 142 against 144 ms. Mapping 256 MiB falls from 45 to 0.4 ms, but allocating it took 35 ms once and 930 ms once, against about 200 |
+
+## Decoder threads
+
+The block had grown with the core count, although a 256 MiB version has two threads on any host. Median CPU
+and wall ms per 256 MiB, nine alternating runs on four cores:
+
+| Threads | 256 KiB blocks | 512 KiB | 1 MiB | Voluntary context switches, 512 KiB |
+|---|---|---|---|---|
+| 1 | 121, 118 | 118, 115 | 131, 127 | 106 |
+| 2 | 143, 86 | **136, 79** | 162, 93 | 644 |
+| 4 | 317, 196 | 215, 116 | 248, 115 | 3,345 |
+
+Blocks are now at most 512 KiB; on two threads, in another run, 2 MiB cost 192 and 138 ms against 177 and
+120. A version below 1 GiB now has at most two threads.
+
+## Keeping the processes busy
+
+A trace showed a process running for 9 ms of each 13.5 ms call. For the rest, its reply and its next request
+waited for a thread to be scheduled and to get the GIL. Each process now has two sockets, so that a
+request is already queued. Sparse, 4 GiB, 8 cores of an idle machine, medians of two alternating runs:
+**6.3 and 6.6 GB/s with one socket, 10.1 and 9.1 with two.** Dense did not change: 4.2 against 4.3.
+
+| Then tried, one run each | Sparse, GB/s | Dense, GB/s |
+|---|---|---|
+| No further change | 10.1 | 4.3 |
+| Receiving threads at normal priority | 9.8 | 3.8 |
+| A minimum window of 8, not 2 | 9.4 | 4.1 |
+| Twelve source processes, not four | 9.9 | 4.3 |
+| Hashing in the receiving threads | | 3.0 |
+
+## Dense chunk size
+
+A raw chunk costs its receiving thread 10.5 context switches and 13 ms, of which it runs for 2.4. This kernel
+packs briefly running threads onto few cores, so they waited 2 ms per chunk while half the cores idled.
+Fewer chunks are the remedy that needs no new receiving path, and their price is a longer relay hop:
+
+| Chunks | Measured GB/s, 4 GiB, busy machine | Simulated time over the link bound, 48 hosts at 10 Gbit/s: 4 GiB | 8 GiB |
+|---|---|---|---|
+| 4 MiB | 3.8 | 1.14 | 1.11 |
+| 8 MiB | 5.5 | 1.18 | 1.13 |
+| 16 MiB | 7.8 | 1.31 | 1.17 |
+
+At 1 Gbit/s the ratios are within 0.05 of these. Chunks are now 8 MiB from 4 GiB and 16 MiB from 16 GiB,
+where they had been 4 MiB up to 128 GiB. Receiving inside the processes would save a pass over memory,
+but a stalled source would block a process, and TLS state cannot be passed. It was not built.
+
+## The schedule
+
+Each plan combined masks as long as the version for all 12 sources. The masks are now kept in segments of
+2,048 chunks, and each source lists the segments in which it may offer a needed chunk. CPU µs per
+chunk for the schedule and the relay, medians of three alternating runs:
+
+| Chunks | Before | After |
+|---|---|---|
+| 65,536, every source offering everything | 156 | 72 |
+| 512, the same; 61 runs | 50 | 54 |
+| 512, the schedule alone, replaying the events of 24 simulated hosts; best of 11 | 20.3 | 19.3 |
+
+On 450,000 random events with up to 512 chunks, both
+schedules made identical decisions. Planning over one sliding window was rejected: a source may offer chunks
+only outside it.
+
 ## What remains
 
-The sparse rate misses its target with 5.5 of 8 cores busy on an idle machine. The likely causes, not
-confirmed: a process idles between its reply and its next request, and chunks are assigned statically,
-so the slowest core sets the time. Two processes per core and pinning were compared only under load.
-
-Dense chunks of 8 MiB instead of 4 gave 8.5 against 4.7 GB/s. The publisher chooses them from 128 GiB.
-A lower threshold would help smaller models on fast links, but each relay hop would take twice as long.
-
-The schedule's bit masks make its total cost quadratic, which passes the linear term near 1 TiB.
-Planning over a window of a few thousand chunks would remove most of it.
+Messages and `Supply` still use masks as long as the version, which adds about 30 µs per chunk at the size limit.
+Chunks are assigned to processes statically, so the slowest core sets the time. Stealing a 16 MiB chunk
+would cost about 6 ms of page table entries, against 9 ms of work, unless the slots had huge pages.
