@@ -10,6 +10,7 @@ from weightcast.broadcast import chunk_store, decoders
 from weightcast.broadcast.node import NodeKind
 from weightcast.config import MIB
 from weightcast.format.codec_pool import CodecPool
+from weightcast.format.manifest import FileSpec, Manifest
 
 PROCESS_COUNT = 4
 
@@ -47,3 +48,24 @@ async def test_large_version_is_rebuilt_by_processes_or_else_by_threads(killed_c
     expected_indexes = {i for i in weight_indexes if killed_count and i % PROCESS_COUNT == 1}
     assert set(thread_indexes) & set(weight_indexes) == expected_indexes
     assert agent.rejected_chunk_count == 0
+
+
+@pytest.mark.parametrize(
+    ("size_mib", "chunk_mib", "core_count", "expected_for_agent", "expected_for_origin"),
+    [
+        (64, 4, 8, False, False),
+        (256, 1, 8, False, False),
+        (256, 4, 8, False, True),
+        (1024, 2, 8, True, True),
+        (1024, 16, 2, False, False),
+    ],
+)
+def test_origin_also_uses_processes_for_smaller_sparse_versions(
+    size_mib, chunk_mib, core_count, expected_for_agent, expected_for_origin, monkeypatch
+):
+    monkeypatch.setattr(decoders, "get_thread_count", lambda: core_count)
+    monkeypatch.setattr(decoders, "_is_origin", False)
+    manifest = Manifest("0" * 32, (FileSpec("w", size_mib * MIB),), chunk_mib * MIB)
+    assert decoders.uses_processes(manifest) == expected_for_agent
+    decoders.configure_origin_decoders()
+    assert decoders.uses_processes(manifest) == expected_for_origin

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
-from weightcast.config import GIB
+from weightcast.config import GIB, MIB
 from weightcast.format.codec_pool import CodecPool
 from weightcast.format.codec_process import SOCKETS_PER_PROCESS
 from weightcast.format.manifest import Manifest
@@ -16,10 +16,15 @@ MAX_DECODER_THREAD_COUNT = 2
 # Processes cost memory and a second set of page tables. See journal/large-models.md.
 MIN_SIZE_FOR_PROCESSES = 1 * GIB
 MIN_CORES_FOR_PROCESSES = 3
+# Every commit waits for the origins' decoders, so an origin also uses processes for smaller
+# versions. Only a sparse one has chunks of this size.
+MIN_ORIGIN_SIZE_FOR_PROCESSES = 128 * MIB
+MIN_ORIGIN_CHUNK_SIZE_FOR_PROCESSES = 4 * MIB
 
 ResultT = TypeVar("ResultT")
 
 decoder_processes = CodecPool(is_background=True)  # They end with this process.
+_is_origin = False
 
 
 class _PartitionedExecutor(Executor):
@@ -35,11 +40,20 @@ class _PartitionedExecutor(Executor):
         return self._executors[index % len(self._executors)].submit(fn, *args, **kwargs)
 
 
+def configure_origin_decoders() -> None:
+    """Apply an origin's thresholds to this process. Call it before the first download."""
+    global _is_origin
+    _is_origin = True
+
+
 def uses_processes(manifest: Manifest) -> bool:
+    is_large = manifest.total_size >= MIN_SIZE_FOR_PROCESSES or (
+        _is_origin
+        and manifest.total_size >= MIN_ORIGIN_SIZE_FOR_PROCESSES
+        and manifest.chunk_size >= MIN_ORIGIN_CHUNK_SIZE_FOR_PROCESSES
+    )
     return (
-        manifest.total_size >= MIN_SIZE_FOR_PROCESSES
-        and manifest.base_extents is None
-        and get_thread_count() >= MIN_CORES_FOR_PROCESSES
+        is_large and manifest.base_extents is None and get_thread_count() >= MIN_CORES_FOR_PROCESSES
     )
 
 

@@ -37,7 +37,9 @@ class SlotPool:
         self._stop_prefault = threading.Event()
         self._allocation_lock = asyncio.Lock()
         niceness = round(ALLOCATION_NICENESS / len(os.sched_getaffinity(0)) ** 0.5)
-        self._allocator = ThreadPoolExecutor(1, "allocator", lambda: lower_thread_priority(niceness))
+        self._allocator = ThreadPoolExecutor(
+            1, "allocator", lambda: lower_thread_priority(niceness)
+        )
         self.is_out_of_space = False  # The last allocation failed.
 
     @property
