@@ -107,6 +107,7 @@ def summarize_samples(path: Path, archive_limit_mib: int) -> tuple[dict[str, Any
 
     The first half of a run is warm-up: slots and thread pools fill. Growth is a rise from the
     second or third window to the last. An archive grows by design, but only to its limit.
+    An encoder maps the chunks that it happens to process, so its limit is the publisher's mappings.
     """
     series: dict[tuple[str, str], dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     for line in path.read_text().splitlines():
@@ -128,6 +129,10 @@ def summarize_samples(path: Path, archive_limit_mib: int) -> tuple[dict[str, Any
         if role == "origin" and metric in ("directory_mib", "file_count"):
             if metric == "directory_mib" and peak > archive_limit_mib + DATABASE_ALLOWANCE_MIB:
                 messages.append(f"an origin's directory has {peak=:.1f} MiB, {archive_limit_mib=}")
+        elif (role, metric) == ("encoder", "shared_mib"):
+            limit_mib = max(series["publisher", metric]["publisher"])
+            if peak > limit_mib + absolute_tolerance:
+                messages.append(f"an encoder maps {peak=:.1f} MiB, its publisher {limit_mib=:.1f}")
         elif medians[-1] > baseline * (1 + relative_tolerance) + absolute_tolerance:
             messages.append(f"{metric} of {role=} grew: window_medians={medians}")
     return summary, messages

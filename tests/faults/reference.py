@@ -10,6 +10,7 @@ import numpy as np
 
 TENSOR_SHARES = (1, 23, 2, 40, 7, 27)  # Percent of the elements, in ascending order of name.
 SPARSE_FRACTION = 0.01
+DRAW_LENGTH = 1 << 16
 
 
 class Content(msgspec.Struct, frozen=True, order=True, array_like=True):
@@ -25,14 +26,17 @@ class WeightsBuilder:
     def __init__(self, model_bytes: int) -> None:
         self._element_count = model_bytes // 2
         self._content: Content | None = None
-        self._elements = np.empty(0, np.uint16)
+        self._elements = np.empty(self._element_count, np.uint16)
 
     def build_elements(self, content: Content) -> np.ndarray:
         """Return W as 16-bit elements. The array is valid until the next call."""
         previous = self._content
         if previous is None or previous.dense_seed != content.dense_seed or previous > content:
             generator = np.random.default_rng([content.dense_seed, 0])
-            self._elements = generator.integers(0, 1 << 16, self._element_count, np.uint16)
+            # In place: the soak benchmark would count freed arrays as the publisher's memory.
+            for start in range(0, self._element_count, DRAW_LENGTH):
+                block = self._elements[start : start + DRAW_LENGTH]
+                block[:] = generator.integers(0, 1 << 16, len(block), np.uint16)
             if content.dense_seed % 2:  # Odd seeds are compressible, as real weights are.
                 self._elements &= 0x87FF
             previous = Content(content.dense_seed)

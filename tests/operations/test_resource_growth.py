@@ -25,3 +25,17 @@ def test_growth_is_reported_after_the_warm_up(tmp_path, name, metric, values, is
     _, messages = summarize_samples(path, archive_limit_mib=128)
 
     assert len(messages) == is_growth
+
+
+@pytest.mark.parametrize(("last_mib", "is_growth"), [(128, False), (160, True)])
+def test_encoder_may_map_no_more_than_its_publisher(tmp_path, last_mib, is_growth):
+    path = tmp_path / "samples.jsonl"
+    samples = [
+        {"processes": {"publisher": {"shared_mib": 128}, "encoder1": {"shared_mib": shared_mib}}}
+        for shared_mib in (16, 32, 48, 64, last_mib)
+    ]
+    path.write_text("\n".join(map(json.dumps, samples)))
+
+    _, messages = summarize_samples(path, archive_limit_mib=128)
+
+    assert len(messages) == is_growth
