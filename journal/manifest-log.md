@@ -100,5 +100,4 @@ because its counterexample needs five origins and several restarts.
 Every origin notifies every host, in one loop. Measured once each: 81 ms to the last of 1,000 hosts
 and 0.51 s to the last of 10,000, with up to 1,250 followers sharing a process. Letting each origin
 begin with a different share of the hosts should divide that by up to the origin count; it was not
-tried. Entries are held in memory and loaded at start, which is a few hundred bytes each plus
-metadata.
+tried. [Long runs](soak.md#the-log-in-memory) describes how old entries leave memory.

@@ -103,3 +103,14 @@ origins recorded 212 departures of silent hosts, all but 5 during start-up, and 
 back. With so few chunks, and late ones, a host received 1.3 to 1.4 copies of a dense version,
 against 1.0 to 1.1 with 8 MiB. No descriptor limit was reached. At 30 threads a host, a
 `kernel.pid_max` of 32,768 would end the test near 1,000 hosts.
+
+## Start-up
+
+`benchmarks/startup.py` gives the figures in [the manual](../docs/operations.md#start-up-times). No
+role waits for a timer. On loaded cores, importing aiohttp took 170-230 ms of CPU in a worker or
+gateway, numpy 160 ms in an agent, typer 35-55 ms everywhere, and weightcast itself 12-95 ms. Each
+role already imports only what it uses, so nothing was changed.
+
+At a load average of 50 a late join took 6-16 s, against 1.1 s on free cores. In the two slowest
+joins, 5-8 s passed before the download began. The likely cause, not confirmed, is the first use of
+the slot's pages in a virtual machine: in instrumented joins that step took 0.6 s.

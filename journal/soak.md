@@ -10,7 +10,7 @@ number of versions or requests, and does anything fail only once a limit has bee
 `benchmarks/soak.py` runs the fault harness without faults: its checker recomputes every token.
 `benchmarks/resource_usage.py` reads each process's anonymous and shared memory, descriptors, threads
 and mappings from `/proc`, and each data directory's size. It compares the medians of five equal
-windows. The publisher's encoder subprocesses are not sampled.
+windows.
 
 Resident memory hides a small leak. Two more runs, of 500 and 4,000 versions, therefore counted
 every live object and container in each role, with a temporary `sitecustomize` thread.
@@ -64,8 +64,8 @@ Private memory was not flat: agents rose from 38 to 65 MiB and the publisher fro
 in a few steps. For agents the largest steps came with compressed dense updates.
 
 A second run, with the first three fixes, verified 145,483 outputs without an abort. Agents rose from
-38 to 69 MiB, origins from 36 to 48 and the publisher from 89 to 120, so **the benchmark still reports growth for this
-preset**. Twenty versions are too few to tell a warm-up from a leak, so two runs used more versions of
+38 to 69 MiB, origins from 36 to 48 and the publisher from 89 to 120, so the benchmark reported growth for this
+preset. Twenty versions are too few to tell a warm-up from a leak, so two runs used more versions of
 64 MiB on 8 hosts. Every output verified. Private memory in MiB, in five windows:
 
 | Run | Agent | Origin | Publisher |
@@ -73,12 +73,69 @@ preset**. Twenty versions are too few to tell a warm-up from a leak, so two runs
 | 45 versions, 11 s apart | 39, 59, 63, 64, 64 | 42, 47, 50, 52, 54 (reported as growth) | 100, 106, 119, 119, 121 |
 | 200 versions, 2 s apart; compressed payloads stay cached | 110, 110, 160, 154, 131 | 111, 106, 160, 160, 162 | 220, 220, 262, 254, 242 |
 
-Agents and the publisher level off. The origin's rise slows, but had not ended. The likely cause,
-not confirmed, is freed memory that glibc keeps in each thread's arena, which the thread count would
-bound: at 4 MiB the object counts showed no growth but what is listed below.
+Agents and the publisher leveled off. The origin's rise slowed, but had not ended.
+
+## The causes of that growth
+
+A temporary thread in each process logged `mallinfo2`, the anonymous pages of each arena from `smaps`
+and the size of the payload cache, over the same 20 versions 12 s apart on 6 hosts. One agent rose
+from 34.3 to 54.3 MiB between updates. The count of Python objects and the main arena were flat, and
+thread-local codec contexts were not a cause: `malloc`'s bytes in use rose only with the cache.
+
+| Cause | Measured share | Fix |
+|---|---|---|
+| `malloc_trim` skips the top of every arena but the main one. Each receiving thread kept up to 5 MiB there after a compressed update | 13 MiB in the agent, 4 in an origin | Agents and origins use one arena |
+| The cache kept the deltas of 17 updates, also those before a dense or reshaping update, which no chain can use | 7 MiB in all three roles | Once traffic stops, it keeps only the chains to the two newest updates |
+| For a reshaping update, each publisher thread copied its base range into a 4 MiB array, which stayed in its arena | 4 MiB per thread | That buffer is a mapping. The allocator settings of a learner are not ours to change |
+
+One arena alone made sparse updates of 256 MiB fault 57,000-113,000 pages in seven servers, against
+about 2,500 in most runs before: the heap's top was trimmed and regrown for each chunk. With both
+`malloc` thresholds at 16 MiB it is 900 (33,000 in one run of three).
+
+Separate clusters on loaded cores gave 13-15% more server CPU per sparse update with these settings, and
+no consistent difference for dense ones. Old and new agents in one cluster, 24 sparse updates each,
+are the better comparison: 307, 311, 286 and 279 ms of CPU per update before, and 310, 320, 298 and
+284 ms after. That is a cost of about 2%. Activation times on idle cores were not compared.
+
+With the fixes, private memory in MiB in the five windows of `cadence`, on 4 shared cores:
+
+| Agent | Origin | Publisher | Encoder |
+|---|---|---|---|
+| 34.9, 35.4, 35.1, 35.2, 35.2 | 34.6, 35.3, 35.2, 35.3, 35.8 | 89.2, 93.8, 93.6, 93.6, 93.9 | 16.3 throughout |
+
+Two reports of growth in those runs were errors of the benchmark:
+
+- `cadence` exited with status 1 for the encoders' shared memory, which it sampled for the first time.
+  An encoder maps those chunks of the publisher's two snapshots that it happens to process: 28 to 80
+  of the same 128 MiB. The benchmark now fails if an encoder maps more than its publisher. The run's
+  samples pass that rule; the run was not repeated.
+- In `quick`, the publisher's process alternated between 31, 35 and 39 MiB, and its last window was
+  39. The test learner freed a 4 MiB array for each dense update, and the heap is trimmed only when
+  traffic stops. The learner now draws the same weights in place, and the windows were 32.4 to 34.2.
+
+## The log in memory
+
+An origin kept every entry. It now keeps 32, and for each older one the `request_id` and `update_id`
+in a packed string: every accept looks up the first, and archive retention the second.
+
+| 100,000 entries with 1 KB of metadata, three runs | Before | After |
+|---|---|---|
+| Private memory | 191.7 MiB | 9.5 MiB |
+| CPU to open the log | 1.2-1.6 s | 1.0-1.2 s |
+| Look-up of an unknown `request_id`, once per accept | A dictionary | 1.1-1.6 ms, linear in the log |
+
+An index in SQLite would bound the memory strictly, but changes the stored format and adds a disk read to
+every commit. A replica that needs an evicted entry raises before it votes, and its caller repeats
+the request with the entry, so the replica still does no I/O. The model check runs without eviction;
+a seeded test compares every reply with and without it.
+
+Recovery now stores each page before it asks for the next. An empty origin that stops halfway
+discards those pages at its next start, because it has not yet stored which cluster they belong to.
+Memory is no longer a second copy of old entries, so one that fails its checksum is fetched from a peer.
 
 ## What still grows
 
-- An origin keeps every log entry in memory: from 39 to 46 MiB over 4,000 versions, about 2 KiB each
-  with short metadata. Extrapolated to a version every 90 s, that is 60 MiB a month, plus the metadata.
+- The IDs of evicted entries: 100 bytes a version, extrapolated to 33 MiB a year at 90 s.
+- An origin's catalog of packs, until the archive reaches its limit.
+- The deltas of an unbroken run of sparse updates, up to 16. No run in `cadence` is that long.
 - A worker's step samples fill during its first ten minutes, by about 1 MiB, and then stay at 6,000.
