@@ -15,6 +15,7 @@ from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.log.entry import LogEntry
 from weightcast.runtime import run_until_stopped
+from weightcast.tasks import lower_thread_priority
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
 from weightcast.transport.server import Server
@@ -31,6 +32,7 @@ async def serve_agent(
     zone: str,
     stop: asyncio.Event,
 ) -> None:
+    lower_thread_priority(0)  # Workers keep their time slice, and the loop gets events in batches.
     node = BroadcastNode(config, NodeKind.AGENT, advertised_address, zone)
     host = Host(data_directory, max_resident_versions, lambda data: node.withdraw(data.update_id))
     server = Server(config, listen_address, Router())

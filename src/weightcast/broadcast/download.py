@@ -6,7 +6,7 @@ import logging
 import math
 import random
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Collection
 
 from weightcast.broadcast.decoders import count_decoders, get_decoder_pool, uses_processes
@@ -66,6 +66,7 @@ class Download:
         # It grows with each result, so that the pacer learns the cost before much is queued.
         self._max_decoding_count = 2 * count_decoders(manifest)
         self._undecoded: deque[tuple[int, EncodedChunk]] = deque()
+        self._offered_counts: Counter[SourceLink] = Counter()  # Of chunks, by relay.
         self._pushing_links: dict[SourceLink, bool] = {}  # Whether each was told to pause.
         self._is_planning_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
@@ -117,11 +118,14 @@ class Download:
         if self._schedule is not None:
             self._schedule.remove_source(link)
             self._pushing_links.pop(link, None)
+            del self._offered_counts[link]
             self._schedule_planning()
 
     def handle_offer(self, link: SourceLink, mask: int, rank: SourceRank) -> None:
         if self._schedule is not None:
             self._schedule.handle_offer(link, mask, rank, time.monotonic())
+            if rank is SourceRank.RELAY:
+                self._offered_counts[link] += mask.bit_count()
             if mask & self._schedule.missing:
                 self._schedule_planning()
 
@@ -170,6 +174,7 @@ class Download:
             self._undecoded.clear()
             self._supply.is_paced = False
             self._pushing_links.clear()
+            self._offered_counts.clear()
             self._finished.set()
             if self._timer is not None:
                 self._timer.cancel()
@@ -229,6 +234,9 @@ class Download:
 
     def _handle_tick(self) -> None:
         assert self._schedule is not None
+        chunk_count = self.store.data.layout.chunk_count
+        complete_count = sum(count >= chunk_count for count in self._offered_counts.values())
+        self._pacer.complete_peer_share = complete_count / (len(self._offered_counts) + 1)
         self._supply.is_paced = self._pacer.has_paused
         for link in self._pushing_links:
             self._announce_pause(link)

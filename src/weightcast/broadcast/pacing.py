@@ -24,6 +24,7 @@ class Pacer:
     def __init__(self) -> None:
         self.is_paused = False
         self.has_paused = False  # During the latest download.
+        self.complete_peer_share = 0.0  # Among this host and its relays: a sample of the fleet.
         self._balance_seconds = BURST_SECONDS
         self._resume_balance_seconds = 0.0
         self._recent_loss_seconds = 0.0
@@ -33,7 +34,7 @@ class Pacer:
 
     def start_download(self) -> None:
         """Forget the cost of a chunk, which depends on its size and encoding."""
-        self._recent_loss_seconds = self._recent_chunk_count = 0.0
+        self._recent_loss_seconds = self._recent_chunk_count = self.complete_peer_share = 0.0
         self.has_paused = False
 
     def record_chunk(self) -> None:

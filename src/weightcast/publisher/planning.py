@@ -26,7 +26,7 @@ from weightcast.format.version_data import VersionData
 # A relay adds one chunk's transfer time per hop, so a dense update needs many small chunks. A
 # sparse one needs large chunks, because each costs a fixed number of interpreter steps.
 DENSE_CHUNK_COUNT = 512
-SPARSE_CHUNK_COUNT = 64
+SPARSE_CHUNK_COUNT = 16
 SPARSE_CHUNK_SIZE = 4 * MIB
 MAX_SPARSE_UPDATE_FRACTION = 0.2
 _MAX_SIZE_CHUNK_COUNT = 1024  # The fewest dense chunks of MAX_CHUNK_SIZE.

@@ -24,7 +24,7 @@ from weightcast.versions import layout
 from weightcast.versions.layout import RecordHeader, SlotState
 
 _RESERVED_RECORD_BYTES = 128 * KIB  # So that a commit succeeds on a full file system.
-_PREFAULT_CPU_SHARE = 0.05  # Of the host, whose workers are generating meanwhile.
+_PREFAULT_CPU_SHARE = 0.1  # Of the host, whose workers are generating meanwhile.
 _PREFAULT_RANGE_BYTES = 4 * MIB
 _MADV_POPULATE_WRITE = 23
 

@@ -112,7 +112,9 @@ class SlotPool:
             self._stop_prefault.clear()
             try:
                 await self._allocate_slot(slot, manifest)
-                await asyncio.to_thread(slot.prefault, self._stop_prefault)
+                await asyncio.wrap_future(
+                    self._allocator.submit(slot.prefault, self._stop_prefault)
+                )
             except InsufficientSpaceError as error:
                 self._spare_slots.remove(slot)
                 logger.debug("no spare slot cause=%s", error)
