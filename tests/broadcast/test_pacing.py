@@ -71,12 +71,14 @@ async def test_paused_host_is_neither_pushed_nor_decodes_until_the_pause_ends(is
         version = swarm.create_version(2, base, size=32 * MIB)
         origin_downloads = [swarm.start_download(origin, version, base) for origin in origins]
         download = swarm.start_download(agent, version, base)
-        download.pacing_deadline_seconds += 1e6
+        download.pacing._deadline_seconds += 1e6
         record_chunks(agent.pacer, 100.0)
         upload_chunks(publisher.start_upload(version), version, base)
         await assert_downloaded(version, *origin_downloads)
         await wait_until_async(lambda: agent.downloaded_bytes)
         await asyncio.sleep(0.3)
+        paused_seconds = time.monotonic()
+        await wait_until_async(lambda: download.progress_seconds > paused_seconds)  # Not stalled.
         assert agent.downloaded_bytes <= len(origins) * MAX_HOST_WINDOW * 256 * KIB
         if is_sparse:
             assert not any(map(download.store.is_verified, range(2, version.layout.chunk_count)))
@@ -84,5 +86,5 @@ async def test_paused_host_is_neither_pushed_nor_decodes_until_the_pause_ends(is
             agent.pacer.start_download()
             agent.pacer.record_sample(REFILL_SECONDS, 0.0)
         else:
-            download.pacing_deadline_seconds = time.monotonic()
+            download.pacing.advance_deadline(time.monotonic())
         await assert_downloaded(version, download)

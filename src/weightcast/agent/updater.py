@@ -181,9 +181,7 @@ class Updater:
             self._changed.clear()
             now_seconds = time.monotonic()
             entry = self._recent_entries.get(update_id)
-            download.pacing_deadline_seconds = min(
-                download.pacing_deadline_seconds, self._get_pacing_deadline()
-            )
+            download.pacing.advance_deadline(self._get_pacing_deadline())
             if entry is not None and not download.missing_count:
                 return entry
             if entry is None:

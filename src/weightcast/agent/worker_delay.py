@@ -115,12 +115,12 @@ class WorkerDelayMonitor:
             changes = _subtract_times(times, previous_times).values()
             added_wait_seconds = sum(wait - usual_share * (run + wait) for run, wait in changes)
             loss_seconds = added_wait_seconds / (1 - usual_share) / max(len(changes), 1)
-            loss_seconds *= self._wait_weight
+            max_seconds = MAX_LOSS_PER_CPU_SECOND * (time.process_time() - start_cpu_seconds)
+            loss_seconds = min(loss_seconds, max_seconds) * self._wait_weight
             if self._wait_weight < 1:
                 # P7 bounds the fleet's loss, and complete hosts lose nothing. A saturated host
                 # cannot claim their share, because they may be idle while it does all the work.
                 loss_seconds *= 1 - pacer.complete_peer_share
-            max_seconds = MAX_LOSS_PER_CPU_SECOND * (time.process_time() - start_cpu_seconds)
-            pacer.record_sample(now_seconds - previous_seconds, min(loss_seconds, max_seconds))
+            pacer.record_sample(now_seconds - previous_seconds, loss_seconds)
             previous_seconds, previous_times = now_seconds, times
         self._node.download_started.clear()

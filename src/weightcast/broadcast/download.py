@@ -3,25 +3,24 @@
 import asyncio
 import functools
 import logging
-import math
 import random
 import time
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Collection
 
 from weightcast.broadcast.decoders import count_decoders, get_decoder_pool, uses_processes
+from weightcast.broadcast.download_pacing import DownloadPacing
 from weightcast.broadcast.links import SourceLink
 from weightcast.broadcast.masks import pack_mask
 from weightcast.broadcast.messages import (
     CancelChunks,
-    PausePushes,
     ReportBadChunk,
     RequestChunks,
     SourceRank,
     StopChunks,
     WantChunks,
 )
-from weightcast.broadcast.pacing import MAX_PACED_SECONDS, Pacer
+from weightcast.broadcast.pacing import Pacer
 from weightcast.broadcast.pipes import Arrival, Outcome
 from weightcast.broadcast.schedule import ChunkSchedule
 from weightcast.broadcast.supply import Supply
@@ -49,14 +48,13 @@ class Download:
         self.progress_seconds = time.monotonic()  # When the last new chunk arrived.
         self.on_complete: Callable[[], object] | None = None
         self._start_seconds = self.progress_seconds
-        # The pacer yields to the rate that would finish the download by then.
-        self.pacing_deadline_seconds = self._start_seconds + MAX_PACED_SECONDS
         self._received_bytes = self._duplicate_count = 0
         self._supply = supply
         self._sources = sources
         self._pacer = pacer
         self._on_rejection = on_rejection
         self._update_id = self.store.data.update_id
+        self.pacing = DownloadPacing(pacer, self._update_id, self.store.data.layout.chunk_count)
         self._loop = asyncio.get_running_loop()
         self._schedule: ChunkSchedule[SourceLink] | None = None
         self._raw_required = 0  # Chunks that failed once, possibly because of the base.
@@ -66,8 +64,6 @@ class Download:
         # It grows with each result, so that the pacer learns the cost before much is queued.
         self._max_decoding_count = 2 * count_decoders(manifest)
         self._undecoded: deque[tuple[int, EncodedChunk]] = deque()
-        self._offered_counts: Counter[SourceLink] = Counter()  # Of chunks, by relay.
-        self._pushing_links: dict[SourceLink, bool] = {}  # Whether each was told to pause.
         self._is_planning_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
         self._finished = asyncio.Event()
@@ -117,15 +113,14 @@ class Download:
     def remove_source(self, link: SourceLink) -> None:
         if self._schedule is not None:
             self._schedule.remove_source(link)
-            self._pushing_links.pop(link, None)
-            del self._offered_counts[link]
+            self.pacing.remove_source(link)
             self._schedule_planning()
 
     def handle_offer(self, link: SourceLink, mask: int, rank: SourceRank) -> None:
         if self._schedule is not None:
             self._schedule.handle_offer(link, mask, rank, time.monotonic())
             if rank is SourceRank.RELAY:
-                self._offered_counts[link] += mask.bit_count()
+                self.pacing.record_relay_offer(link, mask)
             if mask & self._schedule.missing:
                 self._schedule_planning()
 
@@ -143,7 +138,7 @@ class Download:
         is_verified = arrival.outcome is Outcome.VERIFIED and self.store.is_verified(index)
         is_new = is_verified or arrival.outcome is Outcome.RESERVED
         if arrival.is_pushed:
-            self._announce_pause(link)
+            self.pacing.announce_pause(link)
             if is_new:
                 self._supply.acknowledge_when_relayed(link, index)
             else:
@@ -173,16 +168,15 @@ class Download:
             self._schedule = self.store.base = None
             self._undecoded.clear()
             self._supply.is_paced = False
-            self._pushing_links.clear()
-            self._offered_counts.clear()
             self._finished.set()
             if self._timer is not None:
                 self._timer.cancel()
             for link in self._sources:
+                self.pacing.remove_source(link)
                 link.connection.send(StopChunks(self._update_id))
 
     def _start_decoders(self) -> None:
-        max_count = min(self._get_allowance(), self._max_decoding_count) if self._undecoded else 0
+        max_count = min(self.pacing.get_allowance(self.missing_count), self._max_decoding_count)
         while self._undecoded and self._decoding_count < max_count:
             index, chunk = self._undecoded.popleft()
             self._decoding_count += 1
@@ -234,29 +228,14 @@ class Download:
 
     def _handle_tick(self) -> None:
         assert self._schedule is not None
-        chunk_count = self.store.data.layout.chunk_count
-        complete_count = sum(count >= chunk_count for count in self._offered_counts.values())
-        self._pacer.complete_peer_share = complete_count / (len(self._offered_counts) + 1)
+        self.pacing.handle_tick()
+        if self.pacing.get_allowance(self.missing_count) <= 0:
+            self.progress_seconds = time.monotonic()  # A paced download is not a stalled one.
         self._supply.is_paced = self._pacer.has_paused
-        for link in self._pushing_links:
-            self._announce_pause(link)
         self._schedule.handle_tick(time.monotonic())
         self._send_requests()
         tick_seconds = PAUSED_TICK_SECONDS if self._pacer.is_paused else TICK_SECONDS
         self._timer = self._loop.call_later(tick_seconds, self._handle_tick)
-
-    def _announce_pause(self, link: SourceLink) -> None:
-        is_paused = self._pacer.is_paused and time.monotonic() < self.pacing_deadline_seconds
-        if self._pushing_links.setdefault(link, False) != is_paused:
-            self._pushing_links[link] = is_paused
-            link.connection.send(PausePushes(self._update_id, is_paused))
-
-    def _get_allowance(self) -> int:
-        if (remaining_seconds := self.pacing_deadline_seconds - time.monotonic()) <= 0:
-            return self.missing_count
-        remaining_share = remaining_seconds / (self.pacing_deadline_seconds - self._start_seconds)
-        undue_count = math.ceil(remaining_share * self.store.data.layout.chunk_count)
-        return max(self._pacer.get_allowance(), self.missing_count - undue_count)
 
     def _send_requests(self) -> None:
         self._is_planning_scheduled = False
@@ -264,7 +243,7 @@ class Download:
             return
         self._start_decoders()
         busy_count = self._schedule.outstanding_count + self._decoding_count + len(self._undecoded)
-        max_count = self._get_allowance() - busy_count
+        max_count = self.pacing.get_allowance(self.missing_count) - busy_count
         for link, mask in self._schedule.plan_requests(time.monotonic(), max_count).items():
             if raw_mask := mask & self._raw_required:
                 link.connection.send(RequestChunks(self._update_id, pack_mask(raw_mask), True))
