@@ -10,7 +10,7 @@ from unittest import mock
 
 from benchmarks.projection.events import EventQueue
 from benchmarks.projection.machine import GB, DecoderPool, Machine
-from weightcast.broadcast import decoders, download, node, supply
+from weightcast.broadcast import decoders, download, download_pacing, node, pacing, supply
 from weightcast.broadcast.links import Interest
 from weightcast.broadcast.messages import SourceRank
 from weightcast.broadcast.pipes import SMALL_DELTA_RATIO, Arrival, Outcome
@@ -240,6 +240,8 @@ def replace_io(queue: EventQueue, generator: random.Random) -> Iterator[None]:
     with (
         mock.patch.multiple(node, LinkSet=LinkTable, ChunkStore=Store),
         mock.patch.multiple(supply, time=clock),
+        mock.patch.multiple(download_pacing, time=clock),
+        mock.patch.multiple(pacing, random=generator),
         # Machine applies its own core count.
         mock.patch.multiple(decoders, get_thread_count=lambda: MAX_THREAD_COUNT),
         mock.patch.multiple(
