@@ -31,6 +31,8 @@ def measure_publishes(
         agent_count=len(host_cores),
         workers_per_agent=0,
         gateway_count=0,
+        # The default, half of the free disk space, may not hold the dense versions.
+        origin_arguments=("--archive-limit-bytes", str((update_kinds.count("dense") + 2) * size)),
         agent_arguments=("--max-resident-versions", "2"),
         host_cores=[core for cores in host_cores for core in sorted(cores)],
     )

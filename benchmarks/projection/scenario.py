@@ -15,7 +15,8 @@ class Costs(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     delta_decode_seconds_per_gb: float = 0.15  # Per GB of content.
     delta_encode_seconds_per_gb: float = 0.35  # Per GB of content.
     copy_seconds_per_gb: float = 0.1
-    # Hand-overs of the GIL cap a process's rate whatever its cores; these are 1 / that rate.
+    # The GIL and a limit of 8 codec processes cap a node's rate; these are 1 / that rate.
+    serial_publish_seconds_per_gb: float = 0.0
     serial_hash_seconds_per_gb: float = 0.0
     serial_decode_seconds_per_gb: float = 0.0  # The hash included.
     chunk_seconds: float = 100e-6  # At each end of a link.

@@ -161,9 +161,7 @@ class _Simulation:
             upload = learner.node.start_upload(self._data)
         seconds_per_gb = costs.copy_seconds_per_gb + costs.hash_seconds_per_gb
         chunk = EncodedChunk(Encoding.RAW, b"")
-        serial_seconds_per_gb = costs.serial_hash_seconds_per_gb
         if scenario.delta_ratio:
-            serial_seconds_per_gb = 0.0  # Deltas are encoded in separate processes.
             seconds_per_gb += costs.delta_encode_seconds_per_gb
             # The broadcast reads only the length of a payload.
             chunk = EncodedChunk(Encoding.DELTA, range(scenario.payload_size))  # type: ignore[arg-type]
@@ -174,7 +172,9 @@ class _Simulation:
                 upload.add_chunk(finished_index, chunk)
             if (index := next(indexes, None)) is not None:
                 on_complete = functools.partial(encode_next_chunk, index)
-                learner.process_chunk(seconds_per_gb, serial_seconds_per_gb, on_complete)
+                learner.process_chunk(
+                    seconds_per_gb, costs.serial_publish_seconds_per_gb, on_complete
+                )
 
         for _ in range(learner.core_count):
             encode_next_chunk()
