@@ -106,6 +106,26 @@ request is already queued. Sparse, 4 GiB, 8 cores of an idle machine, medians of
 | Twelve source processes, not four | 9.9 | 4.3 |
 | Hashing in the receiving threads | | 3.0 |
 
+With that, 16 GiB took 12.2 GB/s with 7.2 busy cores, while eight independent processes reached 12.6. The
+earlier 11.7 and 19 GB/s came from different runs, so the gap between them was partly the machine's.
+
+## Processes on origins
+
+The commit of a sparse 256 MiB version came 170 to 200 ms after the publisher's last chunk, because each origin
+had two decoder threads. With processes from 128 MiB, in three alternating runs of `publish_timeline.py`, the
+commit took **221, 240 and 216 ms instead of 377, 351 and 342.** An origin pays about 45 MiB. Agents keep their
+threads below 1 GiB, where the memory would be paid on every host.
+
+## The sweep to 16 GiB
+
+Seven copies fit in 125 GiB, so none had to be removed. The first run was far from linear: 108 s for the first
+version against 9.4 s at 4 GiB. Writing all of the virtual machine's memory once beforehand reduced it to 35 s.
+A second run failed, correctly, because three raw versions exceeded the default archive limit; the benchmark
+now sets one.
+
+At 8 and 16 GiB, sparse activation followed the commit by 0.3 to 2.0 s. In the first 16 GiB run, before the
+present pacer, it was 0.03 to 0.7 s. At 2 GiB on 12 cores, neither version had a gap. The cause was not found.
+
 ## Dense chunk size
 
 A raw chunk costs its receiving thread 10.5 context switches and 13 ms, of which it runs for 2.4. This kernel
@@ -140,6 +160,6 @@ only outside it.
 
 ## What remains
 
-Messages and `Supply` still use masks as long as the version, which adds about 30 µs per chunk at the size limit.
+Messages and `Supply` still use masks as long as the version, which adds up to 33 µs per chunk at the size limit.
 Chunks are assigned to processes statically, so the slowest core sets the time. Stealing a 16 MiB chunk
 would cost about 6 ms of page table entries, against 9 ms of work, unless the slots had huge pages.

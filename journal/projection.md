@@ -8,8 +8,9 @@ formula gives the link bound, but says nothing about windows, timeouts, pacing o
 ## What we read
 
 The broadcast's source, and the rates in `delta-codec.md`, `archive.md` and the research notes
-(0.21 CPU-s per GB to receive over TCP). `server_costs.json` takes the per-core rates from the
-2-core, 4 GiB column of `delta-codec.md`, and the ceilings from its 8-core, 4 GiB column.
+(0.21 CPU-s per GB to receive over TCP). `server_costs.json` first took the rates of threads from
+`delta-codec.md`. It now has those of the codec processes from `docs/large-models.md`, and 1.4 CPU-s per GB
+for the publisher, whose copying and encoding reached 5.7 GB/s on 8 cores with 8, 12 or 16 threads.
 
 ## Decisions
 
@@ -22,12 +23,13 @@ and 0.6 ms at 10,000 hosts, and a dependency on a few module-level names.
 **A chunk uses both links and both CPUs at once.** Stages in series would double each hop's latency,
 which TCP does not. Each resource is shared equally, so a window that is too large shows as latency.
 
-**A ceiling per process.** Per-core rates times 8 cores would give 14 GB/s of decoding and hashing.
-The measured total is 3.2 GB/s, and that sets the projections. It was measured on a busy machine and
-before deltas were applied block by block, so the sparse projections may be pessimistic.
+**A ceiling per node.** Per-core rates times 8 cores overstate what a node does. With the threads' 3.2 GB/s
+of decoding and hashing, the sparse projections were 47 and 339 s, and the dense ones 31 and 223 s. A host now
+measures 12.2 GB/s, which leaves the publisher's 4.8 GB/s as the limit, so it has its own ceiling. The sparse
+publisher had none, and the projection would have been faster than a measured publish.
 
 **Few chunks of the real size, not 64 huge ones.** The timeouts are absolute, so chunks of 15 GB
-would trigger them all. Scaling a 64-chunk run instead overstates the time 1.2 to 2.5 times. The
+would trigger them all. Scaling a 64-chunk run instead overstates the time 1.3 to 2.7 times. The
 projection adds the steady rate of a small fleet, and reports both.
 
 ## Calibration
@@ -43,7 +45,7 @@ at weight 1, gave 11.0 s dense and 1.4 s sparse; the recorded one uses the produ
 
 ## Simulated results
 
-These results and the projections use the broadcast of commit `4210232`.
+These results use the broadcast of commit `4210232`, and the projections that of `4bc6320`.
 
 With journal rates and no fitting, 32 hosts at 1 Gbit/s took 2.38 s for 256 MiB. Network namespaces
 on one busy machine measured 2.69 to 2.75 s, so the simulator was 13% optimistic.
