@@ -5,7 +5,13 @@ import pytest
 
 from tests.support.cluster import wait_until_async
 from tests.support.swarm import Swarm, assert_downloaded, upload_chunks
-from weightcast.broadcast.pacing import BURST_SECONDS, LOSS_RATE, MAX_DEBT_SECONDS, Pacer
+from weightcast.broadcast.pacing import (
+    BURST_SECONDS,
+    LOSS_RATE,
+    MAX_DEBT_SECONDS,
+    PROBE_CHUNK_COUNT,
+    Pacer,
+)
 from weightcast.broadcast.seeding import MAX_HOST_WINDOW
 from weightcast.config import KIB, MIB
 
@@ -38,6 +44,15 @@ def test_debt_stops_requests_for_a_bounded_time():
     assert pacer.get_allowance() <= 0
     pacer.record_sample(REFILL_SECONDS, 0.0)
     assert pacer.get_allowance() > 0  # Although one chunk costs more than the bucket holds.
+
+
+def test_pause_before_the_first_chunk_ends_with_a_probe():
+    pacer = Pacer()
+    pacer.record_sample(0.0, BURST_SECONDS)
+    assert pacer.get_allowance() == 0
+    pacer.record_sample(REFILL_SECONDS, 0.0)
+    assert pacer.get_allowance() == PROBE_CHUNK_COUNT
+    assert record_chunks(pacer, 0.0).get_allowance() >= CHUNK_COUNT
 
 
 def test_idle_time_earns_no_more_than_the_burst():

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from weightcast.broadcast.node import BroadcastNode
+from weightcast.broadcast.pacing import BURST_SECONDS
 from weightcast.runtime import wait_for_event
 
 TRANSFER_SAMPLE_SECONDS = 0.025
@@ -69,7 +70,7 @@ class WorkerDelayMonitor:
         self._node = node
         self._get_process_ids = get_process_ids
         self._busy_paths: list[Path] = []
-        self._wait_weight = 1.0
+        self._wait_weight = MIN_WAIT_WEIGHT
         # Of the busy time, between transfers.
         self._usual_wait_shares: deque[float] = deque(maxlen=BASELINE_SAMPLE_COUNT)
 
@@ -93,6 +94,7 @@ class WorkerDelayMonitor:
         if elapsed_seconds < IDLE_SAMPLE_SECONDS / 2:
             return
         times = _subtract_times(_read_thread_times(paths), start_times)
+        self._wait_weight = MIN_WAIT_WEIGHT
         busy_paths = [path for path in times if sum(times[path]) > MIN_BUSY_SHARE * elapsed_seconds]
         self._busy_paths = sorted(busy_paths, key=lambda path: -sum(times[path]))[:MAX_THREAD_COUNT]
         if busy_seconds := sum(sum(times[path]) for path in self._busy_paths):
@@ -106,6 +108,9 @@ class WorkerDelayMonitor:
         previous_seconds, previous_times = time.monotonic(), _read_thread_times(self._busy_paths)
         usual_share = statistics.median_low(self._usual_wait_shares or [0.0])
         pacer = self._node.pacer
+        is_saturated = self._wait_weight >= 1
+        if is_saturated:  # Otherwise all hosts would overdraw their buckets in the same moment.
+            pacer.record_sample(0.0, BURST_SECONDS)
         while self._node.is_downloading:
             start_cpu_seconds = time.process_time()
             await asyncio.sleep(
@@ -117,7 +122,7 @@ class WorkerDelayMonitor:
             loss_seconds = added_wait_seconds / (1 - usual_share) / max(len(changes), 1)
             max_seconds = MAX_LOSS_PER_CPU_SECOND * (time.process_time() - start_cpu_seconds)
             loss_seconds = min(loss_seconds, max_seconds) * self._wait_weight
-            if self._wait_weight < 1:
+            if not is_saturated:
                 # P7 bounds the fleet's loss, and complete hosts lose nothing. A saturated host
                 # cannot claim their share, because they may be idle while it does all the work.
                 loss_seconds *= 1 - pacer.complete_peer_share

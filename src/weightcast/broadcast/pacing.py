@@ -16,6 +16,7 @@ MAX_DEBT_SECONDS = 0.1
 # A pause ends at a random balance in this range, so that the hosts' bursts do not coincide.
 RESUME_BALANCE_SECONDS = (0.005, 0.025)
 COST_MEMORY_SECONDS = 1.0
+PROBE_CHUNK_COUNT = 2  # The limit after a pause, while the cost of a chunk is unknown.
 # Prompt activation outranks pacing: a host may always catch up within this duration.
 MAX_PACED_SECONDS = 22.0
 
@@ -56,7 +57,9 @@ class Pacer:
             self.is_paused = self.has_paused = True
             self._resume_balance_seconds = random.uniform(*RESUME_BALANCE_SECONDS)
         self._outstanding_limit = 0 if self.is_paused else MAX_CHUNK_COUNT
-        if self._recent_loss_seconds > 0 and not self.is_paused:
+        if self.has_paused and not self._recent_chunk_count:
+            self._outstanding_limit = min(self._outstanding_limit, PROBE_CHUNK_COUNT)
+        elif self._recent_loss_seconds > 0 and not self.is_paused:
             chunk_cost_seconds = self._recent_loss_seconds / self._recent_chunk_count
             affordable_count = min(self._balance_seconds / chunk_cost_seconds, MAX_CHUNK_COUNT)
             self._outstanding_limit = math.ceil(affordable_count)
