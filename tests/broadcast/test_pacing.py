@@ -14,6 +14,7 @@ from weightcast.broadcast.pacing import (
 )
 from weightcast.broadcast.seeding import MAX_HOST_WINDOW
 from weightcast.config import KIB, MIB
+from weightcast.format.manifest import MAX_CHUNK_COUNT
 
 CHUNK_COUNT = 1000
 REFILL_SECONDS = (MAX_DEBT_SECONDS + BURST_SECONDS) / LOSS_RATE
@@ -103,3 +104,18 @@ async def test_paused_host_is_neither_pushed_nor_decodes_until_the_pause_ends(is
         else:
             download.pacing.advance_deadline(time.monotonic())
         await assert_downloaded(version, download)
+
+
+async def test_origin_is_never_paced_however_many_chunks_it_has_received():
+    async with Swarm() as swarm:
+        publisher, origins, _ = await swarm.add_fleet(0)
+        base = swarm.create_version(1)
+        version = swarm.create_version(2, base)
+        for origin in origins:
+            for _ in range(MAX_CHUNK_COUNT):
+                origin.pacer.record_chunk()
+        downloads = [swarm.start_download(origin, version, base) for origin in origins]
+        for download in downloads:
+            download.pacing._deadline_seconds += 1e6
+        upload_chunks(publisher.start_upload(version), version, base)
+        await assert_downloaded(version, *downloads)

@@ -66,4 +66,6 @@ class Pacer:
 
     def get_allowance(self) -> int:
         """Return how many chunks a download may have requested or in a decoder now."""
+        if self._outstanding_limit == MAX_CHUNK_COUNT:  # No limit. An origin records no samples.
+            return MAX_CHUNK_COUNT
         return self._outstanding_limit - self._unsampled_chunk_count
