@@ -113,6 +113,20 @@ Two reports of growth in those runs were errors of the benchmark:
   39. The test learner freed a 4 MiB array for each dense update, and the heap is trimmed only when
   traffic stops. The learner now draws the same weights in place, and the windows were 32.4 to 34.2.
 
+## Trimming a learner's heap
+
+An idle publisher called `malloc_trim` every 5 s in the learner's process. The call holds each arena's
+lock while it visits every free block, so the trainer's allocations wait. On a synthetic heap of
+blocks of 1 to 30 KB, every second one freed, one run each:
+
+| Heap | First trim | Each later trim, which releases nothing |
+|---|---|---|
+| 0.3 GB | 53 ms | 11 ms |
+| 3 GB | 2.3 s | 110 to 150 ms |
+
+A publisher now trims once, 5 to 10 s after an upload. That one call remains, because glibc would keep
+the freed payloads. Servers own their heaps and still trim in every idle interval.
+
 ## The log in memory
 
 An origin kept every entry. It now keeps 32, and for each older one the `request_id` and `update_id`

@@ -1,6 +1,7 @@
 import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 import trustme
@@ -8,6 +9,7 @@ from blake3 import blake3
 
 from tests.support.cluster import wait_until_async
 from tests.support.swarm import Swarm, assert_downloaded, upload_chunks
+from weightcast.broadcast import node as node_module
 from weightcast.broadcast import pipes
 from weightcast.broadcast.link_set import MAX_RESCUE_LINK_COUNT
 from weightcast.broadcast.node import NodeKind
@@ -41,6 +43,31 @@ async def test_every_node_receives_dense_and_sparse_versions(swarm, agent_count,
         base, base_copies = version, [download.store.data for download in downloads]
     for node, previous in zip(nodes, previous_bytes, strict=True):
         assert node.downloaded_bytes - previous < version.manifest.total_size / 5
+
+
+async def test_publisher_trims_the_learners_heap_once_after_an_upload(swarm, monkeypatch):
+    trim_tasks = []
+    monkeypatch.setattr(node_module, "trim_heap", lambda: trim_tasks.append(asyncio.current_task()))
+    monkeypatch.setattr(node_module, "COMPRESSED_RETENTION_SECONDS", 0.01)
+    publisher = await swarm.add_node(NodeKind.PUBLISHER)
+    monkeypatch.setattr(publisher._cache, "free_unused_payloads", free_payloads := Mock())
+
+    async def wait_for_idle_intervals():
+        expected_count = free_payloads.call_count + 3
+        await wait_until_async(lambda: free_payloads.call_count >= expected_count)
+
+    await wait_for_idle_intervals()
+    assert not trim_tasks
+    origin = await swarm.add_node(NodeKind.ORIGIN)
+    publisher.set_sinks([swarm.addresses[origin]])
+    version = swarm.create_version(1)
+    download = swarm.start_download(origin, version)
+    upload_chunks(publisher.start_upload(version), version)
+    await assert_downloaded(version, download)
+    await wait_for_idle_intervals()
+    trim_count = trim_tasks.count(swarm.tasks[publisher])
+    await wait_for_idle_intervals()
+    assert trim_tasks.count(swarm.tasks[publisher]) == trim_count > 0
 
 
 async def test_chunks_are_relayed_before_the_upload_is_complete(swarm):

@@ -31,7 +31,7 @@ class Swarm(contextlib.AsyncExitStack):
         self.config = ClusterConfig((), FLEET_TOKEN, PUBLISH_TOKEN, tls=tls)
         self.addresses = {}
         self.servers = {}
-        self._tasks = {}
+        self.tasks = {}
 
     @property
     def ip_address(self):
@@ -43,15 +43,15 @@ class Swarm(contextlib.AsyncExitStack):
         server = await self.enter_async_context(Server(self.config, address, Router()))
         node.attach(server)
         self.addresses[node], self.servers[node] = address, server
-        self._tasks[node] = asyncio.create_task(node.run())
+        self.tasks[node] = asyncio.create_task(node.run())
         self.push_async_callback(self.stop_node, node)
         node.set_sources(self.addresses[source] for source in sources)
         await asyncio.sleep(0)
         return node
 
     async def stop_node(self, node):
-        self._tasks[node].cancel()
-        await asyncio.wait([self._tasks[node]])
+        self.tasks[node].cancel()
+        await asyncio.wait([self.tasks[node]])
         await self.servers[node].__aexit__()
 
     async def add_fleet(self, agent_count, zone_count=1):

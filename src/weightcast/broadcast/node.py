@@ -20,6 +20,7 @@ from weightcast.broadcast.upload import Upload
 from weightcast.config import ClusterConfig
 from weightcast.errors import LimitExceededError, ProtocolError
 from weightcast.format.encoding import EncodedChunk
+from weightcast.format.heap import trim_heap
 from weightcast.format.version_data import VersionData
 from weightcast.transport.connection import Connection
 from weightcast.transport.router import Router
@@ -44,6 +45,7 @@ class BroadcastNode:
         self.rejected_chunk_count = 0
         self.pacer = Pacer()
         self.download_started = asyncio.Event()  # For whoever feeds the pacer, who clears it.
+        self._kind = kind
         self._address = address
         self._closed_link_bytes = 0
         self._cache = PayloadCache()
@@ -67,12 +69,19 @@ class BroadcastNode:
 
     async def run(self) -> None:
         """Free unused payloads once traffic has stopped. Cancellation closes every link."""
+        bytes_at_trim = 0
         try:
             while True:
                 previous_bytes = self.uploaded_bytes + self.downloaded_bytes
                 await asyncio.sleep(COMPRESSED_RETENTION_SECONDS)
-                if self.uploaded_bytes + self.downloaded_bytes == previous_bytes:
-                    self._cache.free_unused_payloads()
+                if self.uploaded_bytes + self.downloaded_bytes != previous_bytes:
+                    continue
+                self._cache.free_unused_payloads()
+                # glibc would keep the freed payloads: 75 MiB after a dense update. A trim locks the
+                # heap, which a publisher shares with the learner, so it trims once per upload.
+                if self._kind is not NodeKind.PUBLISHER or previous_bytes != bytes_at_trim:
+                    trim_heap()
+                    bytes_at_trim = previous_bytes
         finally:
             self._links.close()
 

@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 from weightcast.config import MIB
 from weightcast.format.encoding import EncodedChunk, Encoding
-from weightcast.format.heap import trim_heap
 from weightcast.format.manifest import Manifest
 
 COMPRESSED_LIMIT_BYTES = 96 * MIB
@@ -94,7 +93,6 @@ class PayloadCache:
         if unused_update_ids := set(self._links).difference(*chains):
             self._deltas.remove_updates(unused_update_ids)
             self._links = {k: link for k, link in self._links.items() if k not in unused_update_ids}
-        trim_heap()  # glibc would keep the freed payloads: 75 MiB after a dense update.
 
     def find_chunk(
         self, update_id: str, index: int, base_update_id: str | None, content_length: int
