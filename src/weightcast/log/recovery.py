@@ -7,7 +7,14 @@ from weightcast.log.messages import LogTail, ReadReplicaState, ReadTail, Replica
 from weightcast.log.proposer import Proposer
 from weightcast.log.reads import get_highest_head, read_page
 from weightcast.log.replica import UNINITIALIZED_REASON, Replica
-from weightcast.log.rounds import Backoff, Operation, Quorum, get_majority_count, run_round
+from weightcast.log.rounds import (
+    Backoff,
+    Operation,
+    Quorum,
+    get_majority_count,
+    get_recovery_peer_count,
+    run_round,
+)
 
 States = dict[int, ReplicaState]
 
@@ -77,8 +84,7 @@ class Recovery:
         return None
 
     def _has_active_quorum(self, peers: list[ReplicaState]) -> bool:
-        """Return whether the active peers intersect every majority that includes this replica."""
-        required_count = self._replica.origin_count - self._majority_count + 1
+        required_count = get_recovery_peer_count(self._replica.origin_count)
         return sum(peer.is_active for peer in peers) >= required_count
 
     def _has_every_peer(self, peers: list[ReplicaState]) -> bool:

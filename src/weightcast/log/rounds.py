@@ -49,6 +49,11 @@ def get_majority_count(origin_count: int) -> int:
     return origin_count // 2 + 1
 
 
+def get_recovery_peer_count(origin_count: int) -> int:
+    """Return how many of an origin's peers intersect every majority that includes the origin."""
+    return origin_count - get_majority_count(origin_count) + 1
+
+
 def select_granted(votes: dict[int, Vote]) -> dict[int, Vote]:
     return {index: vote for index, vote in votes.items() if vote.outcome is Outcome.GRANTED}
 

@@ -19,7 +19,7 @@ from weightcast.fleet.messages import (
 from weightcast.fleet.session_file import SessionFile
 from weightcast.fleet.session_store import SessionStore
 from weightcast.log.entry import ClusterSettings
-from weightcast.log.rounds import get_majority_count
+from weightcast.log.rounds import get_recovery_peer_count
 from weightcast.runtime import get_boot_seconds, wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import PersistentConnection
@@ -126,7 +126,7 @@ class SessionService:
     def _check_caught_up(self) -> None:
         """The log's recovery rule: enough peers to intersect every majority, or else all peers."""
         peer_count = len(self._other_origins)
-        required_count = peer_count + 2 - get_majority_count(peer_count + 1)
+        required_count = get_recovery_peer_count(peer_count + 1)
         copied_origins = self._copied_origins
         if len(copied_origins) == peer_count or sum(copied_origins.values()) >= required_count:
             self.has_caught_up.set()
