@@ -1,14 +1,17 @@
 import asyncio
 import time
+from types import SimpleNamespace
 
 import pytest
 
 from tests.support.cluster import wait_until_async
 from tests.support.swarm import Swarm, assert_downloaded, upload_chunks
+from weightcast.broadcast import download_pacing
 from weightcast.broadcast.pacing import (
     BURST_SECONDS,
     LOSS_RATE,
     MAX_DEBT_SECONDS,
+    MAX_PACED_SECONDS,
     PROBE_CHUNK_COUNT,
     Pacer,
 )
@@ -119,3 +122,12 @@ async def test_origin_is_never_paced_however_many_chunks_it_has_received():
             download.pacing._deadline_seconds += 1e6
         upload_chunks(publisher.start_upload(version), version, base)
         await assert_downloaded(version, *downloads)
+
+
+@pytest.mark.parametrize(("elapsed_share", "expected"), [(0.5, 490), (1.0, 990)])
+def test_allowance_keeps_a_paused_download_on_schedule(elapsed_share, expected, monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: 0.0)
+    monkeypatch.setattr(download_pacing, "time", clock)
+    pacing = download_pacing.DownloadPacing(record_chunks(Pacer(), 100.0), "update", CHUNK_COUNT)
+    clock.monotonic = lambda: elapsed_share * MAX_PACED_SECONDS
+    assert pacing.get_allowance(missing_count=CHUNK_COUNT - 10) == expected
