@@ -171,13 +171,69 @@ At the same load, `learner_death_at_each_step` exceeded pytest's 300 s in its fi
 the mode fails a run. With TLS, uvloop in the driver sometimes logs `Fatal error on SSL protocol` for a
 connection that is already closed. No server logged it, and six kinds of abrupt close did not provoke it.
 
+## Fourth check
+
+A model that wrote neither the system nor the harness reviewed the changes from `c89f0c9` to `dec323b`
+(the pacer, log entry eviction, session recovery, layout reuse) and repeated the runs. Reading found one
+bug, of progress. No campaign receives enough chunks to reach it.
+
+| Failure | Cause | Regression test |
+|---|---|---|
+| After 524,288 chunks in its lifetime (60 versions of 140 GB), an origin would decode each delta version at the rate of the pacer's 22 s deadline, and so delay every sparse commit | Only agents record samples, and only a sample reset the count of unsampled chunks, which is subtracted from the allowance. That had limited only an origin's requests, until the pacer also came to limit decoding | `origin_is_never_paced_however_many_chunks_it_has_received`, which timed out before the fix |
+
+### Changes to the tests
+
+| Change | Verdict |
+|---|---|
+| The soak's rule for an encoder's shared memory | Changed after a failed run, but not weaker than before: encoders were not sampled at all. The bound is the right one, since an encoder maps only the publisher's files, whose growth is still checked. It misses a leaked mapping until the total exceeds the publisher's |
+| The reference weights are drawn in place | As strict: old and new bytes were equal for 3 sizes and 6 contents |
+| `test_pacing.py` | The unit tests of the deadline and of outstanding requests became a test of a real download, and a bound on the loss per second was added. One assertion has no successor: that half of the chunks are due at half of the deadline. `test_allowance_keeps_a_paused_download_on_schedule` restores it |
+| The wire-format fingerprint changed without a new protocol version | Correct, as the mixed runs below show. The previous release logs one warning per `PausePushes`: 805 on three origins in 90 s with saturated hosts |
+| The checker's availability and P8 rules | Stricter. No seed or limit was relaxed |
+
+### Results
+
+Measured on 5 cores per campaign, at a load average of up to about 80. Every campaign is listed. Seeds
+41 to 44 ran at `8b2159c`, before the fix above, and seed 33 at `32bc9bb`. None had a violation, a
+traceback or an exit. One `fetch` failed, while every origin was down.
+
+| Seed | Origins, hosts, model | Options | Faults | Finished outputs | `version_unavailable` | Activation: p50, maximum |
+|---|---|---|---|---|---|---|
+| 41 | 3, 8, 4 MiB | | 123 | 54,628 | 35 | 0.4, 14.0 s |
+| 42 | 3, 8, 4 MiB | TLS, archive of 48 MiB | 129 | 20,629 | 3 | 0.9, 9.3 s |
+| 43 | 5, 6, 64 MiB | | 133 | 112,865 | 23 | 5.3, 23.4 s |
+| 44 | 3, 20, 4 MiB | | 139 | 58,126 | 0 | 0.8, 8.7 s |
+| 33 | 3, 8, 4 MiB | | 229 | 100,719 | 108 | 0.4, 7.0 s |
+| 33 | 5, 4, 16 MiB | TLS, archive of 160 MiB | 122 | 20,993 | 51 | 0.9, 9.7 s |
+
+The last row has the options of the run that violated P4 in the third check. The interleaving and the
+load do not repeat, so it does not show that the new deadline removed that cause. In seed 43, 29% of the
+downloads were paced, and the slowest activation is close to the pacer's 22 s.
+
+Two runs moved a loaded cluster from `c89f0c9` to the new code and back, hosts first, and then restarted
+all of it on the directories that the old code had written. One had the new publisher and saturated
+hosts; the other had the old publisher and 90 versions, more than a replica keeps in memory. Their
+26,061 outputs had no violation, a session survived the restart, and version 1 was fetched. Seconds
+until three saturated one-core hosts served 64 MiB, from one run on a busy machine:
+
+| Origins, hosts | Dense | Sparse |
+|---|---|---|
+| Old, old | 2.7-3.5 | 0.4-0.8 |
+| Old, new | 12.2-13.6 | 2.4-3.6 |
+| New, new | 9.3-10.7 | 2.0-2.8 |
+| New, old | 9.1-10.6 | 0.5-1.1 |
+
+A `SnapshotFactory` that reused its layout gave the same files as a new one for 3,200 random inputs:
+numpy and torch, mappings and iterators, with changing dtypes, shapes, strides, ties and order.
+
+The simulation passed seeds 0-99. It had passed 380 others at `a5f744a` and `3f0bc07` (7,470 faults).
+
 ## Not covered
 
-- Power loss and clock steps ran once, on separate machines and before the three fixes above
-  (`docs/guarantees.md`).
+- Power loss and clock steps need separate machines, so no automated test has real ones.
 - The harness does not cover engines other than the stand-in, or `DistributedPublisher`.
 - With an archive limit, the checker accepts every `InsufficientSpaceError`.
-- No campaign had more than 8 hosts in a zone, so in each of them every host was a seed host.
+- Only seed 44 had more than 8 hosts in a zone. In the other campaigns every host was a seed host.
 - In campaigns the P8 rule is lenient: a publish every 0.7 s often pins more versions than the fleet
   has slots, and then any abort is accepted.
 
@@ -186,4 +242,8 @@ connection that is already closed. No server logged it, and six kinds of abrupt 
 The first run, at `5252a45`, had 64 hosts, 600 clients, two power cuts of all origins and two destroyed
 hosts: 136,376 outputs, 84 versions and no violation. Its worst second of throughput was 60%, faults
 included; P7 was not enforced. It preceded the last three fixes, so we repeated it at `e9a849a` on 16
-hosts (`docs/guarantees.md`), where the worst second was 98%.
+hosts: 136,964 outputs, 73 versions, no violation, and a worst second of 98%.
+
+The third run, at `dec323b`, is in `docs/guarantees.md`. Its worst fault-free second was 15%, which
+measures the recorder: that process paused about every 10 s, for up to 1.8 s as its history grew
+(probably garbage collection). Every second below half of the median had such a pause, or no origin.
