@@ -9,4 +9,4 @@ One entry per design decision: the problem, the options with their numbers, the 
 | Transfer | [Broadcast](broadcast.md), [pacing](pacing.md), [large models](large-models.md) |
 | Hosts | [Slots and pins](slots-and-pins.md), [retiring old versions](retirement.md) |
 | Serving | [The gateway](gateway.md), [exact recomputation](exact-recomputation.md), [external servers](external-engines.md) |
-| Evidence | [Benchmark method](benchmark-method.md), [fault testing](fault-testing.md), [long runs](soak.md), [projection](projection.md), [operating a cluster](operations.md) |
+| Evidence | [Benchmark method](benchmark-method.md), [fault testing](fault-testing.md), [simulating a whole cluster](simulation.md), [long runs](soak.md), [projection](projection.md), [operating a cluster](operations.md) |

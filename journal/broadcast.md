@@ -102,21 +102,34 @@ One run of three to five versions each, so differences under about 10% are noise
 - **No gain, removed:** `SO_RCVLOWAT` before each payload (2.05 s either way), and `send` instead of
   `sendfile` (2.03 s against 2.05 s; `sendfile` stays).
 
-## Pacing a worker that sleeps
+## Sparse updates on one machine
 
-Without pacing, 20 ms steps on the 64 machines lost 15-24% in the worst second, which breaks P7. We
-had assumed that a mostly sleeping worker loses nothing. Its run-queue wait was 12-30% during a
-transfer, and steal time as much again. The weight says how much of that wait counts as loss:
+35 receivers took 0.70 s, although 35 processes copy and hash 256 MiB each in 0.22 s. A profile showed
+no single cause: per host, 144 ms in the interpreter, 61 in the copy, 57 in BLAKE3 and 53 in the kernel.
+Every chunk evicts the caches, so the fixed steps per chunk are slow. Measured on 32 namespaces, five
+versions each:
 
-| Weight | Slowest worker, incompressible | Worst 1 s |
+| Change | Commit | Slowest worker |
 |---|---|---|
-| No pacing | 2.4-2.5 s | 83-85% |
-| 0.5 | 3.05 s | 86% |
-| 0.6 (chosen) | 3.41 s | 86% |
-| 1 | 4.73 s | 93% |
+| 64 chunks of 4 MiB | 0.57-0.67 s | 0.69-0.73 s |
+| 32 chunks | 0.54-0.62 s | 0.63-0.69 s |
+| **16 chunks** | 0.51-0.57 s | 0.58-0.63 s |
+| 16 chunks, agents' decoders at niceness 10 (not kept) | 0.41-0.47 s | 0.58-0.60 s |
+| 16 chunks, one such decoder (not kept) | 0.44-0.49 s | 0.59-0.63 s |
+| **16 chunks, origins rebuild in processes**, two runs | 0.18-0.53 s | 0.50-0.58 s |
 
-P7 outranks speed, so we took a weight that keeps it. The margin is thin. Pacing mostly delays the few
-slowest hosts while the median host stays at 2.1-2.2 s, so a fleet-wide budget should do better.
+On 24 two-core machines, 16 chunks and the faster codec took the slowest worker from 0.34-0.39 s to
+0.29-0.35 s. Four rings instead of twelve saved no CPU time, and decoder processes in the agents no
+activation time. The cost of larger chunks: a host without the base needs 2.4-3.2 s at 1 Gbit/s instead
+of 2.2 s, because it requests 2 to 6 of them twice.
+
+## Dense updates on two-core machines
+
+With 2 MiB chunks, a host used about 2.3 CPU seconds per incompressible update, of which 0.6 in the
+agent, and an origin about 3.2; the rest is the tunnel and the kernel. An origin's two cores therefore
+bound the commit at about 1.6 s. Chunks of 512 KiB, 1 MiB and 2 MiB gave equal times within the noise.
+At 1 Gbit/s, 1 MiB chunks take 2.68-2.73 s against 2.56-2.63 s, so 512 KiB stays.
+[pacing.md](pacing.md#workers-that-sleep) has the rest.
 
 ## Bottlenecks at 1,000 machines
 
