@@ -109,6 +109,19 @@ async def test_paused_host_is_neither_pushed_nor_decodes_until_the_pause_ends(is
         await assert_downloaded(version, download)
 
 
+@pytest.mark.parametrize(("is_sparse", "bounds"), [(True, (0.0, 0.1)), (False, (0.5, 1.0))])
+async def test_pacer_learns_the_payload_ratio_of_a_download(is_sparse, bounds):
+    async with Swarm() as swarm:
+        publisher, origins, (agent,) = await swarm.add_fleet(1)
+        base = swarm.create_version(1) if is_sparse else None
+        version = swarm.create_version(2, base)
+        agent.pacer.payload_ratio = 0.3  # Of an earlier download.
+        downloads = [swarm.start_download(node, version, base) for node in [*origins, agent]]
+        upload_chunks(publisher.start_upload(version), version, base)
+        await assert_downloaded(version, *downloads)
+        assert bounds[0] < agent.pacer.payload_ratio <= bounds[1]
+
+
 async def test_origin_is_never_paced_however_many_chunks_it_has_received():
     async with Swarm() as swarm:
         publisher, origins, _ = await swarm.add_fleet(0)

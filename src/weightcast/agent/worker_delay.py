@@ -31,9 +31,11 @@ MAX_THREAD_COUNT = 8  # The busiest threads stand for the rest.
 # A thread that mostly sleeps loses only this part of its wait, because several steps become due
 # during one wait.
 MIN_WAIT_WEIGHT = 0.75
-# One that never sleeps loses more than its wait: interrupts count as its run time, and the transfer
-# evicts its cache lines. See journal/pacing.md.
-MAX_WAIT_WEIGHT = 2.0
+# One that never sleeps loses more than its wait: the transfer evicts its cache lines, and network
+# interrupts count as its run time. The weights include a margin; see journal/pacing.md.
+BUSY_WAIT_WEIGHT = 1.5
+NETWORK_WAIT_WEIGHT = 1.1  # Added in proportion to the payload bytes per content byte.
+MIN_SATURATED_SHARE = 0.5
 MIN_BUSY_SHARE = 0.03  # Less than this is housekeeping, not inference.
 
 
@@ -70,7 +72,7 @@ class WorkerDelayMonitor:
         self._node = node
         self._get_process_ids = get_process_ids
         self._busy_paths: list[Path] = []
-        self._wait_weight = MIN_WAIT_WEIGHT
+        self._busy_share = 0.0  # Of the elapsed time: running or waiting for a core.
         # Of the busy time, between transfers.
         self._usual_wait_shares: deque[float] = deque(maxlen=BASELINE_SAMPLE_COUNT)
 
@@ -94,12 +96,11 @@ class WorkerDelayMonitor:
         if elapsed_seconds < IDLE_SAMPLE_SECONDS / 2:
             return
         times = _subtract_times(_read_thread_times(paths), start_times)
-        self._wait_weight = MIN_WAIT_WEIGHT
+        self._busy_share = 0.0
         busy_paths = [path for path in times if sum(times[path]) > MIN_BUSY_SHARE * elapsed_seconds]
         self._busy_paths = sorted(busy_paths, key=lambda path: -sum(times[path]))[:MAX_THREAD_COUNT]
         if busy_seconds := sum(sum(times[path]) for path in self._busy_paths):
-            busy_share = busy_seconds / elapsed_seconds / len(self._busy_paths)
-            self._wait_weight = max(min(busy_share, 1.0) * MAX_WAIT_WEIGHT, MIN_WAIT_WEIGHT)
+            self._busy_share = min(busy_seconds / elapsed_seconds / len(self._busy_paths), 1.0)
             if time.process_time() - start_cpu_seconds < MAX_BASELINE_CPU_SHARE * elapsed_seconds:
                 wait_seconds = sum(times[path].wait_seconds for path in self._busy_paths)
                 self._usual_wait_shares.append(min(wait_seconds / busy_seconds, 0.99))
@@ -108,7 +109,7 @@ class WorkerDelayMonitor:
         previous_seconds, previous_times = time.monotonic(), _read_thread_times(self._busy_paths)
         usual_share = statistics.median_low(self._usual_wait_shares or [0.0])
         pacer = self._node.pacer
-        is_saturated = self._wait_weight >= 1
+        is_saturated = self._busy_share >= MIN_SATURATED_SHARE
         if is_saturated:  # Otherwise all hosts would overdraw their buckets in the same moment.
             pacer.record_sample(0.0, BURST_SECONDS)
         while self._node.is_downloading:
@@ -121,7 +122,9 @@ class WorkerDelayMonitor:
             added_wait_seconds = sum(wait - usual_share * (run + wait) for run, wait in changes)
             loss_seconds = added_wait_seconds / (1 - usual_share) / max(len(changes), 1)
             max_seconds = MAX_LOSS_PER_CPU_SECOND * (time.process_time() - start_cpu_seconds)
-            loss_seconds = min(loss_seconds, max_seconds) * self._wait_weight
+            busy_weight = BUSY_WAIT_WEIGHT + NETWORK_WAIT_WEIGHT * pacer.payload_ratio
+            wait_weight = max(self._busy_share * busy_weight, MIN_WAIT_WEIGHT)
+            loss_seconds = min(loss_seconds, max_seconds) * wait_weight
             if not is_saturated:
                 # P7 bounds the fleet's loss, and complete hosts lose nothing. A saturated host
                 # cannot claim their share, because they may be idle while it does all the work.

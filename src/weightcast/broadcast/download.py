@@ -144,6 +144,8 @@ class Download:
             else:
                 self._supply.acknowledge_push(link, index)
         if is_new:
+            content_length = self.store.data.layout.locate_chunk(index).length
+            self.pacing.record_payload(arrival.payload_length, content_length)
             for other_link in schedule.handle_chunk(link, index, time.monotonic()):
                 other_link.connection.send(CancelChunks(self._update_id, pack_mask(bit)))
             self._supply.add_chunk(

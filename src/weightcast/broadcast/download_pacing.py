@@ -16,6 +16,7 @@ class DownloadPacing:
         self._chunk_count = chunk_count
         self._start_seconds = time.monotonic()
         self._deadline_seconds = self._start_seconds + MAX_PACED_SECONDS
+        self._payload_size = self._content_size = 0
         self._offered_counts: Counter[SourceLink] = Counter()  # Of chunks, by relay.
         self._pushing_links: dict[SourceLink, bool] = {}  # Whether each was told to pause.
 
@@ -30,6 +31,11 @@ class DownloadPacing:
         remaining_share = remaining_seconds / (self._deadline_seconds - self._start_seconds)
         due_count = missing_count - math.ceil(remaining_share * self._chunk_count)
         return max(self._pacer.get_allowance(), due_count)
+
+    def record_payload(self, payload_length: int, content_length: int) -> None:
+        self._payload_size += payload_length
+        self._content_size += content_length
+        self._pacer.payload_ratio = min(self._payload_size / self._content_size, 1.0)
 
     def record_relay_offer(self, link: SourceLink, mask: int) -> None:
         self._offered_counts[link] += mask.bit_count()

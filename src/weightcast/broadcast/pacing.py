@@ -26,6 +26,7 @@ class Pacer:
         self.is_paused = False
         self.has_paused = False  # During the latest download.
         self.complete_peer_share = 0.0  # Among this host and its relays: a sample of the fleet.
+        self.payload_ratio = 1.0  # Payload bytes per content byte, in the latest download.
         self._balance_seconds = BURST_SECONDS
         self._resume_balance_seconds = 0.0
         self._recent_loss_seconds = 0.0
