@@ -228,12 +228,41 @@ numpy and torch, mappings and iterators, with changing dtypes, shapes, strides, 
 
 The simulation passed seeds 0-99. It had passed 380 others at `a5f744a` and `3f0bc07` (7,470 faults).
 
+## Fifth check
+
+A model that wrote neither the system nor the harness reviewed `e3afc3f` (the pacer's weights), found no
+bug, and repeated the runs at that commit. No test was changed. Every campaign is listed; they ran
+concurrently, on 7 or 8 cores each. None had a violation, a traceback, an exit or a failed `fetch`.
+
+| Seed | Origins, hosts, model | Options | Faults | Finished outputs | `version_unavailable` | Activation: p50, maximum |
+|---|---|---|---|---|---|---|
+| 51 | 3, 8, 4 MiB | TLS, archive of 48 MiB | 128 | 25,552 | 0 | 0.6, 8.0 s |
+| 52 | 3, 20, 4 MiB | | 133 | 82,152 | 0 | 0.4, 8.0 s |
+| 53 | 5, 6 (12 workers), 16 MiB | | 138 | 85,607 | 170 | 0.4, 8.8 s |
+| 54 | 3, 4, 64 MiB | Saturating inference, one core per host | 133 | 21,893 | 95 | 5.2, 18.3 s |
+
+Only seed 54 exercised the pacer much: 120 of its 242 downloads paused. Its gateways also refused 163
+requests with `version_lag_exceeded`, as P5 requires when hosts fall behind the publishes.
+
+**`--only-updates` failed with saturating inference.** It ran once in each mode, on the idle machine.
+
+| Inference | `steady_p5_ratio` | Dense: worst 1 s | Dense: activation | Sparse: worst 1 s | Sparse: activation |
+|---|---|---|---|---|---|
+| Saturating | 0.91 | 88.7, **78.5**, **82.2**, 88.9% | 22.2-22.3 s | **82.6**, **83.3**, 94.2% | 2.9-6.8 s |
+| Paced | 0.97 | 93.0, 96.4, 95.7, 95.5% | 9.3-11.4 s | 92.5, 93.4, 98.4% | 1.2-2.3 s |
+
+With saturating inference, all 16 dense downloads ended at the 22 s deadline, so the deadline set their
+rate and a larger weight cannot slow them further. They received up to 55 duplicate chunks (11% more
+bytes). The mean throughput of an update was 93-106% of the steady median, and single seconds reached
+121%. So the machine's own variation is about as large as the 15% that P7 allows, and one run cannot
+separate it from the transfer's cost. The cause of the two sparse misses is not established.
+
 ## Not covered
 
 - Power loss and clock steps need separate machines, so no automated test has real ones.
 - The harness does not cover engines other than the stand-in, or `DistributedPublisher`.
 - With an archive limit, the checker accepts every `InsufficientSpaceError`.
-- Only seed 44 had more than 8 hosts in a zone. In the other campaigns every host was a seed host.
+- Only seeds 44 and 52 had more than 8 hosts in a zone. In the other campaigns every host was a seed host.
 - In campaigns the P8 rule is lenient: a publish every 0.7 s often pins more versions than the fleet
   has slots, and then any abort is accepted.
 
@@ -244,6 +273,9 @@ hosts: 136,376 outputs, 84 versions and no violation. Its worst second of throug
 included; P7 was not enforced. It preceded the last three fixes, so we repeated it at `e9a849a` on 16
 hosts: 136,964 outputs, 73 versions, no violation, and a worst second of 98%.
 
-The third run, at `dec323b`, is in `docs/guarantees.md`. Its worst fault-free second was 15%, which
-measures the recorder: that process paused about every 10 s, for up to 1.8 s as its history grew
+The third run, at `dec323b`, had 234,766 outputs, 219 versions and no violation. Its worst fault-free
+second was 15%, which measures the recorder: that process paused about every 10 s, for up to 1.8 s as its history grew
 (probably garbage collection). Every second below half of the median had such a pause, or no origin.
+
+The fourth run, at `e3afc3f`, is in `docs/guarantees.md`. Its worst fault-free second was 24%, and the
+recorder again paused, for up to 1.3 s outside the faults.
