@@ -41,7 +41,7 @@ def measure_publishes(
     # The offsets differ, because tensors with the same address would be stored once.
     tensors = {f"w{index}": words[index:][: PATTERN_SIZE // 2] for index in range(tensor_count)}
     seconds: dict[str, list[float]] = {}
-    uncached_mib = 0  # The agent's peak before it has cached a delta.
+    dense_peak_mib = 0  # The agent's peak before the first sparse version.
     with LocalCluster(spec) as cluster, contextlib.ExitStack() as stack:
         os.environ.update(cluster.variables)
         stack.callback(os.sched_setaffinity, 0, cores := os.sched_getaffinity(0))
@@ -53,7 +53,7 @@ def measure_publishes(
         )
         for seed, kind in enumerate(["first", *update_kinds]):
             if kind == "sparse":
-                uncached_mib = uncached_mib or round(agent.peak_mib)
+                dense_peak_mib = dense_peak_mib or round(agent.peak_mib)
                 apply_sparse_step(words, seed)
             else:
                 words[:] = generate_pattern(seed, tensor_count)
@@ -67,6 +67,6 @@ def measure_publishes(
             time.sleep(ALLOCATION_SECONDS_PER_GB * size / 1e9 if seed < 2 else 0.5)
     return {
         **seconds,
-        "agent": agent.get_summary() | {"dense_peak_mib": uncached_mib},
+        "agent": agent.get_summary() | {"dense_peak_mib": dense_peak_mib},
         "origin": origin.get_summary(),
     }

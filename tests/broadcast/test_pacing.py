@@ -1,12 +1,16 @@
 import asyncio
 import time
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from tests.support.cluster import wait_until_async
 from tests.support.swarm import Swarm, assert_downloaded, upload_chunks
 from weightcast.broadcast import download_pacing
+from weightcast.broadcast.chunk_store import ChunkStore
+from weightcast.broadcast.links import ZONE_GROUP_PREFIX, Interest
+from weightcast.broadcast.messages import SourceRank
 from weightcast.broadcast.pacing import (
     BURST_SECONDS,
     LOSS_RATE,
@@ -15,8 +19,11 @@ from weightcast.broadcast.pacing import (
     PROBE_CHUNK_COUNT,
     Pacer,
 )
-from weightcast.broadcast.seeding import MAX_HOST_WINDOW
+from weightcast.broadcast.payload_cache import PayloadCache
+from weightcast.broadcast.seeding import GROUP_WINDOW, MAX_HOST_WINDOW
+from weightcast.broadcast.supply import Supply
 from weightcast.config import KIB, MIB
+from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import MAX_CHUNK_COUNT
 
 CHUNK_COUNT = 1000
@@ -120,6 +127,24 @@ async def test_pacer_learns_the_payload_ratio_of_a_download(is_sparse, bounds):
         upload_chunks(publisher.start_upload(version), version, base)
         await assert_downloaded(version, *downloads)
         assert bounds[0] < agent.pacer.payload_ratio <= bounds[1]
+
+
+@pytest.mark.parametrize(
+    ("is_small_delta", "expected_count"), [(True, GROUP_WINDOW), (False, MAX_HOST_WINDOW)]
+)
+async def test_only_large_payloads_limit_the_pushes_to_a_host(is_small_delta, expected_count):
+    async with Swarm() as swarm:
+        base = swarm.create_version(1, size=32 * MIB)
+        version = swarm.create_version(2, base, size=32 * MIB)
+        store = ChunkStore(version, None, None, is_complete=True)
+        supply = Supply(store, PayloadCache(), base.update_id)
+        swarm.callback(supply.close)
+        link = Mock(seed_group=ZONE_GROUP_PREFIX, rank=SourceRank.FALLBACK)
+        supply.add_receiver(link, Interest(base.update_id))
+        chunk = EncodedChunk(Encoding.DELTA, bytes(KIB if is_small_delta else 128 * KIB))
+        for index in range(1, 2 * GROUP_WINDOW):  # Chunk 0 is shorter than the payload.
+            supply.add_chunk(index, chunk, is_fresh=True, is_verified=not is_small_delta)
+        assert link.pipe.enqueue_chunk.call_count == expected_count
 
 
 async def test_origin_is_never_paced_however_many_chunks_it_has_received():

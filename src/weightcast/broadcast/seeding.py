@@ -12,7 +12,8 @@ ReceiverT = TypeVar("ReceiverT", bound=Hashable)
 
 GROUP_WINDOW = 48  # Unacknowledged chunks, divided among the receivers.
 MIN_RECEIVER_WINDOW = 2
-MAX_HOST_WINDOW = 6  # A host cannot pace the chunks that are already on their way.
+# A host cannot pace the large payloads that are already on their way. It queues small deltas.
+MAX_HOST_WINDOW = 6
 MIN_STALL_SECONDS = 0.3
 STALL_LATENCY_MULTIPLE = 6
 PAUSED_STALL_SECONDS = 3.0  # A paused receiver may have hung since.
@@ -20,7 +21,6 @@ PAUSED_STALL_SECONDS = 3.0  # A paused receiver may have hung since.
 
 @dataclass(slots=True)
 class _Receiver:
-    max_window: int
     push_times: dict[int, float] = field(default_factory=dict)  # Oldest first.
     push_count: int = 0
     is_stalled: bool = False
@@ -41,8 +41,8 @@ class Seeder(Generic[ReceiverT]):
     def is_waiting(self) -> bool:
         return any(receiver.push_times for receiver in self._receivers.values())
 
-    def add_receiver(self, key: ReceiverT, max_window: int = GROUP_WINDOW) -> None:
-        self._receivers.setdefault(key, _Receiver(max_window))
+    def add_receiver(self, key: ReceiverT) -> None:
+        self._receivers.setdefault(key, _Receiver())
 
     def remove_receiver(self, key: ReceiverT) -> None:
         if (receiver := self._receivers.pop(key, None)) is not None:
@@ -83,7 +83,9 @@ class Seeder(Generic[ReceiverT]):
                 self._retry_indexes.extend(receiver.push_times)
                 receiver.push_times.clear()
 
-    def plan_pushes(self, now_seconds: float) -> Iterator[tuple[ReceiverT, int]]:
+    def plan_pushes(
+        self, now_seconds: float, max_window: int = GROUP_WINDOW
+    ) -> Iterator[tuple[ReceiverT, int]]:
         receivers = [item for item in self._receivers.items() if not item[1].is_stalled]
         window = max(GROUP_WINDOW // max(len(receivers), 1), MIN_RECEIVER_WINDOW)
         receivers = [item for item in receivers if not item[1].is_paused]
@@ -91,7 +93,7 @@ class Seeder(Generic[ReceiverT]):
             key, receiver = min(
                 receivers, key=lambda item: (len(item[1].push_times), item[1].push_count)
             )
-            if len(receiver.push_times) >= min(window, receiver.max_window):
+            if len(receiver.push_times) >= min(window, max_window):
                 return
             if self._retry_indexes:
                 index = self._retry_indexes.popleft()

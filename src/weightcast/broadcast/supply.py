@@ -34,6 +34,7 @@ class Supply:
         self._loop = asyncio.get_running_loop()
         self._receivers: dict[ReceiverLink, Interest] = {}
         self._fresh_indexes: list[int] = []
+        self._has_large_payloads = False  # Any that is not a small delta.
         self._seeders: dict[str, Seeder[ReceiverLink]] = {}
         self._seed_timer: asyncio.TimerHandle | None = None
         self._unrelayed: dict[int, SourceLink] = {}  # Pushed here, and not yet requested.
@@ -50,8 +51,7 @@ class Supply:
         has_base = self._manifest.base_update_id in (None, interest.base_update_id)
         if link.seed_group is not None and has_base:
             seeder = self._seeders.setdefault(link.seed_group, Seeder(self._fresh_indexes))
-            is_host = link.seed_group.startswith(ZONE_GROUP_PREFIX)
-            seeder.add_receiver(link, MAX_HOST_WINDOW if is_host else GROUP_WINDOW)
+            seeder.add_receiver(link)
             self._push_chunks()
 
     def remove_receiver(self, link: ReceiverLink) -> None:
@@ -66,6 +66,7 @@ class Supply:
     def add_complete_version(self, fresh_indexes: range) -> None:
         self.available = self.verified = (1 << self.store.data.layout.chunk_count) - 1
         self._fresh_indexes += fresh_indexes
+        self._has_large_payloads = True
 
     def add_chunk(
         self, index: int, chunk: EncodedChunk, *, is_fresh: bool, is_verified: bool = True
@@ -75,6 +76,7 @@ class Supply:
         self.available |= 1 << index
         self.update_verified(is_verified << index)
         if is_fresh:
+            self._has_large_payloads |= is_verified  # Only a small delta is offered unverified.
             self._fresh_indexes.append(index)
             self._push_chunks()
         if not self._unoffered:
@@ -190,8 +192,10 @@ class Supply:
         link.connection.send(OfferChunks(self._manifest.update_id, pack_mask(mask), rank))
 
     def _push_chunks(self) -> None:
-        for seeder in self._seeders.values():
-            for link, index in seeder.plan_pushes(time.monotonic()):
+        for group, seeder in self._seeders.items():
+            is_limited = self._has_large_payloads and group.startswith(ZONE_GROUP_PREFIX)
+            max_window = MAX_HOST_WINDOW if is_limited else GROUP_WINDOW
+            for link, index in seeder.plan_pushes(time.monotonic(), max_window):
                 self._send_chunk(link, index, is_pushed=True)
             if self._seed_timer is None and seeder.is_waiting:
                 self._seed_timer = self._loop.call_later(SEED_TICK_SECONDS, self._check_seeders)
