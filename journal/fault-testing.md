@@ -257,12 +257,44 @@ bytes). The mean throughput of an update was 93-106% of the steady median, and s
 121%. So the machine's own variation is about as large as the 15% that P7 allows, and one run cannot
 separate it from the transfer's cost. The cause of the two sparse misses is not established.
 
+## Sixth check
+
+A model that wrote neither the system nor the harness reviewed `6208d52` (the window of pushes to a
+host) and repeated the campaigns at that commit. No test was changed. They ran concurrently, on 7 or 8
+cores each. None had a violation, a traceback or an exit. One `fetch` failed, while every origin was down.
+
+| Seed | Origins, hosts, model | Options | Faults | Finished outputs | `version_unavailable` | Activation: p50, maximum |
+|---|---|---|---|---|---|---|
+| 61 | 3, 8, 4 MiB | TLS, archive of 48 MiB | 129 | 25,400 | 17 | 0.5, 7.9 s |
+| 62 | 5, 20, 4 MiB | | 125 | 66,335 | 0 | 0.4, 8.3 s |
+| 63 | 3, 3 (6 workers), 120 MiB | | 121 | 83,559 | 93 | 2.1, 9.8 s |
+| 64 | 3, 4, 64 MiB | Saturating inference, one core per host | 135 | 102,699 | 32 | 5.2, 26.7 s |
+
+Of the 26.7 s, the `publish` call took 19.5 s, under faults of the learner. The next three activations
+took 23.3-23.8 s, with downloads that ran to the pacer's 22 s deadline. Three requests ended with
+`worker_lost`, each while the packets of its worker or its `weightcast.Client` were being corrupted.
+`--only-updates` was not repeated.
+
+Seed 63 targets the change. It was first started with 128 MiB and stopped during startup, because that
+size has only 17 sparse chunks (8 MiB each), and 120 MiB has 31. A further run with its options, 45 faults
+and a log line per push had no violation either: 641 of 1,401 pushes of small deltas exceeded the old
+window of 6, with up to 31 outstanding, and none of the 18,377 other pushes did.
+
+The simulation passed seeds 0-99, with the same totals as at `e3afc3f`. Its versions have too few chunks
+to reach the change.
+
+Reading found no bug of safety or progress, and no new use of memory: a host never waited for a delta's
+decoding before it acknowledged the push. It found one gap in pacing, which is not fixed. The window follows
+the payloads that an origin received, not those that it sends, and a delta that has left the cache is sent
+raw. With 65 MiB of a later version's deltas in the cache, a `Supply` pushed 48 raw chunks to one mock
+host, where the limit was 6. The effect on throughput was not measured.
+
 ## Not covered
 
 - Power loss and clock steps need separate machines, so no automated test has real ones.
 - The harness does not cover engines other than the stand-in, or `DistributedPublisher`.
 - With an archive limit, the checker accepts every `InsufficientSpaceError`.
-- Only seeds 44 and 52 had more than 8 hosts in a zone. In the other campaigns every host was a seed host.
+- Only seeds 44, 52 and 62 had more than 8 hosts in a zone. In the other campaigns every host was a seed host.
 - In campaigns the P8 rule is lenient: a publish every 0.7 s often pins more versions than the fleet
   has slots, and then any abort is accepted.
 
