@@ -163,3 +163,11 @@ only outside it.
 Messages and `Supply` still use masks as long as the version, which adds up to 33 µs per chunk at the size limit.
 Chunks are assigned to processes statically, so the slowest core sets the time. Stealing a 16 MiB chunk
 would cost about 6 ms of page table entries, against 9 ms of work, unless the slots had huge pages.
+
+## An agent's peak of 246 MiB
+
+A slow dense 8 GiB update took the agent to 246 MiB, where we expected 154. Our guess was that payloads
+accumulated behind a stalled event loop, so we held each payload's permit until the loop had handled it.
+The peak stayed at 246. Printing the caches' sizes at 4 GiB showed the cause: a few dense chunks are
+encoded as deltas, and 39 MiB of them stayed in the delta cache. The longer permit took compressed 16 MiB
+chunks from 185-193 to 173 MiB, but from 1.5 to 1.4 GB/s, and was not kept.

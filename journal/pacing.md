@@ -8,8 +8,8 @@ The agent's own CPU time omits the kernel's network work, so it is a poor measur
 ## Design
 
 The agent reads how long the workers' busy threads wait for a core (`/proc/PID/task/TID/schedstat`)
-every 25 ms, subtracts their usual wait, and weights the rest: 0.75 for a worker that mostly sleeps,
-2 for one that never does. That loss drains a token bucket, which refills at 0.1 s per second and
+every 25 ms, subtracts their usual wait, and weights the rest: 0.75 for a worker that mostly sleeps, and
+1.5 (sparse) to 2.6 (incompressible) for one that never does. That loss drains a token bucket, which refills at 0.1 s per second and
 holds 0.03 s. The balance, over the recent cost of a chunk, limits the chunks that are requested or
 in a decoder. An empty bucket pauses the download and the origins' pushes. A transfer that delays no
 worker is not limited, and a host may always catch up within 22 s of the oldest commit that it lacks.
@@ -52,20 +52,43 @@ On an idle machine, so these are step rates. Each row includes the fixes above.
 | With the agent's event loop under `SCHED_BATCH` | 85, 86% | 10, 12 s | 90, 91% |
 | Weight 1.7, two runs | 82-87% | 11-13 s | 86-92% |
 | Weight 2, two runs | 84-89% | 12-16 s | 87-94% |
-| **Weight 2, starting with a pause and a two-chunk probe** | See [performance](../docs/performance.md) | | |
+| Weight 2, three more runs | 85-88% | 12-24 s | 91-95% |
+| Starting with a pause and a two-chunk probe, alternately with that | 83-92% | 12-18 s | 88-96% |
+| **Weight 2.6 when every byte arrives, 1.5 when almost none does** | 84-93% | 17-22 s | 86-95% |
 
 - **The window was a wrong guess.** It permits larger bursts at the same bound, but all hosts burst
   together, and it forgets an overdraft. A bucket repays it.
 - **Withholding acknowledgements** to slow the pushes made origins take hosts for stalled: 68 of 512
   chunks, and 128 of 256, arrived twice. An explicit pause has no duplicates.
 - **A busy worker loses about 1.8 times its wait** in a dense transfer, and 1.1 times in a sparse one.
-  Interrupts count as its run time. One weight serves both, so sparse updates are slower than they need be.
+  Interrupts count as its run time. The weight therefore follows the payload bytes per content byte,
+  which took sparse activation from 3.8-4.5 s to 2.8-3.4 s.
 - **The margin is small, and the machine's own noise is as large.** On a machine with busy neighbors,
   where throughput without publishes was 25% lower and had worst seconds of 90-98%, six incompressible updates had worst
   seconds of 78-91%, and all reached the 22 s limit.
 - Each download once had its own 22 s, so a host that was two versions behind could take 44 s. The fault
   harness recorded 31 s on an overloaded machine; whether pacing caused that was not established.
 - An origin's pacer is never sampled, and its allowance ran out after 524,288 chunks. A review found it.
+
+## What is left of the misses
+
+The step rate mixes the transfer's cost with the machine's speed, so we sampled the workers' CPU clocks
+beside it. In three dense bf16 updates the workers ran 87-94% of every half second, against 97.5% before,
+while their step rate moved between 79% and 107%. In the promise checker's workload they ran 89-95% against
+98%, and the token rate was 82-112% even in seconds without a transfer. Dense bf16 downloads already run
+until the 22 s deadline, so only a cheaper transfer can add margin.
+
+| Idea | Result |
+|---|---|
+| 1 MiB chunks for compressible updates | Less CPU time (1.5 s against 1.5-2.0), and 2.19 s against 2.32 s on 32 namespaces. But the bursts are larger: the workers' worst second of CPU time was 86% against 87-91%. Not kept, because P7 comes first |
+| A hot spot in the agent | None. Interpreter 42%, kernel 44% (half of it wake-ups), BLAKE3 6%. A quarter of the chunks saves 31% of the CPU time, half the rings 3%, and offers every 0.1 s 11% |
+| Duplicates | Half of the paced downloads receive 6-10% of their chunks twice, about half a point. Not fixed |
+| The workers' page faults on a new version | About 4,000 in the 2 s after activation, on all hosts together, outside the pacer. The token rate fell in some of those seconds and not in others. Not fixed |
+
+The window of 6 pushes per host had a cost that we missed at first: with one host and one origin, a sparse
+4 GiB took 0.9-1.5 s (median 1.35), against 0.9-1.05 s with a window of 48. Our first guess, `SCHED_BATCH`,
+made almost no difference (1.1-1.4 s without it). Small deltas wait for the pacer before they are decoded,
+so the limit now applies only to large payloads.
 
 ## Workers that sleep
 
