@@ -52,7 +52,7 @@ On an idle machine, so these are step rates. Each row includes the fixes above.
 | With the agent's event loop under `SCHED_BATCH` | 85, 86% | 10, 12 s | 90, 91% |
 | Weight 1.7, two runs | 82-87% | 11-13 s | 86-92% |
 | Weight 2, two runs | 84-89% | 12-16 s | 87-94% |
-| Weight 2, three more runs | 85-88% | 12-24 s | 91-95% |
+| Weight 2, three more runs | 84-88% | 12-24 s | 91-95% |
 | Starting with a pause and a two-chunk probe, alternately with that | 83-92% | 12-18 s | 88-96% |
 | **Weight 2.6 when every byte arrives, 1.5 when almost none does** | 84-93% | 17-22 s | 86-95% |
 
@@ -83,6 +83,7 @@ until the 22 s deadline, so only a cheaper transfer can add margin.
 | 1 MiB chunks for compressible updates | Less CPU time (1.5 s against 1.5-2.0), and 2.19 s against 2.32 s on 32 namespaces. But the bursts are larger: the workers' worst second of CPU time was 86% against 87-91%. Not kept, because P7 comes first |
 | A hot spot in the agent | None. Interpreter 42%, kernel 44% (half of it wake-ups), BLAKE3 6%. A quarter of the chunks saves 31% of the CPU time, half the rings 3%, and offers every 0.1 s 11% |
 | Duplicates | Half of the paced downloads receive 6-10% of their chunks twice, about half a point. Not fixed |
+| The first update of a run | Both of the checker's misses on an idle machine, 81% and 83%. Its end coincides with the allocation of the third slot, which is our guess at the cause. Not tested |
 | The workers' page faults on a new version | About 4,000 in the 2 s after activation, on all hosts together, outside the pacer. The token rate fell in some of those seconds and not in others. Not fixed |
 
 The window of 6 pushes per host had a cost that we missed at first: with one host and one origin, a sparse
