@@ -4,7 +4,6 @@ python -m benchmarks.startup --model-mib 256
 """
 
 import argparse
-import http.client
 import os
 import resource
 import statistics
@@ -13,7 +12,6 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from contextlib import closing, suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -49,19 +47,13 @@ def time_command(cluster: LocalCluster, command: list[str]) -> Timing:
     return Timing(wall_seconds, after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime)
 
 
-def is_healthy(process: ServerProcess) -> bool:
-    connection = http.client.HTTPConnection(process.address, timeout=TIMEOUT_SECONDS)
-    with closing(connection), suppress(OSError):
-        connection.request("GET", "/health")
-        return connection.getresponse().status == 200
-    return False
-
-
-def time_until_healthy(start_processes: Callable[[], list[ServerProcess]]) -> Timing:
+def time_until_healthy(
+    cluster: LocalCluster, start_processes: Callable[[], list[ServerProcess]]
+) -> Timing:
     start_seconds = time.monotonic()
     processes = start_processes()
     for process in processes:
-        while not is_healthy(process):
+        while not cluster.is_healthy(process):
             if time.monotonic() - start_seconds > TIMEOUT_SECONDS:
                 raise TimeoutError(f"{process.name} is not healthy:\n{process.read_log(10)}")
             time.sleep(POLL_INTERVAL_SECONDS)
@@ -90,9 +82,9 @@ def time_each_case(cluster: LocalCluster) -> Iterator[tuple[str, Timing]]:
     }
     for role, process in servers.items():
         process.terminate()
-        yield f"{role} restart", time_until_healthy(partial(start_again, process))
+        yield f"{role} restart", time_until_healthy(cluster, partial(start_again, process))
         time.sleep(1)  # Its background work would slow the next case.
-    yield "late join", time_until_healthy(partial(add_host, cluster))
+    yield "late join", time_until_healthy(cluster, partial(add_host, cluster))
     for process in (cluster.workers[-1], cluster.agents[-1]):
         process.terminate()
 

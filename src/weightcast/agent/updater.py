@@ -12,7 +12,6 @@ from weightcast.agent.staging import StagedUploads
 from weightcast.archive.reader import ArchiveReader
 from weightcast.broadcast.node import BroadcastNode, Download
 from weightcast.broadcast.pacing import MAX_PACED_SECONDS
-from weightcast.config import MAX_VERSION_LAG
 from weightcast.errors import (
     ChecksumMismatchError,
     InsufficientSpaceError,
@@ -23,6 +22,7 @@ from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry, get_version
+from weightcast.log.lease_table import exceeds_lag
 from weightcast.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
@@ -211,7 +211,7 @@ class Updater:
     def _get_pacing_deadline(self) -> float:
         """P4 counts from the oldest version not served. A host that refuses work is not paced."""
         current_version = self._host.current_version
-        if not current_version or get_version(self._head) - current_version > MAX_VERSION_LAG:
+        if not current_version or exceeds_lag(current_version, get_version(self._head)):
             return 0.0
         return min(self._commit_times.values(), default=math.inf) + MAX_PACED_SECONDS
 

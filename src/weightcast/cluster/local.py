@@ -159,7 +159,7 @@ class LocalCluster:
         """Wait for workers and gateways (default: all) to admit requests. Publish first."""
         if processes is None:
             processes = [*self.workers, *self.gateways]
-        self._wait_for_each(processes, self._is_healthy, "admit requests")
+        self._wait_for_each(processes, self.is_healthy, "admit requests")
 
     def close(self) -> None:
         for process in self.processes:
@@ -269,7 +269,7 @@ class LocalCluster:
                     )
                 time.sleep(POLL_INTERVAL_SECONDS)
 
-    def _is_healthy(self, process: ServerProcess) -> bool:
+    def is_healthy(self, process: ServerProcess) -> bool:
         connection = (
             http.client.HTTPConnection(process.address, timeout=5)
             if self.spec.tls is None
