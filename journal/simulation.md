@@ -97,3 +97,8 @@ marked U are detected by a unit test, which CI runs with the defect.
 | The lease | L: ten defects. `origin_ignores_leases`, `worker_leaves_the_deadline_to_its_agent`. U: `admission_is_checked_before_the_pin`, whose test was missing |
 | Admission after a restart | `worker_trusts_a_stored_admission_record`, `restarted_agent_serves_its_disk` |
 | Commits count only from an origin | U: `agent_believes_any_commit_notice` |
+
+## A tightened timeout
+
+The drain after the last fault may take 60 simulated seconds, where it first had 300. The clients' and
+gateways' own timeouts are longer than 60 s, and would otherwise end a stall before the check saw it.
