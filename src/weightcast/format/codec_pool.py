@@ -20,7 +20,7 @@ from collections.abc import Iterator
 from weightcast.format import codec_process
 from weightcast.format.codec_process import READY, REPLY, REQUEST, SOCKETS_PER_PROCESS, Operation
 from weightcast.format.encoding import EncodedChunk, Encoding
-from weightcast.format.mapped_file import MappedFile
+from weightcast.format.mapped_file import NO_DESCRIPTOR, MappedFile
 from weightcast.format.version_data import VersionData
 from weightcast.transport.bulk import receive_exactly
 
@@ -233,6 +233,8 @@ class CodecPool:
     ) -> _Reply | None:
         file_index, offset, length = versions[0].layout.locate_chunk(index)
         files = [version.files[file_index] for version in versions]
+        if any(file.descriptor == NO_DESCRIPTOR for file in files):
+            return None
         for file in files:
             file.close_callbacks.add(self._unmap_file)
         with self._processes[process_index % len(self._processes)].borrow_channel() as channel:
