@@ -34,6 +34,10 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     lease_version: int = 0
     state: WorkerState | None = None  # None for a process that gateways cannot route to.
 
+    def get_needed_versions(self) -> set[int]:
+        """Return the versions on which a slow engine admits now, or will once it has loaded."""
+        return {self.lease_version, self.state.loading_version if self.state else 0} - {0}
+
 
 @contextlib.contextmanager
 def _open_socket_path(directory: Path) -> Iterator[str]:

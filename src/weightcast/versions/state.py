@@ -2,11 +2,22 @@
 
 import msgspec
 
+MAX_CAUSE_LENGTH = 500  # Every origin and gateway holds the causes of the whole fleet.
+
+
+def truncate_cause(cause: str) -> str:
+    """Keep the start and the end, where a server's output has the exception, as valid UTF-8."""
+    if len(cause) > MAX_CAUSE_LENGTH:
+        part_length = (MAX_CAUSE_LENGTH - len(" ... ")) // 2
+        cause = f"{cause[:part_length]} ... {cause[-part_length:]}"
+    return cause.encode(errors="replace").decode()
+
 
 class ResidentVersion(msgspec.Struct, frozen=True, array_like=True):
     version: int
     pin_count: int = 0  # In-flight requests, summed over the host's workers.
     is_evicting: bool = False
+    is_in_service: bool = False  # A slow engine admits on it, or may return to it, under the lease.
 
 
 class WorkerState(msgspec.Struct, frozen=True, array_like=True):
@@ -23,6 +34,10 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     handoff_count: int = 0
     abort_counts: dict[str, int] = {}  # By error code; hand-offs are not included.
     is_single_version: bool = False  # Its engine reloads in place.
+    refusal_code: str = ""  # Why new requests are refused, capacity aside; empty if they are not.
+    # Why the engine failed on the host's current version; empty once that or a newer one serves.
+    engine_error: str = ""
+    loading_version: int = 0  # Being loaded for new requests; 0 if none.
 
     def can_run_version(self, version: int) -> bool:
         """Return whether in-flight work on `version`, if that is resident, can continue here."""
@@ -39,3 +54,4 @@ class HostState(msgspec.Struct, frozen=True, array_like=True):
     resident_bytes: int = 0  # Of every slot: complete, downloading or spare.
     versions: tuple[ResidentVersion, ...] = ()  # Ascending.
     workers: tuple[WorkerState, ...] = ()
+    update_error: str = ""  # Why the agent's last attempt to update failed; empty after a success.
