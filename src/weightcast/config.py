@@ -1,6 +1,7 @@
 """Settings that every process shares: the origin list, the three secrets and TLS."""
 
 import os
+import re
 import socket
 import ssl
 from collections.abc import Sequence
@@ -20,10 +21,19 @@ MIN_SECRET_LENGTH = 16
 SecretName = Literal["fleet_token", "publish_token", "api_key"]
 
 
+def read_variable(name: str, override: str | None = None) -> str | None:
+    """Return `override`, else the environment variable `name`, or None if the value is blank.
+
+    Surrounding whitespace is removed: a value that was read from a file often ends in a newline.
+    """
+    return (override or os.environ.get(name, "")).strip() or None
+
+
 def parse_address(address: str) -> tuple[str, int]:
     """Split `HOST:PORT` or `[IPV6]:PORT`. An empty host means loopback."""
     host, separator, port = address.rpartition(":")
-    if not (separator and port.isdecimal() and 0 < int(port) < 65536):
+    is_port_valid = port.isdecimal() and len(port) < 10 and 0 < int(port) < 65536
+    if not (separator and is_port_valid and host.isprintable() and " " not in host):
         raise ConfigurationError(f"address {address!r} is not HOST:PORT with a port of 1 to 65535")
     return host.strip("[]") or "127.0.0.1", int(port)
 
@@ -99,6 +109,11 @@ class ClusterConfig:
             raise ConfigurationError(
                 f"{variable} has {len(secret)} characters; the minimum is {MIN_SECRET_LENGTH}"
             )
+        if name == "api_key" and re.search(r"[\x00-\x1f\x7f]", secret):
+            raise ConfigurationError(
+                f"{variable} contains a line break or another control character, "
+                "which an HTTP header cannot carry"
+            )
         if name == "publish_token" and secret in (self.fleet_token, self.api_key):
             raise ConfigurationError(
                 f"{variable} equals another secret, so rollout hosts would be able to publish"
@@ -116,20 +131,19 @@ def load_config(
 ) -> ClusterConfig:
     """Read the `WEIGHTCAST_*` environment variables; arguments override them."""
     if origins is None:
-        origins = os.environ.get("WEIGHTCAST_ORIGINS", "")
+        origins = read_variable("WEIGHTCAST_ORIGINS") or ""
     if isinstance(origins, str):
         origins = origins.split(",")
     addresses = tuple(address.strip() for address in origins if address.strip())
     if len({parse_address(address) for address in addresses}) != len(addresses):
         raise ConfigurationError(f"the origin list {','.join(addresses)} repeats an address")
     tls_files = [
-        os.environ.get(f"WEIGHTCAST_TLS_{name}_FILE") or None
-        for name in ("CA", "CERTIFICATE", "KEY")
+        read_variable(f"WEIGHTCAST_TLS_{name}_FILE") for name in ("CA", "CERTIFICATE", "KEY")
     ]
     return ClusterConfig(
         origins=addresses,
-        fleet_token=fleet_token or os.environ.get("WEIGHTCAST_FLEET_TOKEN"),
-        publish_token=publish_token or os.environ.get("WEIGHTCAST_PUBLISH_TOKEN"),
-        api_key=api_key or os.environ.get("WEIGHTCAST_API_KEY"),
+        fleet_token=read_variable("WEIGHTCAST_FLEET_TOKEN", fleet_token),
+        publish_token=read_variable("WEIGHTCAST_PUBLISH_TOKEN", publish_token),
+        api_key=read_variable("WEIGHTCAST_API_KEY", api_key),
         tls=tls or (TlsConfig(*tls_files) if any(tls_files) else None),
     )

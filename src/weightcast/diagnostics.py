@@ -1,14 +1,14 @@
-"""A server's log on standard error: text for a terminal, and otherwise one JSON object per line."""
+"""Text for operators: escaping for a terminal, and a server's log as text or JSON Lines."""
 
 import functools
 import json
 import logging
 import math
-import os
 import re
 import sys
 from datetime import UTC, datetime
 
+from weightcast.config import read_variable
 from weightcast.errors import ConfigurationError
 
 LOG_LEVELS = ("debug", "info", "warning", "error")
@@ -16,6 +16,21 @@ LOG_FORMATS = ("text", "json")
 TEXT_FORMAT = "%(asctime)s %(levelname)s %(name)s %(message)s"
 
 _PLACEHOLDER = re.compile(r"%%|(?:(\w+)=)?%[-+ #0-9.]*[a-zA-Z]")
+
+
+def escape_unprintable(text: str) -> str:
+    """Replace control and format characters, newlines included, with Python's escape sequences.
+
+    A terminal executes some of them, so apply this to any text from a peer, a file or metadata.
+    """
+    if text.isprintable():
+        return text
+    return "".join(c if c.isprintable() else c.encode("unicode_escape").decode() for c in text)
+
+
+def escape_lines(text: str) -> str:
+    """`escape_unprintable` for a message of several lines."""
+    return "\n".join(map(escape_unprintable, text.split("\n")))
 
 
 @functools.lru_cache(maxsize=512)
@@ -30,6 +45,11 @@ def _convert_value(value: object) -> object:
     if isinstance(value, float):
         return round(value, 6) if math.isfinite(value) else str(value)
     return value if value is None or isinstance(value, int) else str(value)
+
+
+class TextFormatter(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        return escape_lines(super().format(record))
 
 
 class JsonFormatter(logging.Formatter):
@@ -57,7 +77,7 @@ class JsonFormatter(logging.Formatter):
 
 
 def _read_choice(variable: str, choices: tuple[str, ...], default: str) -> str:
-    value = os.environ.get(variable) or default
+    value = read_variable(variable) or default
     if value.lower() not in choices:
         raise ConfigurationError(f"{variable}={value!r} is not one of {', '.join(choices)}")
     return value.lower()
@@ -69,6 +89,6 @@ def configure_logging() -> None:
     default_format = "text" if sys.stderr.isatty() else "json"
     is_json = _read_choice("WEIGHTCAST_LOG_FORMAT", LOG_FORMATS, default_format) == "json"
     handler = logging.StreamHandler()
-    handler.setFormatter(JsonFormatter() if is_json else logging.Formatter(TEXT_FORMAT))
+    handler.setFormatter(JsonFormatter() if is_json else TextFormatter(TEXT_FORMAT))
     logging.basicConfig(level=level.upper(), handlers=[handler])
     logging.captureWarnings(True)

@@ -18,11 +18,14 @@ def lock_directory(directory: Path) -> int:
         ) from error
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError as error:
+    except OSError as error:
         os.close(descriptor)
-        raise ConfigurationError(
-            f"data directory {directory} is in use by another process"
-        ) from error
+        cause = (
+            "is in use by another process"
+            if isinstance(error, BlockingIOError)
+            else f"cannot be locked with flock ({error.strerror}): choose a local file system"
+        )
+        raise ConfigurationError(f"data directory {directory} {cause}") from error
     return descriptor
 
 

@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import Executor
 from typing import Any, TypeVar
+
+logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
@@ -17,11 +20,26 @@ def lower_thread_priority(niceness: int) -> None:
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
+def create_logged_task(operation: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
+    """Create a task that nothing awaits, and log its exception when it is raised.
+
+    asyncio logs it only when the task is collected, so never while an owner holds a reference.
+    """
+    task = asyncio.create_task(operation, name=getattr(operation, "__qualname__", None))
+    task.add_done_callback(_log_failure)
+    return task
+
+
+def _log_failure(task: asyncio.Task[Any]) -> None:
+    if not task.cancelled() and (error := task.exception()) is not None:
+        logger.error("task failed: task=%s error=%r", task.get_name(), error, exc_info=error)
+
+
 def start_task(
     tasks: set[asyncio.Task[None]], operation: Coroutine[Any, Any, None]
 ) -> asyncio.Task[None]:
-    """Run `operation` in a task that is a member of `tasks` until it ends."""
-    task = asyncio.create_task(operation)
+    """Run `operation` in a logged task that is a member of `tasks` until it ends."""
+    task = create_logged_task(operation)
     tasks.add(task)
     task.add_done_callback(tasks.discard)
     return task

@@ -92,3 +92,12 @@ def test_full_shared_memory_is_logged_and_the_agent_survives(start_cluster):
         publisher.publish({"weight": np.ones(1000, np.uint8)}, allow_schema_change=True)
     wait_until(lambda: "activated version=2" in agent.read_log())
     assert "Traceback" not in agent.read_log()
+
+
+def test_terminal_controls_in_metadata_and_paths_are_escaped(cluster):
+    text, expected = "é\x9b2J\u202e", r"é\x9b2J\u202e"
+    config = cluster.config
+    with weightcast.Publisher(config.origins, publish_token=config.publish_token) as publisher:
+        publisher.publish({"weight": np.ones(4)}, metadata={"note": text})
+    assert expected in cluster.run_command("versions").stdout
+    assert_failure(cluster.run_command("audit", f"/no/such/{text}"), expected)

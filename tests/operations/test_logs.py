@@ -1,3 +1,4 @@
+import asyncio
 import json
 import logging
 import sys
@@ -6,7 +7,8 @@ from datetime import datetime
 import pytest
 
 from tests.support.http_api import publish_version
-from weightcast.diagnostics import JsonFormatter
+from weightcast.diagnostics import JsonFormatter, TextFormatter
+from weightcast.tasks import create_logged_task
 
 
 def format_record(template, *arguments, exception_info=None):
@@ -67,3 +69,18 @@ def test_an_unknown_setting_names_its_variable(start_cluster, variable):
     result = cluster.run_command("gateway", "--listen", address, environment={variable: "loud"})
     assert result.returncode == 1
     assert result.stderr.startswith(f"weightcast gateway: error: {variable}='loud' is not one of")
+
+
+def test_text_log_escapes_terminal_controls():
+    record = logging.LogRecord("area", logging.INFO, "", 0, "zone=%s", ("é\x9b2J\u202e",), None)
+    assert TextFormatter().format(record) == r"zone=é\x9b2J\u202e"
+
+
+async def test_failure_of_a_referenced_task_is_logged_at_once(caplog):
+    async def fail():
+        raise RuntimeError("injected")
+
+    task = create_logged_task(fail())
+    await asyncio.wait([task])
+    assert "task failed" in caplog.text
+    assert "RuntimeError: injected" in caplog.text

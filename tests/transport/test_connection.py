@@ -227,3 +227,37 @@ def test_oversized_frame_is_refused_from_its_header_alone():
     header = (1 << 30).to_bytes(4, "little") + (~(1 << 30) & 0xFFFFFFFF).to_bytes(4, "little")
     with pytest.raises(ProtocolError, match="exceeds the limit"):
         list(FrameDecoder().decode_frames(header))
+
+
+async def test_persistent_connection_redials_after_a_connect_callback_raises(address, caplog):
+    connections = []
+
+    def fail_once(connection):
+        connections.append(connection)
+        if len(connections) == 1:
+            raise RuntimeError("injected")
+
+    persistent = PersistentConnection(address, CONFIG, Role.FLEET)
+    persistent.add_connect_callback(fail_once)
+    async with create_server(address):
+        await wait_until_async(lambda: len(connections) == 2)
+        await assert_echoes(persistent)
+    persistent.close()
+    assert connections[0].is_closed
+    assert "RuntimeError: injected" in caplog.text
+
+
+async def test_persistent_connection_reports_and_survives_an_unexpected_dial_error(
+    address, monkeypatch
+):
+    async def fail_to_dial(*arguments):
+        raise UnicodeError("label empty or too long")
+
+    with monkeypatch.context() as patch:
+        patch.setattr("weightcast.transport.persistent.dial", fail_to_dial)
+        persistent = PersistentConnection(address, CONFIG, Role.FLEET)
+        with pytest.raises(ConnectionFailedError, match="label empty"):
+            await persistent.wait_connected(0.2)
+    async with create_server(address):
+        await assert_echoes(persistent)
+    persistent.close()

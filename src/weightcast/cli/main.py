@@ -10,6 +10,7 @@ from typing import Annotated
 import typer
 
 import weightcast
+from weightcast.diagnostics import escape_lines, escape_unprintable
 from weightcast.errors import WeightcastError
 
 ERROR_EXIT_STATUS = 1
@@ -68,8 +69,8 @@ def describe_error(error: BaseException) -> str:
     if isinstance(error, BaseExceptionGroup):
         return "; ".join(dict.fromkeys(describe_error(member) for member in error.exceptions))
     if isinstance(error, OSError) and error.strerror and error.filename is not None:
-        return f"{error.filename}: {error.strerror}"
-    return str(error) or type(error).__name__
+        return escape_unprintable(f"{error.filename}: {error.strerror}")
+    return escape_lines(str(error) or type(error).__name__)
 
 
 def add_stdout_buffer() -> None:

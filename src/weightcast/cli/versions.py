@@ -7,6 +7,7 @@ import typer
 
 from weightcast.cli.options import JsonOption, OriginsOption
 from weightcast.config import load_config
+from weightcast.diagnostics import escape_unprintable
 
 SHORT_DIGEST_LENGTH = 16
 
@@ -43,4 +44,5 @@ def run_versions(
         print(f"VERSION  {'DIGEST':{SHORT_DIGEST_LENGTH}}  METADATA")
         for entry in entries:
             metadata = json.dumps(entry.metadata, ensure_ascii=False) if entry.metadata else ""
-            print(f"{entry.version:7}  {entry.digest[:SHORT_DIGEST_LENGTH]}  {metadata}".rstrip())
+            row = f"{entry.version:7}  {entry.digest[:SHORT_DIGEST_LENGTH]}  {metadata}"
+            print(escape_unprintable(row.rstrip()))

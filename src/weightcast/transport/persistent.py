@@ -12,6 +12,7 @@ import msgspec
 from weightcast.config import ClusterConfig
 from weightcast.errors import AuthenticationError, ConnectionFailedError, WeightcastError
 from weightcast.runtime import wait_for_event
+from weightcast.tasks import create_logged_task
 from weightcast.transport.connection import Connection, ReplyT, dial
 from weightcast.transport.handshake import get_token
 from weightcast.transport.router import Role, Router
@@ -38,7 +39,7 @@ class PersistentConnection:
         self._connection: Connection | None = None
         self._connect_callbacks: list[Callable[[Connection], object]] = []
         self._dial_finished = asyncio.Event()
-        self._task = asyncio.create_task(self._dial_forever(config, role, router))
+        self._task = create_logged_task(self._dial_forever(config, role, router))
 
     @property
     def connection(self) -> Connection | None:
@@ -81,25 +82,35 @@ class PersistentConnection:
         if self.connection is not None:
             self.connection.close()
 
+    def _record_error(self, error: Exception) -> None:
+        is_routine = type(error) is ConnectionFailedError
+        if not isinstance(error, WeightcastError):
+            error = ConnectionFailedError(f"cannot connect to {self.address}: {error!r}")
+        if str(error) != str(self.last_error):
+            level = logging.INFO if is_routine else logging.WARNING
+            logger.log(level, "dial failed, retrying: error=%r", str(error))
+        self.last_error = error
+
     async def _dial_forever(self, config: ClusterConfig, role: Role, router: Router | None) -> None:
         delay_seconds = MIN_REDIAL_DELAY_SECONDS
         while True:
             try:
                 self._connection = await dial(self.address, config, role, router)
                 self.last_error = None
-            except WeightcastError as error:
-                if str(error) != str(self.last_error):
-                    is_routine = type(error) is ConnectionFailedError
-                    level = logging.INFO if is_routine else logging.WARNING
-                    logger.log(level, "dial failed, retrying: error=%r", str(error))
-                self.last_error = error
+            except Exception as error:
+                self._record_error(error)
             self._dial_finished.set()
             self._dial_finished = asyncio.Event()
             if (connection := self.connection) is not None:
                 closed = asyncio.Event()
                 connection.add_close_callback(closed.set)
-                for callback in list(self._connect_callbacks):
-                    callback(connection)
+                try:
+                    for callback in list(self._connect_callbacks):
+                        callback(connection)
+                except Exception as error:  # The next connection runs every callback again.
+                    logger.exception("connect callback failed: address=%s", self.address)
+                    self._record_error(error)
+                    connection.close()
                 connect_time = time.monotonic()
                 await closed.wait()
                 if time.monotonic() - connect_time > MAX_REDIAL_DELAY_SECONDS:
