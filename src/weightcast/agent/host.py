@@ -13,12 +13,12 @@ from typing import Any
 
 import msgspec
 
-from weightcast.config import MAX_VERSION_LAG
 from weightcast.directories import lock_directory
 from weightcast.errors import ConfigurationError
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.log.lease_table import exceeds_lag
 from weightcast.runtime import get_boot_seconds, wait_for_event
 from weightcast.tasks import cancel_tasks, start_task
 from weightcast.versions.admission import AdmissionRecord, write_admission_record
@@ -32,7 +32,7 @@ from weightcast.versions.layout import (
 from weightcast.versions.link import LinkServer, WorkerReport
 from weightcast.versions.slot import Slot
 from weightcast.versions.slot_pool import SlotPool
-from weightcast.versions.state import HostState, ResidentVersion
+from weightcast.versions.state import HostState, ResidentVersion, truncate_cause
 
 logger = logging.getLogger(__name__)
 
@@ -80,6 +80,9 @@ class Host:
         self._record = AdmissionRecord(agent_id=uuid.uuid4().hex)
         self._refusal_code = "not_ready"  # As last announced to the callbacks.
         self._highest_activated_version = 0
+        self._newest_known_version = 0
+        self._has_admitted = False
+        self._update_error = ""
         self._lock_descriptor = self._admission_descriptor = -1
         self._link: LinkServer | None = None
         self._change_callbacks: list[Callable[[], object]] = []
@@ -168,6 +171,7 @@ class Host:
         for report in reports:
             pin_counts.update(report.pin_counts)
         refusal_code = self._record.get_refusal_code(get_boot_seconds())
+        served_versions = {report.lease_version for report in reports}
         return HostState(
             current_version=self.current_version,
             is_admitting=not refusal_code,
@@ -176,12 +180,27 @@ class Host:
             resident_bytes=self._pool.allocated_bytes,
             versions=tuple(
                 ResidentVersion(
-                    version, pin_counts[version], bool(self._residents[version].eviction)
+                    version,
+                    pin_counts[version],
+                    bool(self._residents[version].eviction),
+                    version in served_versions and version >= self._record.lease_version,
                 )
                 for version in self.get_versions()
             ),
             workers=tuple(report.state for report in reports if report.state is not None),
+            update_error=self._update_error,
         )
+
+    def set_update_error(self, cause: str) -> None:
+        """Report why the host cannot update; an empty `cause` reports a success."""
+        if (cause := truncate_cause(cause)) != self._update_error:
+            self._update_error = cause
+            self._announce_change()
+
+    def observe_version(self, version: int) -> None:
+        """Move the lease so that `version`, chosen or requested, waits for no slow engine."""
+        self._newest_known_version = max(self._newest_known_version, version)
+        self._update_record()
 
     def adopt(self, entry: LogEntry) -> None:
         self._residents[entry.version].is_adopted = True
@@ -318,15 +337,17 @@ class Host:
         self._announce_change()
 
     def _select_lease_version(self, record: AdmissionRecord) -> int:
-        """Trail the current version for slow engines, but never so far that the lease is lost."""
-        if self._record.get_refusal_code(get_boot_seconds()):
+        """Trail the current version for slow engines, as far as P5 allows."""
+        if not self._has_admitted:  # The first lease must cover the head that was read at start.
             return self._highest_activated_version
-        versions = [report.lease_version for report in self._get_reports() if report.lease_version]
-        return max(
-            min([self._highest_activated_version, *versions]),
-            self._highest_activated_version - (MAX_VERSION_LAG - 1),
-            record.lease_version,
-        )
+        head_version = max(self._newest_known_version, self._highest_activated_version)
+        versions = [
+            version
+            for report in self._get_reports()
+            for version in report.get_needed_versions()
+            if not exceeds_lag(version, head_version)
+        ]
+        return max(min([self._highest_activated_version, *versions]), record.lease_version)
 
     def _update_record(self, **changes: Any) -> None:
         if self._admission_descriptor < 0:
@@ -342,6 +363,7 @@ class Host:
         refusal_code = record.get_refusal_code(get_boot_seconds())
         has_changed = refusal_code != self._refusal_code
         self._refusal_code = refusal_code
+        self._has_admitted |= not refusal_code
         if record.lease_version != previous.lease_version:
             # After the write: the lease on the previous version may now be given up.
             for callback in self._lease_callbacks:

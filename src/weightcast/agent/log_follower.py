@@ -11,7 +11,7 @@ from weightcast.log.client import LogClient
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import ClusterSettings, LogEntry, get_version
 from weightcast.log.lease_holder import NOT_READY, LeaseHolder
-from weightcast.log.lease_table import exceeds_lag
+from weightcast.log.lease_table import MAX_HOLDER_ID_LENGTH, exceeds_lag
 from weightcast.log.messages import LogNotice, ReleaseLease, WatchLog
 from weightcast.log.rounds import Quorum
 from weightcast.runtime import get_boot_seconds, wait_for_event
@@ -29,7 +29,8 @@ class LogFollower:
     """`on_head` receives ascending committed heads, starting with a linearizable read.
 
     `on_admission(deadline_boot_seconds, refusal_code)` must take effect before it returns.
-    `settings` is set before either is first called.
+    `settings` is set before either is first called. `on_version` receives each chosen or requested
+    version before the lease is checked against it. `address` names the host in its lease.
     """
 
     def __init__(
@@ -37,12 +38,16 @@ class LogFollower:
         origins: OriginConnections,
         on_head: Callable[[LogEntry], None],
         on_admission: Callable[[float, str], None],
+        on_version: Callable[[int], None] = lambda version: None,
+        address: str = "",
     ) -> None:
         self.settings: ClusterSettings | None = None
         self.head: LogEntry | None = None
         self._origins = origins
         self._on_head = on_head
         self._on_admission = on_admission
+        self._on_version = on_version
+        self._address = address
         self._serving_version = 0
         self._holder: LeaseHolder | None = None
         self._renewal_requested = asyncio.Event()
@@ -61,7 +66,7 @@ class LogFollower:
         self.settings = settings
         self._holder = holder = LeaseHolder(
             Quorum(settings),
-            secrets.token_hex(16),
+            f"{secrets.token_hex(8)}@{self._address}"[:MAX_HOLDER_ID_LENGTH],
             get_version(head),
             get_boot_seconds,
             self._on_admission,
@@ -116,7 +121,9 @@ class LogFollower:
                 f"{self.settings.cluster_id}; restart this agent if the cluster was recreated"
             )
         head_version = get_version(notice.head)
-        release = self._holder.observe_version(max(head_version, notice.requested_version))
+        newest_version = max(head_version, notice.requested_version)
+        self._on_version(newest_version)  # It may raise the serving version, which keeps the lease.
+        release = self._holder.observe_version(newest_version)
         self._send_release(release)
         if release is None and notice.requested_version > head_version:
             self._renewal_requested.set()  # That origin may have missed the last renewal.

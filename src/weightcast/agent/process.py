@@ -50,7 +50,13 @@ async def serve_agent(
                     host.set_settings(follower.settings)
                     updater.set_head(entry)
 
-                follower = LogFollower(origins, handle_head, host.set_admission)
+                follower = LogFollower(
+                    origins,
+                    handle_head,
+                    host.set_admission,
+                    host.observe_version,
+                    advertised_address,
+                )
                 host.add_lease_callback(follower.set_serving_version)
                 reporter = FleetReporter(
                     origins,

@@ -83,10 +83,12 @@ class Updater:
                     await self._adopt_versions(stored_versions)
                     await self._advance()
                     previous_error = ""
+                    self._host.set_update_error("")
                 except (WeightcastError, OSError) as error:
                     if str(error) != previous_error:
                         logger.error("cannot update, retrying: error=%r", str(error))
                     previous_error = str(error)
+                    self._host.set_update_error(previous_error)
                     await asyncio.sleep(RETRY_SECONDS * random.uniform(0.5, 1.0))
 
     async def _adopt_versions(self, stored_versions: list[tuple[LogEntry, VersionData]]) -> None:

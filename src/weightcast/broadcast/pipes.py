@@ -21,6 +21,7 @@ from weightcast.broadcast.payload_buffers import receive_payload
 from weightcast.errors import ChecksumMismatchError, ProtocolError, WeightcastError
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import MAX_CHUNK_COUNT, MAX_CHUNK_SIZE
+from weightcast.format.mapped_file import NO_DESCRIPTOR
 from weightcast.tasks import lower_thread_priority
 from weightcast.transport.bulk import interrupt_socket, receive_exactly
 
@@ -169,13 +170,14 @@ class SendingPipe(Pipe):
             blake3(payload).digest() if _is_small_delta(store, index, chunk) else b"",
         )
         header += _compute_checksum(header)
+        file_index, offset, length = data.layout.locate_chunk(index)
+        descriptor = data.files[file_index].descriptor
         if type(bulk_socket) is not socket.socket:  # TLS
             bulk_socket.sendall(header)
             bulk_socket.sendall(payload)
-        elif encoding is Encoding.RAW:
+        elif encoding is Encoding.RAW and descriptor != NO_DESCRIPTOR:
             bulk_socket.sendall(header, socket.MSG_MORE)
-            file_index, offset, length = data.layout.locate_chunk(index)
-            descriptor, end = data.files[file_index].descriptor, offset + length
+            end = offset + length
             while offset < end:
                 sent_size = os.sendfile(bulk_socket.fileno(), descriptor, offset, end - offset)
                 if sent_size == 0:
