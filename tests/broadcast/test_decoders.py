@@ -33,7 +33,7 @@ async def test_large_version_is_rebuilt_by_processes_or_else_by_threads(killed_c
         source = await swarm.add_node(NodeKind.ORIGIN)
         agent = await swarm.add_node(sources=[source])
         swarm.start_download(agent, swarm.create_version(0, size=MIB))
-        assert pool._parent_process is None
+        assert not pool._parent_processes
         base = swarm.create_version(1, size=8 * MIB)
         version = swarm.create_version(2, base, size=8 * MIB)
         download = swarm.start_download(agent, version, base)

@@ -1,6 +1,7 @@
 import contextlib
 import os
 import signal
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -23,7 +24,7 @@ def pool(monkeypatch):
         pool.start_processes(PROCESS_COUNT)
         wait_until(lambda: pool.count_ready_processes() == PROCESS_COUNT)
         yield pool
-    assert pool._parent_process.poll() == 0  # It exits after all of its children.
+    assert all(parent.poll() == 0 for parent in pool._parent_processes)  # After their children.
 
 
 @pytest.fixture
@@ -66,6 +67,21 @@ def test_encoding_agrees_with_the_thread_when_processes_die_or_hang(pool, versio
         assert chunk == encode_chunk(source, index, base, compress=False)
         assert source.get_chunk_digest(index) == hash_chunk(source.get_chunk(index))
     assert pool.count_ready_processes() == 1
+
+    pool.start_processes(PROCESS_COUNT)
+
+    wait_until(lambda: pool.count_ready_processes() == PROCESS_COUNT)
+    assert all(pool.hash_chunk(source, index) for index in range(3))
+
+
+def test_error_in_a_process_is_printed_and_sys_path_may_hold_paths(versions, monkeypatch, capfd):
+    monkeypatch.setattr(sys, "path", [Path(), *sys.path])
+    with contextlib.closing(codec_pool.CodecPool()) as pool:
+        pool.start_processes(1)
+        wait_until(pool.count_ready_processes)
+        os.ftruncate(versions[0].files[0].descriptor, 0)
+        assert pool.hash_chunk(versions[0], 0) is None
+    assert "cannot mmap an empty file" in capfd.readouterr().err
 
 
 def test_malformed_delta_is_declined_and_the_process_stays_usable(pool, versions):

@@ -102,7 +102,7 @@ def test_large_model_is_encoded_by_processes_that_end_with_the_publisher(fetch_v
             publisher.publish_async({"w": words}).result()
         assert publisher.encoded_bytes - initial_bytes < 0.05 * words.nbytes
         assert publisher.uploaded_bytes >= publisher.encoded_bytes
-    assert pool._parent_process.poll() == 0  # It exits after all of its children.
+    assert all(parent.poll() == 0 for parent in pool._parent_processes)  # After their children.
     assert sys.getswitchinterval() == switch_interval
     actual = safetensors.numpy.load_file(fetch_version(4) / "model.safetensors")
     assert numpy.array_equal(actual["w"], words)

@@ -53,6 +53,10 @@ class _Channel:
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
             self._socket.setsockopt(socket.SOL_SOCKET, option, timeout)
 
+    @property
+    def is_closed(self) -> bool:
+        return self._socket.fileno() < 0
+
     def check_ready(self) -> bool:
         if self.pid is None:
             with contextlib.suppress(OSError, struct.error):
@@ -131,38 +135,50 @@ class CodecPool:
         """With `is_background`, the processes do not preempt the thread that wakes them."""
         self._is_background = is_background
         self._processes: list[_Process] = []
-        self._parent_process: subprocess.Popen[bytes] | None = None
+        self._parent_processes: list[subprocess.Popen[bytes]] = []
 
     def start_processes(self, process_count: int) -> None:
-        """Return at once; each process is used as soon as it is ready. Later calls do nothing."""
-        if self._processes or getattr(sys, "frozen", False):
-            return
+        """Return at once; each process is used when it is ready. Later calls replace failures."""
+        if self._processes:
+            self.replace_failed_processes()
+        elif not getattr(sys, "frozen", False):
+            self._processes = self._spawn_processes(process_count)
+
+    def replace_failed_processes(self) -> None:
+        """Return at once, like `start_processes`."""
+        self._parent_processes = [item for item in self._parent_processes if item.poll() is None]
+        for index, process in enumerate(self._processes):
+            if any(channel.is_closed for channel in process.channels):
+                self._processes[index] = next(iter(self._spawn_processes(1)), process)
+
+    def _spawn_processes(self, process_count: int) -> list[_Process]:
         environment = {k: v for k, v in os.environ.items() if not k.startswith("WEIGHTCAST_")}
-        environment |= {"PYTHONPATH": os.pathsep.join(sys.path), **_CHILD_ENVIRONMENT}
+        import_paths = [path for path in sys.path if isinstance(path, str)]  # As `import` does.
+        environment |= {"PYTHONPATH": os.pathsep.join(import_paths), **_CHILD_ENVIRONMENT}
+        processes = []
         child_sockets = []
         try:
-            self._processes = [_Process() for _ in range(process_count)]
-            child_sockets = [c.child_socket for item in self._processes for c in item.channels]
+            processes = [_Process() for _ in range(process_count)]
+            child_sockets = [c.child_socket for item in processes for c in item.channels]
             descriptors = [child_socket.fileno() for child_socket in child_sockets]
-            self._parent_process = subprocess.Popen(
+            parent_process = subprocess.Popen(
                 [sys.executable, "-P", "-m", codec_process.__name__, *map(str, descriptors)],
                 pass_fds=descriptors,  # A process exits when the other end of its socket closes.
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
-                stderr=subprocess.DEVNULL,
                 env=environment,
                 process_group=0,  # Ctrl-C is for the caller to handle.
             )
+            self._parent_processes.append(parent_process)
             if self._is_background:
                 with contextlib.suppress(OSError):  # A sandbox may forbid it.
-                    os.sched_setscheduler(
-                        self._parent_process.pid, os.SCHED_BATCH, os.sched_param(0)
-                    )
-                    os.setpriority(os.PRIO_PROCESS, self._parent_process.pid, BACKGROUND_NICENESS)
+                    os.sched_setscheduler(parent_process.pid, os.SCHED_BATCH, os.sched_param(0))
+                    os.setpriority(os.PRIO_PROCESS, parent_process.pid, BACKGROUND_NICENESS)
         except (OSError, TypeError) as error:  # An embedded interpreter has no sys.executable.
-            logger.info("cannot start the codec processes: error=%r", error)
+            logger.warning("cannot start the codec processes: error=%r", error)
         for child_socket in child_sockets:
             child_socket.close()
+        return processes
 
     def count_ready_processes(self) -> int:
         return sum(all(c.check_ready() for c in item.channels) for item in self._processes)
@@ -205,7 +221,7 @@ class CodecPool:
                     stack.enter_context(process.borrow_channel()) for _ in process.channels
                 ]:
                     channel.close()
-        if (parent_process := self._parent_process) is not None:
+        for parent_process in self._parent_processes:
             if not has_forked:
                 parent_process.kill()
             with contextlib.suppress(subprocess.TimeoutExpired):

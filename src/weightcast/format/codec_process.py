@@ -124,10 +124,9 @@ def run_processes(descriptors: list[int]) -> None:
         for descriptor in descriptors if is_child else own_descriptors:
             os.close(descriptor)
         if is_child:
-            try:
-                _Server().serve_requests(own_descriptors)
-            finally:
-                os._exit(0)  # After an error, the caller's own thread does the work.
+            with contextlib.suppress(ConnectionError):  # The caller has exited.
+                _Server().serve_requests(own_descriptors)  # Another error prints its traceback.
+            os._exit(0)
     for _ in range(process_count):
         os.wait()
 
