@@ -82,10 +82,14 @@ class LogClient:
             timeout_seconds,
         )
 
-    async def acquire_epoch(self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> int:
+    async def acquire_epoch(
+        self, *, min_epoch: int = 1, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> int:
         """Fence every earlier publisher. Read the head afterward: they may have moved it."""
         self._epoch = await self._run(
-            proposer.acquire_epoch, "acquire a publisher epoch", timeout_seconds
+            lambda quorum: proposer.acquire_epoch(quorum, min_epoch),
+            "acquire a publisher epoch",
+            timeout_seconds,
         )
         return self._epoch.number
 

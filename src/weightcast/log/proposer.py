@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from weightcast.errors import HeadChangedError, PublisherFencedError, PublishOutcomeUnknownError
-from weightcast.log.entry import LogEntry
+from weightcast.log.entry import LogEntry, get_version
 from weightcast.log.messages import (
     Accept,
     AcquireEpoch,
@@ -14,7 +14,7 @@ from weightcast.log.messages import (
     Proposal,
     Vote,
 )
-from weightcast.log.reads import read_highest_epoch
+from weightcast.log.reads import read_majority_tails
 from weightcast.log.rounds import (
     Backoff,
     Operation,
@@ -42,9 +42,10 @@ class PublisherEpoch:
         return is_unused
 
 
-def acquire_epoch(quorum: Quorum) -> Operation[PublisherEpoch]:
+def acquire_epoch(quorum: Quorum, min_epoch: int = 1) -> Operation[PublisherEpoch]:
     while True:
-        request = AcquireEpoch(quorum.cluster_id, (yield from read_highest_epoch(quorum)) + 1)
+        tails = yield from read_majority_tails(quorum)
+        request = AcquireEpoch(quorum.cluster_id, max(min_epoch, *(t.epoch + 1 for t in tails)))
         votes = yield from quorum.request_votes(request)
         if (yield from quorum.confirm_votes(request, votes)):
             accepted_version = max(vote.accepted_version for vote in select_granted(votes).values())
@@ -73,8 +74,13 @@ class Proposer:
         PublisherFencedError and HeadChangedError mean that `entry` is never chosen.
         """
         # One round trip without a disk write, after which fencing is a certain failure.
-        self._highest_epoch = max(self._epoch, (yield from read_highest_epoch(self._quorum)))
-        if may_skip_prepare and not self._is_fenced:
+        tails = yield from read_majority_tails(self._quorum)
+        log_epoch = max(tail.epoch for tail in tails)
+        self._highest_epoch = max(self._epoch, log_epoch)
+        # Only origins restored from a backup lack a chosen entry or a granted epoch.
+        if all(tail.accepted_version < get_version(self._parent) for tail in tails):
+            return self.get_result(entry)
+        if may_skip_prepare and log_epoch == self._epoch:
             yield from self.propose_entry(Proposal(Ballot(self._epoch), entry))
         while self.chosen is None and not self._is_fenced:
             yield from self.run_ballot(entry)
@@ -94,6 +100,8 @@ class Proposer:
                 f"a newer publisher with epoch={highest_epoch} has taken over from this one, "
                 f"which has epoch={self._epoch}"
             )
+        if chosen is None:
+            raise HeadChangedError(f"the origins no longer have version {entry.version - 1}")
         raise HeadChangedError(f"an earlier publish completed as version {entry.version}")
 
     def run_ballot(self, candidate: LogEntry | None) -> Operation[None]:

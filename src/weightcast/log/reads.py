@@ -44,12 +44,12 @@ def get_highest_head(tails: dict[int, LogTail]) -> LogEntry | None:
     return max((tail.head for tail in tails.values()), key=get_version, default=None)
 
 
-def read_highest_epoch(quorum: Quorum) -> Operation[int]:
+def read_majority_tails(quorum: Quorum) -> Operation[list[LogTail]]:
     request = ReadTail(quorum.cluster_id)
     while True:
         tails = yield from run_round(request, LogTail, quorum.indexes, quorum.has_majority)
         if quorum.has_majority(tails):
-            return max(tail.epoch for tail in tails.values())
+            return list(tails.values())
         yield _NO_MAJORITY
 
 

@@ -1,6 +1,7 @@
 """A publisher's use of the manifest log: retries, the schema check, its epoch, and the commit."""
 
 import contextlib
+import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -47,7 +48,11 @@ class LogWriter:
             raise PublisherFencedError(self._fenced_message)
         if self._epoch:
             return state
-        self._epoch = await self._log.acquire_epoch(timeout_seconds=request.remaining_seconds)
+        # Origins restored from a backup have forgotten epochs. With the time as a lower bound, a
+        # new publisher still exceeds those, and never shares one with a publisher that survived.
+        self._epoch = await self._log.acquire_epoch(
+            min_epoch=int(1000 * time.time()), timeout_seconds=request.remaining_seconds
+        )
         # Taking the epoch resolves any undecided entry, which may move the head.
         return await self._read_and_check(request, snapshot)
 
@@ -70,7 +75,7 @@ class LogWriter:
                     metadata=request.metadata,
                     timeout_seconds=request.remaining_seconds,
                 )
-            except HeadChangedError:  # An earlier publish with an unknown outcome succeeded.
+            except HeadChangedError:  # An unknown outcome was a success, or the log was restored.
                 head = (await self._read_and_check(request, snapshot)).head
                 continue
             check_retry_digest(entry, digest)

@@ -1,0 +1,78 @@
+"""Publishers that keep running while every origin is restored from a backup."""
+
+import json
+import shutil
+
+import numpy
+import pytest
+import safetensors.numpy
+
+import weightcast
+from tests.support.weights import generate_bf16_words, perturb_words
+from weightcast import Publisher
+from weightcast.log.client import LogClient
+
+BASE_WORDS = generate_bf16_words(500_000)
+
+
+def create_weights(step):
+    return {"w": perturb_words(BASE_WORDS, 0.01, step)}
+
+
+@pytest.fixture
+def restore_origins(cluster, tmp_path):
+    """Back up the origins with version 1; return a function that restores that backup."""
+
+    def copy_directories(sources, destinations):
+        for origin in cluster.origins:
+            origin.kill()
+        for source, destination in zip(sources, destinations, strict=True):
+            shutil.rmtree(destination, ignore_errors=True)
+            shutil.copytree(source, destination)
+        for origin in cluster.origins:
+            origin.start()
+
+    with Publisher() as publisher:
+        publisher.publish(create_weights(1))
+    directories = [origin.data_directory for origin in cluster.origins]
+    backups = [tmp_path / f"backup{index}" for index in range(len(directories))]
+    copy_directories(directories, backups)
+    return lambda: copy_directories(backups, directories)
+
+
+def test_publisher_continues_from_the_restored_head(restore_origins, fetch_version):
+    with Publisher() as publisher:
+        assert [publisher.publish(create_weights(step)).version for step in (2, 3)] == [2, 3]
+        restore_origins()
+        assert [publisher.publish(create_weights(step)).version for step in (4, 5)] == [2, 3]
+    for version, step in ((2, 4), (3, 5)):
+        actual = safetensors.numpy.load_file(fetch_version(version) / "model.safetensors")
+        numpy.testing.assert_equal(actual, create_weights(step))
+
+
+def test_publisher_that_starts_after_the_restore_fences_the_survivor(restore_origins):
+    with Publisher() as survivor, Publisher() as new_publisher:
+        survivor.publish(create_weights(2))
+        restore_origins()
+        assert new_publisher.publish(create_weights(3)).version == 2
+        with pytest.raises(weightcast.PublisherFencedError):
+            survivor.publish(create_weights(4))
+
+
+def test_restore_during_a_publish_does_not_revive_the_lost_head(
+    cluster, restore_origins, monkeypatch
+):
+    read_head = LogClient.read_head
+
+    async def restore_after_reading(self, **options):
+        monkeypatch.setattr(LogClient, "read_head", read_head)
+        head = await read_head(self, **options)
+        restore_origins()
+        return head
+
+    with Publisher() as publisher:
+        publisher.publish(create_weights(2))
+        monkeypatch.setattr(LogClient, "read_head", restore_after_reading)
+        published = publisher.publish(create_weights(3))
+    versions = json.loads(cluster.run_command("versions", "--json").stdout)
+    assert [entry["digest"] for entry in versions[1:]] == [published.digest]
