@@ -3,17 +3,20 @@
 import json
 import os
 import sys
+from contextlib import nullcontext, suppress
 from pathlib import Path
+from unittest import mock
 
 import safetensors.torch
 import torch
 from torch import distributed
-from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, Shard, distribute_tensor
 
 import weightcast
 from weightcast.publisher.pipeline import UploadPipeline
+from weightcast.publisher.snapshot import Snapshot
 
 scenario, work_directory = sys.argv[1], Path(sys.argv[4])
 rank, rank_count = int(sys.argv[2]), int(sys.argv[3])
@@ -36,6 +39,8 @@ weights = model.state_dict() | {
     "replica": torch.tensor([383]),
     f"stage{rank}": torch.full((3,), rank),
 }
+sub_mesh_tensor = torch.arange(12.0).reshape(4, 3)
+weights["sub_mesh"] = distribute_tensor(sub_mesh_tensor, DeviceMesh("cpu", [1, 2]), [Shard(1)])
 results = []
 
 
@@ -43,9 +48,19 @@ def publish(publisher, weights, **options):
     initial_bytes = publisher.encoded_bytes
     try:
         outcome = publisher.publish_async(weights, **options).result().version
-    except weightcast.WeightcastError as error:
+    except (weightcast.WeightcastError, RuntimeError) as error:
         outcome = f"{type(error).__name__}: {error}"
     results.append({"outcome": outcome, "encoded_bytes": publisher.encoded_bytes - initial_bytes})
+
+
+def raise_device_error(*_):
+    raise RuntimeError("device error")
+
+
+def publish_with_error(publisher, owner, method_name, **options):
+    """On rank 1, the method raises an exception that is not a WeightcastError."""
+    with mock.patch.object(owner, method_name, raise_device_error) if rank == 1 else nullcontext():
+        publish(publisher, weights, **options)
 
 
 def train_one_step():
@@ -56,7 +71,7 @@ def train_one_step():
 def save_expected_weights():
     full_tensors = {
         name: (value.full_tensor() if isinstance(value, DTensor) else value).clone()
-        for name, value in weights.items()
+        for name, value in (weights | {"sub_mesh": sub_mesh_tensor}).items()
     }
     safetensors.torch.save_file(full_tensors, work_directory / f"expected{rank}.safetensors")
 
@@ -65,12 +80,29 @@ with weightcast.DistributedPublisher() as publisher:
     publish(publisher, weights)
     train_one_step()
     if scenario == "success":
-        publish(publisher, weights | {"replica": torch.tensor([rank])})
+        publish(publisher, weights | {"replica": torch.tensor([0] * 500_000 + [rank])})
         publish(publisher, weights | ({"bad": [1]} if rank == 1 else {}))
         publish(publisher, weights | {"added": torch.ones(1)})
         publish(publisher, weights, request_id="step-2")
         publish(publisher, weights, request_id="step-2")
         save_expected_weights()
+    elif scenario == "errors":
+        publish_with_error(publisher, Snapshot, "copy_all")
+        publish(publisher, weights, metadata={"value": object() if rank == 0 else 0})
+        future = publisher.publish_async(weights | {"added": torch.ones(1)})
+        if rank == 0:  # One rank that retrieves the error is enough.
+            future.exception()
+        publish(publisher, weights)
+        publisher.publish_async(weights | {"added": torch.ones(1)})
+        publish(publisher, weights)
+        publish_with_error(publisher, Snapshot, "set_manifest")
+        distributed.barrier()  # Rank 1 keeps its publisher open until the others have failed.
+        publish(publisher, weights)
+    elif scenario == "skipped_call":
+        if rank == 1:
+            with suppress(weightcast.ConfigurationError):
+                publisher.publish(weights, timeout_seconds=-1)
+        publish(publisher, weights)
     else:
         if rank == 1 and scenario == "death_before_snapshot":
             os._exit(9)
@@ -79,6 +111,6 @@ with weightcast.DistributedPublisher() as publisher:
             UploadPipeline.add_deferred_chunks = lambda _: os._exit(9)
         publish(publisher, weights)
 print(json.dumps(results), flush=True)
-if scenario == "success":
+if "death" not in scenario:
     distributed.barrier()
     distributed.destroy_process_group()

@@ -54,10 +54,27 @@ def test_ranks_upload_their_parts_and_agree_on_every_outcome(fetch_version, tmp_
     assert all(torch.equal(tensor, expected[name]) for name, tensor in actual.items())
 
 
-@pytest.mark.parametrize("scenario", ["death_before_snapshot", "death_with_chunks_unsent"])
-def test_nothing_is_published_if_a_rank_dies(cluster, tmp_path, scenario):
+def test_an_error_on_one_rank_reaches_every_rank(cluster, tmp_path):
+    results = run_ranks("errors", tmp_path)
+    assert len(results) == RANK_COUNT
+    for rank, rank_results in enumerate(results):
+        outcomes = [result["outcome"] for result in rank_results]
+        first, shared, metadata, second, dropped, local, later = outcomes
+        assert (first, second) == (1, 2)
+        assert "device error" in shared
+        assert metadata.startswith("InvalidMetadataError")
+        assert dropped.startswith("SchemaChangeError: an earlier publish_async")
+        assert local.startswith("RuntimeError" if rank == 1 else "RankFailedError")
+        assert later.startswith("RankFailedError")
+    assert len(json.loads(cluster.run_command("versions", "--json").stdout)) == 2
+
+
+@pytest.mark.parametrize(
+    "scenario", ["death_before_snapshot", "death_with_chunks_unsent", "skipped_call"]
+)
+def test_nothing_is_published_if_a_rank_is_absent(cluster, tmp_path, scenario):
     results = run_ranks(scenario, tmp_path)
-    assert len(results) == RANK_COUNT - 1
+    assert len(results) == RANK_COUNT - ("death" in scenario)
     for first, second in results:
         assert first["outcome"] == 1
         assert second["outcome"].startswith("RankFailedError")

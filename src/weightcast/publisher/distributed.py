@@ -6,22 +6,24 @@ safetensors file. A rank therefore copies, hashes and uploads about 1/N of the m
 
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from blake3 import blake3
 from torch.distributed.tensor import DTensor, Replicate, Shard
 
-from weightcast.config import GIB, KIB
+from weightcast.config import GIB
 from weightcast.errors import InvalidWeightsError, RankFailedError
 from weightcast.format.manifest import FileSpec
+from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.publisher.gloo_group import GlooGroup
 from weightcast.publisher.input_files import InputFiles
 from weightcast.publisher.publisher import PathLike, Publisher
 from weightcast.publisher.request import PublishRequest
-from weightcast.publisher.shard_plan import Piece, TensorPlan, plan_ownership
+from weightcast.publisher.shard_plan import Piece, TensorPlan, find_replicated_names, plan_ownership
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.source import Segment, SkippedSegment, Source, SourceFile
+from weightcast.publisher.spool import _iterate_blocks
 from weightcast.publisher.tensor_files import (
     build_shard_files,
     iterate_named_tensors,
@@ -30,8 +32,13 @@ from weightcast.publisher.tensor_files import (
 from weightcast.publisher.tensors import FlatTensor, flatten_tensor
 from weightcast.publisher.torch_tensors import TiedTensorIndex, view_as_bytes
 
-_FINGERPRINT_SAMPLE_LENGTH = 1 * KIB
 _TRANSFER_BATCH_SIZE = 1 * GIB  # Of whole tensors; bounds the host copies of accelerator shards.
+
+
+class _Inputs(NamedTuple):
+    pieces: list[Piece]
+    remote_names: list[str]
+    extra_files: list[FileSpec]
 
 
 class DistributedPublisher(Publisher):
@@ -46,10 +53,6 @@ class DistributedPublisher(Publisher):
         self._group = self._gloo_group = GlooGroup(ranks)
         super().__init__(*arguments, **options)
 
-    def close(self) -> None:
-        super().close()
-        self._gloo_group.close()
-
     def _create_snapshot(
         self, weights: Any, extra_files: PathLike | None, request: PublishRequest
     ) -> Snapshot:
@@ -59,26 +62,34 @@ class DistributedPublisher(Publisher):
         input_files = InputFiles()
         extra_source_files: list[SourceFile] = []
         snapshots: list[Snapshot] = []
+        plans: list[TensorPlan] = []
 
-        def open_inputs() -> tuple[list[Piece], list[FileSpec]]:
+        def open_inputs() -> _Inputs:
             pieces = local_tensors.describe_pieces(weights)
             if extra_files is not None and group.rank == 0:
                 extra_source_files[:] = input_files.open_path(Path(extra_files), skips_weights=True)
-            return pieces, [FileSpec(file.name, file.length) for file in extra_source_files]
+            file_specs = [FileSpec(file.name, file.length) for file in extra_source_files]
+            return _Inputs(pieces, local_tensors.remote_names, file_specs)
+
+        def hash_replicas() -> dict[str, bytes]:
+            return local_tensors.compute_digests(find_replicated_names(pieces_by_rank, group.rank))
 
         def copy_local_pieces() -> None:
+            remote_names = (name for rank_inputs in inputs for name in rank_inputs.remote_names)
+            plans[:], aliases = plan_ownership(pieces_by_rank, digests_by_rank, remote_names)
             files = _build_files(plans, aliases, local_tensors, group.rank, group.size)
             files += extra_source_files or [
                 SourceFile(spec.name, [SkippedSegment(spec.size)], is_local=False)
-                for spec in inputs[0][1]
+                for spec in inputs[0].extra_files
             ]
             snapshots.append(self._snapshots.allocate_snapshot(Source(files), input_files))
             request.scale_default_timeout(snapshots[0].data.manifest.total_size)
             snapshots[0].copy_all()
 
         try:
-            inputs = group.run_on_all(open_inputs, tuple[list[Piece], list[FileSpec]], request)
-            plans, aliases = plan_ownership([pieces for pieces, _ in inputs])
+            inputs = group.run_on_all(open_inputs, _Inputs, request)
+            pieces_by_rank = [rank_inputs.pieces for rank_inputs in inputs]
+            digests_by_rank = group.run_on_all(hash_replicas, dict[str, bytes], request)
             group.run_on_all(copy_local_pieces, None, request)
             _transfer_pieces(plans, local_tensors, snapshots[0], group, request)
         except BaseException:
@@ -93,12 +104,15 @@ class _LocalTensors:
     def __init__(self) -> None:
         self.values: dict[str, Any] = {}
         self.segments: dict[str, Segment] = {}
+        self.remote_names: list[str] = []  # Of DTensors on meshes without this rank.
 
     def describe_pieces(self, weights: Any) -> list[Piece]:
         if not isinstance(weights, Mapping):
             raise InvalidWeightsError(
                 f"weights has type {type(weights).__name__}; a distributed publish needs a mapping"
             )
+        self.remote_names = [name for name, value in weights.items() if _is_remote(value)]
+        weights = {name: value for name, value in weights.items() if not _is_remote(value)}
         # Redistribution is collective, so it precedes any check that may fail on one rank alone.
         shards = {name: _get_row_shard(value) for name, value in weights.items()}
         tied_tensors = TiedTensorIndex(may_keep_tensors=True)
@@ -116,11 +130,26 @@ class _LocalTensors:
                     piece_index,
                     piece_count,
                     content.length,
-                    _compute_fingerprint(content),
                     tied_tensors.find_stored_name(name, local_value),
                 )
             )
         return pieces
+
+    def compute_digests(self, names: Sequence[str]) -> dict[str, bytes]:
+        digests: dict[str, bytes] = {}
+
+        def hash_piece(name: str) -> None:
+            hasher = blake3()
+            for block in _iterate_blocks(self.segments[name]):
+                hasher.update(block)
+            digests[name] = hasher.digest()
+
+        run_in_parallel(hash_piece, names, MAX_THREAD_COUNT)
+        return digests
+
+
+def _is_remote(value: Any) -> bool:
+    return isinstance(value, DTensor) and value.device_mesh.get_coordinate() is None
 
 
 def _get_row_shard(value: Any) -> tuple[Any, int, int]:
@@ -142,12 +171,6 @@ def _get_row_shard(value: Any) -> tuple[Any, int, int]:
         if placement.is_shard():
             return local_value, mesh.get_local_rank(mesh_dimension), mesh.size(mesh_dimension)
     return local_value, 0, 1
-
-
-def _compute_fingerprint(content: Segment) -> bytes:
-    sample = memoryview(bytearray(min(content.length, _FINGERPRINT_SAMPLE_LENGTH)))
-    content.copy_to((content.length - len(sample)) // 2, sample)
-    return blake3(sample).digest(8)
 
 
 def _build_files(

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 import torch
 from torch import distributed
+from torch._C._distributed_c10d import AllgatherOptions  # Older releases have no `timeout=`.
 
 from weightcast import errors
 from weightcast.errors import ConfigurationError, RankFailedError, WeightcastError
@@ -19,6 +20,7 @@ TIMEOUT_MARGIN_SECONDS = 5.0
 
 
 class _Outcome(msgspec.Struct, frozen=True):
+    call_index: int
     result: bytes = b""
     error_class: str | None = None
     error_message: str = ""
@@ -31,8 +33,10 @@ class GlooGroup(RankGroup):
         if not (distributed.is_available() and distributed.is_initialized()):
             raise ConfigurationError("call torch.distributed.init_process_group first")
         self._failure: str | None = None
+        self._shared_error: Exception | None = None
+        self._group: Any = None
         with self._convert_errors():
-            self._group: Any = distributed.new_group(
+            self._group = distributed.new_group(
                 ranks and list(ranks), backend="gloo", use_local_synchronization=ranks is not None
             )
         if not isinstance(self._group, distributed.ProcessGroup):
@@ -44,18 +48,33 @@ class GlooGroup(RankGroup):
         self, function: Callable[[], ResultT], result_type: Any, request: PublishRequest
     ) -> list[ResultT]:
         try:
-            own_outcome = _Outcome(msgspec.msgpack.encode(function()))
-        except WeightcastError as error:
-            failure = _Outcome(error_class=type(error).__name__, error_message=str(error))
+            own_outcome = _Outcome(request.call_index, msgspec.msgpack.encode(function()))
+        except Exception as error:
+            shared = error if isinstance(error, WeightcastError) else RankFailedError(repr(error))
+            failure = _Outcome(request.call_index, b"", type(shared).__name__, str(shared))
             with contextlib.suppress(RankFailedError):
                 self._gather_outcomes(failure, request)
+            self._shared_error = error
             raise
         outcomes = self._gather_outcomes(own_outcome, request)
         for rank, outcome in enumerate(outcomes):
             if outcome.error_class is not None:
                 error_class = getattr(errors, outcome.error_class, WeightcastError)
-                raise error_class(f"rank {rank}: {outcome.error_message}")
+                self._shared_error = error_class(f"rank {rank}: {outcome.error_message}")
+                raise self._shared_error
         return [msgspec.msgpack.decode(outcome.result, type=result_type) for outcome in outcomes]
+
+    @contextlib.contextmanager
+    def disconnect_on_local_error(self) -> Iterator[None]:
+        try:
+            yield
+        except BaseException as error:
+            if error is not self._shared_error:
+                self._failure = self._failure or f"an earlier publish failed with {error!r}"
+                self.close()
+            raise
+        finally:
+            self._shared_error = None  # Its traceback refers to the caller's tensors.
 
     def transfer_tensors(
         self,
@@ -71,8 +90,12 @@ class GlooGroup(RankGroup):
                 operation.wait(_get_timeout(request))
 
     def close(self) -> None:
-        with contextlib.suppress(ValueError, RuntimeError, AssertionError):  # Already destroyed.
-            distributed.destroy_process_group(self._group)
+        """Dropping the last reference closes the connections, which fails the ranks that wait."""
+        self._failure = self._failure or "the group is closed"
+        group, self._group = self._group, None
+        if group is not None:  # None would name the trainer's default group.
+            with contextlib.suppress(ValueError, RuntimeError, AssertionError):  # Destroyed.
+                distributed.destroy_process_group(group)
 
     def _gather_outcomes(self, outcome: _Outcome, request: PublishRequest) -> list[_Outcome]:
         message = bytearray(msgspec.msgpack.encode(outcome))
@@ -81,15 +104,25 @@ class GlooGroup(RankGroup):
         messages = self._gather_tensors(
             torch.frombuffer(padded_message, dtype=torch.uint8), request
         )
-        return [
+        outcomes = [
             msgspec.msgpack.decode(content[: int(length)].numpy().data, type=_Outcome)
             for content, length in zip(messages, lengths, strict=True)
         ]
+        for rank, other in enumerate(outcomes):
+            if other.call_index != outcome.call_index:  # A version would mix training steps.
+                self._failure = (
+                    f"the ranks are in different publish calls: rank {self.rank} has call_index="
+                    f"{outcome.call_index}, rank {rank} has call_index={other.call_index}"
+                )
+                raise RankFailedError(self._failure)
+        return outcomes
 
     def _gather_tensors(self, tensor: Any, request: PublishRequest) -> list[Any]:
         outputs = [torch.empty_like(tensor) for _ in range(self.size)]
+        options = AllgatherOptions()
+        options.timeout = _get_timeout(request)
         with self._convert_errors():
-            self._group.allgather(outputs, tensor, timeout=_get_timeout(request)).wait()
+            self._group.allgather([outputs], [tensor], options).wait()
         return outputs
 
     @contextlib.contextmanager
@@ -100,7 +133,7 @@ class GlooGroup(RankGroup):
                 yield
                 return
             except RuntimeError as error:
-                self._failure = f"another rank has exited or timed out: {str(error)[:300]}"
+                self._failure = f"another rank has failed, exited or timed out: {str(error)[:300]}"
         raise RankFailedError(self._failure)
 
 

@@ -16,6 +16,7 @@ from weightcast.errors import (
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.request import PublishRequest
 from weightcast.runtime import wait_for_event
+from weightcast.tasks import create_logged_task
 from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 
@@ -49,13 +50,19 @@ class OriginUpload:
         """Tell the origins to pull the chunks."""
         begin_message = BeginUpload(self._manifest, epoch)
         self._tasks = [
-            asyncio.create_task(self._store_on_origin(origin, begin_message, request))
+            create_logged_task(self._store_on_origin(origin, begin_message, request))
             for origin in self._origins
         ]
 
     def set_digest(self, digest: str) -> None:
         self._digest = digest
         self._has_digest.set()
+
+    def fail(self, error: WeightcastError) -> None:
+        """Make the upload raise `error`, unless its outcome is already decided."""
+        if not self._is_decided.is_set():
+            self._failure = error
+            self._is_decided.set()
 
     def _describe_origins(self) -> str:
         """Return why each origin that has not stored the upload has not."""
@@ -119,12 +126,7 @@ class OriginUpload:
 
     def _record_refusal(self, error: WeightcastError) -> None:
         self._refusal_count += 1
-        if self._is_decided.is_set():
-            return
         if isinstance(error, PublisherFencedError):
-            self._failure = error
+            self.fail(error)
         elif len(self._origins) - self._refusal_count < self._origins.config.majority_count:
-            self._failure = type(error)(f"nothing was published: {self._describe_origins()}")
-        else:
-            return
-        self._is_decided.set()
+            self.fail(type(error)(f"nothing was published: {self._describe_origins()}"))

@@ -1,6 +1,7 @@
 """The learner's API."""
 
 import contextlib
+import itertools
 import os
 import threading
 import weakref
@@ -11,6 +12,7 @@ from typing import Any, Self
 from weightcast.config import MIB, TlsConfig, load_config
 from weightcast.errors import ConfigurationError, WeightcastError
 from weightcast.format.manifest import Manifest
+from weightcast.publisher.publish_future import PublishFuture
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.publisher.session import PublishSession
@@ -56,6 +58,8 @@ class Publisher:
             None if spool_directory is None else os.fspath(spool_directory)
         )
         self._publish_lock = threading.Lock()  # Held from the snapshot until the outcome.
+        self._call_indexes = itertools.count()
+        self._async_publishes: dict[PublishFuture, threading.Thread] = {}  # Until checked.
         self._should_preallocate = preallocate
         self._preallocation: threading.Thread | None = None
         self._resources = contextlib.ExitStack()
@@ -98,7 +102,9 @@ class Publisher:
         configuration and a tokenizer, join the version. Every error but PublishOutcomeUnknownError
         means that this call published nothing; a retry with the same `request_id` publishes once.
         """
-        request = PublishRequest(metadata, allow_schema_change, timeout_seconds, request_id)
+        request = PublishRequest(
+            next(self._call_indexes), metadata, allow_schema_change, timeout_seconds, request_id
+        )
         snapshot = self._start_publish(weights, extra_files, request, copies_now=False)
         return self._finish_publish(snapshot, request)
 
@@ -115,12 +121,14 @@ class Publisher:
         """Like `publish`, but return as soon as the weights are copied and may change again.
 
         It first waits for the previous publish. Malformed input raises here; every other error is
-        in the future, which cannot be cancelled.
+        in the future, which cannot be cancelled. An error that the caller does not retrieve is
+        logged, and raised by `close` or by the next publish call, which then publishes nothing.
         """
-        request = PublishRequest(metadata, allow_schema_change, timeout_seconds, request_id)
+        request = PublishRequest(
+            next(self._call_indexes), metadata, allow_schema_change, timeout_seconds, request_id
+        )
         snapshot = self._start_publish(weights, extra_files, request, copies_now=True)
-        future: Future[PublishedVersion] = Future()
-        future.set_running_or_notify_cancel()
+        future = PublishFuture(request)
 
         def finish_publish() -> None:
             try:
@@ -130,26 +138,40 @@ class Publisher:
             else:
                 future.set_result(published)
 
-        threading.Thread(target=finish_publish, name="weightcast-publish").start()
+        thread = threading.Thread(target=finish_publish, name="weightcast-publish")
+        self._async_publishes[future] = thread
+        try:
+            thread.start()
+        except RuntimeError:  # The process is at its thread limit, or is exiting.
+            finish_publish()
         return future
 
     def close(self) -> None:
-        """Wait for the publish in progress, then free the connections and the copies."""
-        if os.getpid() != self._process_id:
-            return
-        with self._publish_lock:
-            if self._is_closed:
-                return
-            self._is_closed = True
-            self._wait_for_preallocation()
-            self._finalizer.detach()
-            self._resources.close()
+        """Wait for the publish in progress, then free the connections and the copies.
+
+        Raises the error of a `publish_async` if the caller has not retrieved it.
+        """
+        self._close(raises_unretrieved_error=True)
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
+    def __exit__(self, error_type: type[BaseException] | None, *exception_info: object) -> None:
+        self._close(raises_unretrieved_error=error_type in (None, SystemExit))
+
+    def _close(self, *, raises_unretrieved_error: bool) -> None:
+        if os.getpid() != self._process_id:
+            return
+        with self._publish_lock:
+            if not self._is_closed:
+                self._is_closed = True
+                self._wait_for_preallocation()
+                self._finalizer.detach()
+                self._resources.close()
+                self._group.close()
+        self._wait_for_futures(timeout_seconds=None)
+        if raises_unretrieved_error:
+            _raise_unretrieved_error(list(self._async_publishes))
 
     def _start_publish(
         self,
@@ -162,19 +184,44 @@ class Publisher:
         """Take the lock, which `_finish_publish` releases, and snapshot the weights."""
         if os.getpid() != self._process_id:
             raise ConfigurationError("a Publisher cannot be used after fork; create a new one")
+        self._wait_for_futures(request.remaining_seconds)
         if not self._publish_lock.acquire(timeout=request.remaining_seconds):
             raise request.create_timeout_error("the previous publish has not finished")
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(self._publish_lock.release)
             if self._is_closed:
                 raise ConfigurationError("this Publisher is closed")
-            self._wait_for_preallocation()
-            snapshot = self._create_snapshot(weights, extra_files, request)
-            cleanup.callback(snapshot.release)
-            if copies_now:
-                snapshot.copy_all()
+            with self._group.disconnect_on_local_error():
+                self._check_request(request)
+                self._wait_for_preallocation()
+                snapshot = self._create_snapshot(weights, extra_files, request)
+                cleanup.callback(snapshot.release)
+                if copies_now:
+                    snapshot.copy_all()
             cleanup.pop_all()
         return snapshot
+
+    def _wait_for_futures(self, timeout_seconds: float | None) -> None:
+        """A future gets its outcome after the lock is released, so that callbacks may publish."""
+        for thread in list(self._async_publishes.values()):
+            if thread.is_alive() and thread is not threading.current_thread():
+                thread.join(timeout_seconds)
+
+    def _check_request(self, request: PublishRequest) -> None:
+        """Raise for invalid arguments, or for an earlier failure that no rank has retrieved."""
+        futures = [future for future in list(self._async_publishes) if future.done()]
+
+        def has_retrieved_error() -> bool:
+            request.validate_arguments()
+            failed_futures = [future for future in futures if future.has_failed]
+            return bool(failed_futures) and not any(f.has_unretrieved_error for f in failed_futures)
+
+        if any(self._group.run_on_all(has_retrieved_error, bool, request)):
+            for future in futures:
+                future.exception()
+        self._group.run_on_all(lambda: _raise_unretrieved_error(futures), None, request)
+        for future in futures:
+            del self._async_publishes[future]
 
     def _create_snapshot(
         self, weights: Weights, extra_files: PathLike | None, request: PublishRequest
@@ -188,9 +235,11 @@ class Publisher:
             if self._should_preallocate and not snapshot.is_spooled:
                 self._should_preallocate = False
                 manifest = snapshot.local_manifest
-                self._preallocation = threading.Thread(target=self._preallocate, args=(manifest,))
-                self._preallocation.start()
-            with shorten_switch_interval():
+                thread = threading.Thread(target=self._preallocate, args=(manifest,))
+                with contextlib.suppress(RuntimeError):  # It is only an optimization.
+                    thread.start()
+                    self._preallocation = thread
+            with self._group.disconnect_on_local_error(), shorten_switch_interval():
                 return PublishedVersion.from_entry(self._session.publish(snapshot, request))
         finally:
             self._publish_lock.release()
@@ -204,6 +253,12 @@ class Publisher:
     def _wait_for_preallocation(self) -> None:
         if self._preallocation is not None:
             self._preallocation.join()
+
+
+def _raise_unretrieved_error(futures: list[PublishFuture]) -> None:
+    for future in futures:
+        if future.has_unretrieved_error:
+            raise future.retrieve_error()
 
 
 def _close_in_background(resources: contextlib.ExitStack, owner_process_id: int) -> None:

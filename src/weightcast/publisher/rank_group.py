@@ -1,6 +1,7 @@
 """The processes that publish a version together. An ordinary publisher is a group of one."""
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
 from weightcast.publisher.request import PublishRequest
@@ -19,9 +20,15 @@ class RankGroup:
     ) -> list[ResultT]:
         """Call `function` on every rank and return the results by rank.
 
-        If it raises a WeightcastError on any rank, every rank raises it.
+        If it raises on any rank, every rank raises: a WeightcastError keeps its class, and any
+        other exception is a RankFailedError on the other ranks.
         """
         return [function()]
+
+    @contextlib.contextmanager
+    def disconnect_on_local_error(self) -> Iterator[None]:
+        """Fail the other ranks, for good, after an exception that `run_on_all` has not shared."""
+        yield
 
     def run_on_leader(
         self, function: Callable[[], ResultT], result_type: Any, request: PublishRequest
@@ -31,3 +38,6 @@ class RankGroup:
         )
         leader_result: ResultT = results[0]
         return leader_result
+
+    def close(self) -> None:
+        """Every later call fails on the other ranks."""

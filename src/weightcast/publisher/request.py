@@ -29,10 +29,11 @@ class PublishedVersion:
 
 
 class PublishRequest:
-    """The validated arguments of one publish. Its timeout starts when it is created."""
+    """The arguments of a Publisher's call `call_index`. Its timeout starts when it is created."""
 
     def __init__(
         self,
+        call_index: int,
         metadata: Mapping[str, Any] | None,
         allow_schema_change: bool,
         timeout_seconds: float | None,
@@ -42,11 +43,11 @@ class PublishRequest:
             isinstance(timeout_seconds, int | float) and timeout_seconds > 0
         ):
             raise ConfigurationError(f"{timeout_seconds=} is not a positive number")
-        self.metadata = normalize_metadata({} if metadata is None else metadata)
+        self.call_index = call_index
+        self.metadata = metadata
         self.allow_schema_change = allow_schema_change
         self.may_be_retry = request_id is not None
         self.request_id = uuid.uuid4().hex if request_id is None else request_id
-        validate_request_id(self.request_id)
         self._start_time = time.monotonic()
         self._has_default_timeout = timeout_seconds is None
         self.timeout_seconds = min(timeout_seconds or DEFAULT_TIMEOUT_SECONDS, 1e9)
@@ -61,6 +62,11 @@ class PublishRequest:
         if self._has_default_timeout:
             return min(self.remaining_seconds, DEFAULT_READ_TIMEOUT_SECONDS)
         return self.remaining_seconds
+
+    def validate_arguments(self) -> None:
+        """Raise unless the log can store them. Afterward `metadata` is a private copy."""
+        self.metadata = normalize_metadata(self.metadata)
+        validate_request_id(self.request_id)
 
     def scale_default_timeout(self, total_size: int) -> None:
         if self._has_default_timeout:

@@ -1,13 +1,12 @@
 """The steps of a publish, from a snapshot to a committed entry. One publish runs at a time."""
 
-import asyncio
 from collections.abc import Callable
 
 import msgspec
 
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
-from weightcast.errors import PublishOutcomeUnknownError, RankFailedError
+from weightcast.errors import PublishOutcomeUnknownError, RankFailedError, WeightcastError
 from weightcast.format.codec_pool import CodecPool
 from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.format.parallel import get_thread_count
@@ -21,6 +20,7 @@ from weightcast.publisher.planning import choose_chunk_size, plan_delta_upload
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
+from weightcast.tasks import create_logged_task
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
@@ -74,7 +74,7 @@ class PublishSession:
                     entry = state.existing_entry
                     self._close_upload()
                     digest = self._compute_digest(snapshot, snapshot.load_all_chunks, request)
-                    check_retry_digest(entry, digest)
+                    self._group.run_on_all(lambda: check_retry_digest(entry, digest), None, request)
         except BaseException:
             self._close_upload()
             snapshot.release()
@@ -97,7 +97,15 @@ class PublishSession:
         self._log = LogWriter(self._origins)
         self._node = BroadcastNode(config, kind=NodeKind.PUBLISHER, address="", zone="")
         self._node.set_sinks(config.origins)
-        self._node_task = asyncio.create_task(self._node.run())
+        self._node_task = create_logged_task(self._node.run())
+        self._node_task.add_done_callback(lambda _: self._fail_upload_without_node())
+
+    def _fail_upload_without_node(self) -> None:
+        """A node that has ended sends nothing, so an upload would wait for its timeout."""
+        task = self._node_task
+        if self._upload is not None and task.done() and not task.cancelled():
+            cause = f"this Publisher's sender failed with {task.exception()!r}; create a new one"
+            self._upload.fail(WeightcastError(f"nothing was published: {cause}"))
 
     def _upload_snapshot(self, snapshot: Snapshot, request: PublishRequest, state: LogState) -> str:
         """Return the version digest once a majority of the origins has stored the bytes."""
@@ -105,6 +113,7 @@ class PublishSession:
             lambda: self._plan_upload(snapshot, state.head), Manifest, request
         )
         snapshot.set_manifest(manifest)
+        self._encoders.replace_failed_processes()
         upload = self._loop.run(self._begin_upload(snapshot, request, state.epoch))
         try:
             base = self._get_base(snapshot, manifest.base_update_id)
@@ -188,6 +197,7 @@ class PublishSession:
             await self._upload.close()
         self._upload = OriginUpload(self._origins, self._node, snapshot.data)
         self._upload.begin(epoch, request)
+        self._fail_upload_without_node()
         return self._upload
 
     def _close_upload(self) -> None:

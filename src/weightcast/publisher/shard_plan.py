@@ -1,6 +1,7 @@
 """Decides which rank uploads each tensor. Every rank computes the same plan."""
 
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -18,7 +19,6 @@ class Piece(msgspec.Struct, frozen=True, array_like=True):
     piece_index: int
     piece_count: int
     length: int
-    fingerprint: bytes  # Of a sample of the content.
     stored_name: str  # Differs from `name` if the piece is tied to an earlier one.
 
 
@@ -30,17 +30,35 @@ class TensorPlan(NamedTuple):
     sources: list[tuple[int, int]]  # The providing rank and the length of each piece, in order.
 
 
+def find_replicated_names(pieces_by_rank: Sequence[Sequence[Piece]], own_rank: int) -> list[str]:
+    """Return the names of the pieces of `own_rank` that another rank also has."""
+    counts = Counter((item.name, item.piece_index) for pieces in pieces_by_rank for item in pieces)
+    own_pieces = pieces_by_rank[own_rank]
+    return [piece.name for piece in own_pieces if counts[piece.name, piece.piece_index] > 1]
+
+
 def plan_ownership(
     pieces_by_rank: Sequence[Sequence[Piece]],
+    digests_by_rank: Sequence[Mapping[str, bytes]],
+    required_names: Iterable[str],
 ) -> tuple[list[TensorPlan], dict[str, str]]:
-    """Return the stored tensors, balanced over the ranks by size, and the aliases."""
+    """Return the stored tensors, balanced over the ranks by size, and the aliases.
+
+    `digests_by_rank` covers every byte of each replicated piece, so any replica may be stored.
+    """
     holders: dict[str, dict[int, Piece]] = {}
     for rank, pieces in enumerate(pieces_by_rank):
         for piece in pieces:
             holders.setdefault(piece.name, {})[rank] = piece
+    if missing_names := sorted(set(required_names) - holders.keys()):
+        raise InvalidWeightsError(
+            f"no rank on the device mesh of the DTensor {missing_names[0]!r} has passed it"
+        )
     if not holders:
         raise InvalidWeightsError("there is nothing to publish: no rank has a tensor")
-    lengths = {name: _check_pieces(name, pieces) for name, pieces in holders.items()}
+    lengths = {
+        name: _check_pieces(name, pieces, digests_by_rank) for name, pieces in holders.items()
+    }
     stored_names = {name: _get_stored_name(name, pieces) for name, pieces in holders.items()}
     aliases = {
         name: stored_name
@@ -68,7 +86,9 @@ def _get_stored_name(name: str, pieces: dict[int, Piece]) -> str:
     return stored_names.pop() if len(stored_names) == 1 else name
 
 
-def _check_pieces(name: str, pieces: dict[int, Piece]) -> int:
+def _check_pieces(
+    name: str, pieces: dict[int, Piece], digests_by_rank: Sequence[Mapping[str, bytes]]
+) -> int:
     """Raise unless the pieces form exactly one tensor; return its length."""
     first_rank, first = next(iter(pieces.items()))
     ranks_by_index: dict[int, int] = {}
@@ -83,8 +103,10 @@ def _check_pieces(name: str, pieces: dict[int, Piece]) -> int:
                 f"but {_describe_piece(piece)} on rank {rank}"
             )
         replica_rank = ranks_by_index.setdefault(piece.piece_index, rank)
-        replica = pieces[replica_rank]
-        if (replica.length, replica.fingerprint) != (piece.length, piece.fingerprint):
+        if (
+            rank != replica_rank
+            and digests_by_rank[rank][name] != digests_by_rank[replica_rank][name]
+        ):
             raise InvalidWeightsError(
                 f"tensor {name!r} has different values on ranks {replica_rank} and {rank}. "
                 "Pass it from one rank only, or as a DTensor if it is sharded"
