@@ -126,7 +126,7 @@ def create_cases(arguments: argparse.Namespace, directory: Path) -> list[tuple[b
         length = max(
             1, round(arguments.median_tokens * generator.lognormvariate(0, arguments.sigma))
         )
-        body = {"prompt": prompt, "max_tokens": length, "stream": arguments.stream}
+        body = {"prompt": prompt, "max_tokens": length, "seed": 0, "stream": arguments.stream}
         expected = compute_tokens(weights, prompt, 0, length, STEP_READ_BYTES)
         cases.append((json.dumps(body).encode(), expected))
     return cases

@@ -30,17 +30,14 @@ def compute_reward(text):
     return sum(len(word) <= 4 for word in words) / max(len(words), 1)
 
 
-async def sample_groups(client, prompts, seeds, max_tokens, groups):
+async def sample_groups(client, prompts, max_tokens, groups):
     for prompt_ids in itertools.cycle(prompts):
         try:
             # A session keeps the whole group on one version, whatever is published meanwhile.
             async with client.open_session() as session:
                 options = {"max_tokens": max_tokens, "session": session, "logprobs": 0}
                 samples = await asyncio.gather(
-                    *(
-                        client.generate(prompt_ids, seed=next(seeds), **options)
-                        for _ in range(GROUP_SIZE)
-                    )
+                    *(client.generate(prompt_ids, **options) for _ in range(GROUP_SIZE))
                 )
         except (weightcast.RequestRefusedError, weightcast.RequestAbortedError) as error:
             print(f"retrying after {error.code}: {error}")
@@ -81,10 +78,10 @@ async def run_training(arguments, publisher, model_files, output):
     prompts = tokenizer.apply_chat_template(chats, add_generation_prompt=True, return_dict=False)
     publication = publish_weights(step=0)
     await asyncio.wrap_future(publication)
-    groups, seeds = asyncio.Queue(maxsize=1), itertools.count()
+    groups = asyncio.Queue(maxsize=1)
     async with weightcast.Client() as client, asyncio.TaskGroup() as tasks:
         samplers = [
-            tasks.create_task(sample_groups(client, part, seeds, arguments.max_tokens, groups))
+            tasks.create_task(sample_groups(client, part, arguments.max_tokens, groups))
             for part in (prompts[::2], prompts[1::2])
         ]
         for step in range(1, arguments.step_count + 1):

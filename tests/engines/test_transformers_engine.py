@@ -150,7 +150,8 @@ async def test_b1_versions_run_side_by_side_and_share_no_state(
     await wait_for_serving_version(executor, 2)
     sink = start_request(executor, request)
     assert await sink.wait_for_outcome() == "length"
-    assert (sink.token_ids, sink.text, sink.logprobs, "length") == recomputers[2](request)
+    token_ids, token_texts, logprobs, _ = recomputers[2](request)
+    assert (sink.token_ids, sink.text, sink.logprobs) == (token_ids, "".join(token_texts), logprobs)
     assert sink.token_ids != recomputers[1](request).token_ids
     token_count = len(long_sink.token_ids)
     expected = recomputers[1](GenerationRequest(request.prompt, token_count, 3, SAMPLING))
@@ -158,7 +159,7 @@ async def test_b1_versions_run_side_by_side_and_share_no_state(
 
 
 @pytest.mark.parametrize("prefix_length", [1, 17, 30])
-async def test_resumption_is_bit_identical(executor, model, recomputers, prefix_length):
+async def test_resumption_is_bit_identical(executor, recomputers, prefix_length):
     whole_request = GenerationRequest("hello", 30, 3, SAMPLING)
     expected = recomputers[1](whole_request)
     prefix = tuple(expected.token_ids[:prefix_length])
@@ -166,9 +167,7 @@ async def test_resumption_is_bit_identical(executor, model, recomputers, prefix_
     assert await sink.wait_for_outcome() == "length"
     assert sink.token_ids == expected.token_ids[prefix_length:]
     assert sink.logprobs == expected.logprobs[prefix_length:]
-    prompt_ids = model.tokenizer.encode("hello")
-    steps = list(transformers_decoder.generate_steps(model, whole_request, prompt_ids))
-    assert "".join(step.text for step in steps[:prefix_length]) + sink.text == expected.text
+    assert sink.text == "".join(expected.token_texts[prefix_length:])
 
 
 async def test_invalid_requests_are_rejected(executor):

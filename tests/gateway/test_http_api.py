@@ -122,7 +122,7 @@ async def test_malformed_http_is_rejected_without_a_traceback(cluster, server, h
 
 async def test_large_prompt_is_served(api):
     prompt = "x" * (MAX_BODY_BYTES - 100)
-    body = io.BytesIO(json.dumps({"prompt": prompt, "max_tokens": 2}).encode())
+    body = io.BytesIO(json.dumps({"prompt": prompt, "max_tokens": 2, "seed": 0}).encode())
     _, response = await api.call("POST", "/v1/completions", data=body)
     assert get_token_ids([response]) == compute_expected_tokens(prompt, 2)
 
@@ -156,13 +156,79 @@ async def test_stalled_reader_holds_no_pin_and_loses_no_token(api, server):
 
 @pytest.mark.parametrize("event_index", [0, -1])
 async def test_caller_resumes_from_any_event(api, server, event_index):
-    body = {"prompt": "r", "max_tokens": 5000}
+    body = {"prompt": "r", "max_tokens": 5000, "seed": None}
     events = await (await api.open_stream(api.cluster.gateways[1], **body)).read()
     prefix = get_token_ids(events[: event_index % len(events) + 1])
     resume = {"resume_token": events[event_index]["resume_token"], "token_ids": prefix}
     status, response = await api.complete(server, **body, resume=resume)
     assert (status, response["first_token_index"]) == (200, len(prefix))
-    assert prefix + get_token_ids([response]) == compute_expected_tokens("r", 5000)
+    (seed,) = {event["seed"] for event in [*events, response]}
+    assert prefix + get_token_ids([response]) == compute_expected_tokens("r", 5000, seed)
+
+
+async def test_each_request_without_a_seed_gets_its_own(openai_client):
+    completions = [await openai_client.completions.create(model="m", prompt="a") for _ in range(4)]
+    assert len({completion.seed for completion in completions}) == 4
+    for completion in completions:
+        assert completion.choices[0].token_ids == compute_expected_tokens("a", 16, completion.seed)
+
+
+IMAGE_PART = {"type": "image_url", "image_url": {"url": "data:,"}}
+UNAPPLIED_INPUTS = [
+    ("completions", {"weight_version": 1}, {}, "weight_version"),
+    ("completions", {"stop": "0"}, {}, "stop"),
+    ("completions", {"temprature": 0}, {}, "temprature"),
+    ("completions", {"temperature": "hot"}, {}, "temperature"),
+    ("completions", {"logprobs": 5}, {}, "logprobs=5"),
+    ("completions", {"return_token_ids": True}, {}, "return_token_ids"),
+    ("completions", {"stream_options": {"usage": True}}, {}, "stream_options.usage"),
+    ("completions?weight_version=1", {}, {}, "?weight_version"),
+    ("completions", {}, {"X-Weightcast-Version": "1"}, "x-weightcast-version"),
+    ("completions", {}, [("X-Weightcast-Session", id_) for id_ in "ab"], "repeated"),
+    ("chat/completions", {"tool_choice": {"function": {"name": "f"}}}, {}, "tool_choice"),
+    ("chat/completions", {"messages": [MESSAGES[0] | {"prefix": True}]}, {}, "messages[0].prefix"),
+    ("chat/completions", {"messages": [{"role": "user", "content": [IMAGE_PART]}]}, {}, "image"),
+]
+
+
+async def test_input_that_is_not_applied_is_refused_by_name(api, server):
+    for route, fields, headers, name in UNAPPLIED_INPUTS:
+        body = ({"messages": MESSAGES} if "chat" in route else {"prompt": "a"}) | fields
+        status, response = await api.call(
+            "POST", f"/v1/{route}", server, json=body, headers=headers
+        )
+        assert status == 400, name
+        assert name in response["error"]["message"]
+
+
+async def test_neutral_fields_and_sampling_options_are_accepted(api):
+    fields = {"user": "u", "n": 1, "stop": [], "echo": False, "logit_bias": {}, "suffix": None}
+    fields |= {"temperature": 0.7, "top_p": 0.9, "top_k": -1, "logprobs": 1}
+    _, response = await api.complete(prompt="a", **fields)
+    assert get_token_ids([response]) == compute_expected_tokens("a", 16)
+    assert response["choices"][0]["logprobs"]["token_logprobs"] == [0.0] * 16
+
+
+@pytest.mark.parametrize(
+    ("options", "name"),
+    [
+        ({"json": {"weight_version": 3}}, "weight_version"),
+        ({"params": {"weight_version": 3}}, "weight_version"),
+        ({"headers": {"X-Weightcast-Min-Version": "3"}}, "min-version"),
+        ({"data": b"3"}, "JSON object"),
+    ],
+)
+async def test_session_is_not_created_on_another_version_than_requested(api, options, name):
+    status, response = await api.call("POST", "/v1/sessions", **options)
+    assert status == 400
+    assert name in response["error"]["message"]
+
+
+async def test_every_outcome_has_a_series_before_it_occurs(api, server):
+    async with api.session.get(api.get_url("/metrics", server)) as response:
+        text = await response.text()
+    for outcome in ("pin_timeout", "worker_lost", "lease_expired"):
+        assert f'requests_total{{outcome="{outcome}"}} 0' in text
 
 
 async def test_session_works_on_any_gateway_until_deleted(api, cluster):
@@ -191,7 +257,7 @@ async def test_openai_client_completions(openai_client):
 
 
 async def test_openai_client_chat(openai_client):
-    arguments = {"model": "m", "messages": MESSAGES, "max_completion_tokens": 50}
+    arguments = {"model": "m", "messages": MESSAGES, "max_completion_tokens": 50, "seed": 1}
     completion = await openai_client.chat.completions.create(**arguments)
     assert len(completion.choices[0].token_ids) == completion.usage.completion_tokens == 50
     stream = await openai_client.chat.completions.create(
@@ -201,6 +267,10 @@ async def test_openai_client_chat(openai_client):
     assert (chunks[0].choices[0].delta.role, usage_chunk.usage) == ("assistant", completion.usage)
     text = "".join(chunk.choices[0].delta.content for chunk in chunks)
     assert text == completion.choices[0].message.content != ""
+    async with openai_client.chat.completions.stream(**arguments) as helper:
+        (choice,) = (await helper.until_done()).current_completion_snapshot.choices
+    assert (choice.token_ids, choice.message.token_ids) == ([], completion.choices[0].token_ids)
+    await openai_client.chat.completions.create(model="m", messages=[*MESSAGES, choice.message])
 
 
 async def test_openai_client_raises_on_an_abort_without_a_retry(api, openai_client):
@@ -237,7 +307,7 @@ async def test_python_client_names_a_wrong_secret(cluster, secret_name):
 
 
 async def test_every_kind_of_response_passes_the_audit(api, cluster, tmp_path):
-    body = {"prompt": "audit", "max_tokens": 2000, "temperature": 0.7}
+    body = {"prompt": "audit", "max_tokens": 2000, "temperature": 0.7, "seed": None}
     events = await (await api.open_stream(**body)).read()
     resume = {"resume_token": events[0]["resume_token"], "token_ids": get_token_ids(events[:1])}
     _, resumed = await api.complete(**body, resume=resume)

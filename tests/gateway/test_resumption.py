@@ -53,9 +53,9 @@ async def test_servers_refuse_until_the_first_publish(start_api):
         assert (status, response["error"]["code"]) == (503, "not_ready")
         assert (await api.call("GET", "/health", server))[0] == 503
     assert (await api.call("POST", "/v1/sessions"))[0] == 503
-    headers = {"X-Weightcast-Min-Version": "1"}
+    headers, body = {"X-Weightcast-Min-Version": "1"}, {"prompt": "a", "seed": 0}
     (status, response), _ = await asyncio.gather(
-        api.call("POST", "/v1/completions", worker, json={"prompt": "a"}, headers=headers),
+        api.call("POST", "/v1/completions", worker, json=body, headers=headers),
         api.publish(1),
     )
     assert (status, get_token_ids([response])) == (200, compute_tokens(1, "a", 16))
@@ -234,7 +234,7 @@ async def test_sigterm_finishes_short_requests_and_aborts_long_ones(start_api, r
 async def test_python_client_resumes_when_its_worker_dies(start_api):
     api = await start_api(gateway_count=0)
     async with weightcast.Client() as client:
-        task = asyncio.create_task(client.generate("a", max_tokens=300))
+        task = asyncio.create_task(client.generate("a", max_tokens=300, seed=0))
         (worker,) = await wait_until_async(api.find_busy_workers)
         await asyncio.to_thread(publish_version, 2)
         worker.kill()

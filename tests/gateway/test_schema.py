@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import random
 
 import pytest
 from hypothesis import given, settings
@@ -90,8 +91,37 @@ def test_any_body_is_usable_or_rejected(fields):
 def test_unknown_fields_and_token_ids_reach_the_engine_unchanged():
     body = {"prompt": [[9, 0, 9]], "model": "m", "logprobs": 1, "vendor": {"a": [1]}, "stop": None}
     request = parse_completion_request(body).create_generation_request()
-    assert (request.prompt, request.seed, request.max_tokens) == ([9, 0, 9], 0, 16)
+    assert (request.prompt, request.max_tokens) == ([9, 0, 9], 16)
     assert request.parameters == {"logprobs": 1, "vendor": {"a": [1]}}
+
+
+def test_random_seeds_do_not_follow_the_callers_random_state():
+    state, seeds = random.getstate(), set()
+    for body in ({"prompt": "a"}, {"prompt": "a"}, {"prompt": "a", "seed": None}):
+        random.setstate(state)
+        seeds.add(parse_completion_request(body).seed)
+    assert len(seeds) == 3
+
+
+FORMAT_1_TOKENS = {
+    0: (
+        "AQAFAAAAAAAAAAIAAADPbsRChzfKUR6UnzgYFqRId8ZV0QTnkeFSX4hAq6ur"
+        "q6urq6urq6urq6urq6urq6urq6urq6urq6urq6sjtNF7z_qIDKphPkU4RcG9"
+    ),
+    7: (
+        "AQAFAAAAAAAAAAIAAADPbsRChzfKUYQ1KjgYFqRId8ZV0TlCATlTX4hAq6ur"
+        "q6urq6urq6urq6urq6urq6urq6urq6urq6urq6vJlaArKKgoyHeOeNQ7KqtJ"
+    ),
+}
+
+
+@pytest.mark.parametrize(("body", "seed"), [({"prompt": "hello", "user": "u"}, 0), (BODY, 7)])
+def test_resume_token_of_format_1_opens(body, seed):
+    trajectory = create_trajectory(
+        add_resume(body, {"resume_token": FORMAT_1_TOKENS[seed]}, [1, 2])
+    )
+    assert (trajectory.pin.version, trajectory.pin.digest) == (5, DIGEST)
+    assert trajectory.request.seed == seed
 
 
 async def test_resume_token_restores_the_pin_whatever_the_field_order():
@@ -166,6 +196,7 @@ async def test_assembled_stream_spans_a_resumption():
         [first[0], *second],
         [*first, *first],
         [first[0], first[1] | {"weight_version": 6}],
+        [first[0], first[1] | {"seed": 8}],
     ):
         with pytest.raises(InvalidRequestError, match="not one output"):
             assemble_stream(events)

@@ -77,7 +77,8 @@ async def test_every_listener_serves_tls_only(cluster, tmp_path):
         wait_until(lambda process=process: is_healthy(cluster, process))
         assert "weightcast_" in send_request(cluster, process, "/metrics")[1]
     async with weightcast.Client() as client:
-        assert (await client.generate("a", max_tokens=3)).token_ids == compute_tokens(1, "a", 3)
+        completion = await client.generate("a", max_tokens=3)
+        assert completion.token_ids == compute_tokens(1, "a", 3, completion.seed)
     assert not any("Traceback" in process.read_log() for process in cluster.processes)
 
 
@@ -106,7 +107,7 @@ def test_peers_avoid_a_server_with_a_wrong_certificate(cluster, tmp_path, name):
     cluster.wait_until_serving([cluster.workers[1], gateway])
 
     def has_rejected_worker():
-        body = {"prompt": "a", "max_tokens": 3}
+        body = {"prompt": "a", "max_tokens": 3, "seed": 0}
         response = json.loads(send_request(cluster, gateway, "/v1/completions", body)[1])
         assert response["choices"][0]["token_ids"] == compute_tokens(1, "a", 3)
         lines = gateway.read_log().splitlines()

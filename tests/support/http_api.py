@@ -84,12 +84,14 @@ class HttpApi:
     async def complete(
         self, server: ServerProcess | None = None, session_id: str | None = None, **body: Any
     ) -> tuple[int, Any]:
+        """The seed is 0 unless `body` has one; None asks for a random one."""
+        body = {"seed": 0} | body
         headers = {} if session_id is None else {"X-Weightcast-Session": session_id}
         return await self.call("POST", "/v1/completions", server, json=body, headers=headers)
 
     async def open_stream(self, server: ServerProcess | None = None, **body: Any) -> EventStream:
         url = self.get_url("/v1/completions", server)
-        response = await self.session.post(url, json=body | {"stream": True})
+        response = await self.session.post(url, json={"seed": 0} | body | {"stream": True})
         assert response.status == 200, await response.text()
         return EventStream(response)
 

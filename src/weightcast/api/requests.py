@@ -1,10 +1,14 @@
 """Validation of OpenAI completion and chat completion request bodies."""
 
+import secrets
 from typing import Annotated, Any
 
 import msgspec
 
+from weightcast.api.token_format import decode_token
 from weightcast.config import MIB
+from weightcast.engines.chat import join_content
+from weightcast.engines.fields import refuse_fields
 from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import InvalidRequestError
 
@@ -15,6 +19,7 @@ MAX_NESTING_DEPTH = 64
 DEFAULT_COMPLETION_MAX_TOKENS = 16
 DEFAULT_CHAT_MAX_TOKENS = 256
 DEFAULT_MODEL_NAME = "weightcast"
+RANDOM_SEED_BITS = 31  # Exact in every JSON parser, and a valid seed on every external server.
 
 TokenId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
 _TokenCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_TOKEN_COUNT)]
@@ -79,6 +84,10 @@ class _Body(msgspec.Struct):
 
 # An engine with a chat template reads `messages` from the parameters.
 _NON_ENGINE_FIELDS = frozenset(_Body.__struct_fields__) - {"messages"}
+_NESTED_FIELDS = {
+    "resume": Resume.__struct_fields__,
+    "stream_options": _StreamOptions.__struct_fields__,
+}
 
 
 def decode_request_body(data: bytes) -> dict[str, Any]:
@@ -100,9 +109,10 @@ def parse_completion_request(
         is_chat = fields.messages is not None
     if fields.n not in (None, 1):
         raise InvalidRequestError(
-            f"n={fields.n} is not supported: send one request per sample, in one session"
+            f"n={fields.n} is not supported: send one request per sample, in one session, "
+            "each with its own seed or none"
         )
-    seed = fields.seed or 0
+    seed = _select_seed(fields)
     if not -(1 << 63) <= seed < 1 << 64:
         raise InvalidRequestError(f"seed={seed} does not fit in 8 bytes")
     default_max_tokens = DEFAULT_CHAT_MAX_TOKENS if is_chat else DEFAULT_COMPLETION_MAX_TOKENS
@@ -112,7 +122,7 @@ def parse_completion_request(
             f"resume.token_ids has {len(fields.resume.token_ids)} tokens, more than {max_tokens=}"
         )
     request = CompletionRequest(
-        prompt=_render_messages(fields) if is_chat else _parse_prompt(fields),
+        prompt=_render_messages(fields, body) if is_chat else _parse_prompt(fields),
         max_tokens=max_tokens,
         seed=seed % (1 << 64),
         parameters={
@@ -127,6 +137,26 @@ def parse_completion_request(
     )
     _check_encodable(request)
     return request
+
+
+def _select_seed(fields: _Body) -> int:
+    if fields.seed is not None:
+        return fields.seed
+    if fields.resume is not None:
+        return decode_token(fields.resume.resume_token)[0].seed
+    # Not `random`: every process of a learner that uses `Client` may have seeded it equally.
+    return secrets.randbits(RANDOM_SEED_BITS)
+
+
+def check_nested_fields(body: dict[str, Any]) -> None:
+    """Refuse what parsing a valid `body` drops. The engine checks `parameters` itself."""
+    names = [
+        f"{parent}.{name}"
+        for parent, known_names in _NESTED_FIELDS.items()
+        for name, value in (body.get(parent) or {}).items()
+        if name not in known_names and value is not None and value is not False
+    ]
+    refuse_fields(names, "the server")
 
 
 def _parse_prompt(fields: _Body) -> str | list[int]:
@@ -148,15 +178,11 @@ def _parse_prompt(fields: _Body) -> str | list[int]:
     return token_ids
 
 
-def _render_messages(fields: _Body) -> str:
+def _render_messages(fields: _Body, body: dict[str, Any]) -> str:
     """Return the prompt for an engine without a chat template."""
     if fields.messages is None or fields.prompt is not None:
         raise InvalidRequestError("a chat request needs `messages` and takes no `prompt`")
-    lines = []
-    for message in fields.messages:
-        content = message.content or ""
-        text = content if isinstance(content, str) else "".join(part.text for part in content)
-        lines.append(f"{message.role}: {text}\n")
+    lines = [f"{message['role']}: {join_content(message)}\n" for message in body["messages"]]
     return "".join(lines) + "assistant: "
 
 

@@ -11,12 +11,33 @@ from weightcast.errors import GenerationError, InvalidRequestError, RequestRefus
 
 JsonObject = dict[str, Any]
 
+# How long a client should wait after each refusal. OpenAI clients retry twice, which then outlasts
+# a drain and a reload.
+RETRY_AFTER_SECONDS = {
+    "lease_expired": 10,
+    "not_ready": 10,
+    "overloaded": 1,
+    "version_lag_exceeded": 10,
+}
+ABORT_CODES = (
+    "gateway_lost",
+    "internal_error",
+    "not_resumable",
+    "pin_timeout",
+    "session_expired",
+    "version_evicted",
+    "version_unavailable",
+    "worker_lost",
+)
 _CLIENT_ERROR_STATUSES = {
     "invalid_api_key": 401,
+    "invalid_request": 400,
+    "invalid_resume_token": 400,
     "not_found": 404,
     "request_timeout": 408,
     "request_too_large": 413,
 }
+ERROR_CODES = (*RETRY_AFTER_SECONDS, *ABORT_CODES, *_CLIENT_ERROR_STATUSES)
 
 
 def get_error_status(error: GenerationError) -> int:
@@ -54,11 +75,18 @@ class ResponseFormatter:
     def format_event(self, batch: TokenBatch) -> JsonObject:
         choice = self._format_choice(batch)
         if self._request.is_chat:
-            choice["delta"] = {"content": batch.text}
+            choice["delta"] = {"content": batch.text, "token_ids": batch.token_ids}
             if self._is_first_event:
                 choice["delta"]["role"] = "assistant"
         self._is_first_event = False
         return self._format_envelope(batch, [choice], "chat.completion.chunk")
+
+    def format_role_event(self, first_token_index: int) -> JsonObject:
+        """Return the first event of a chat stream, which has no tokens.
+
+        OpenAI's streaming helper joins each `delta`, but keeps the first event's `token_ids`.
+        """
+        return self.format_event(TokenBatch(first_token_index, [], "", None, None))
 
     def format_usage_event(self, finish_reason: str) -> JsonObject:
         batch = TokenBatch(len(self._trajectory.token_ids), [], "", None, finish_reason)
@@ -76,6 +104,7 @@ class ResponseFormatter:
             "created": self._created_unix_seconds,
             "model": self._request.model,
             "choices": choices,
+            "seed": self._request.seed,
             "weight_version": pin.version,
             "weight_digest": pin.digest,
             "engine_parameters": self._trajectory.engine_parameters,
@@ -119,7 +148,7 @@ def assemble_stream(events: Iterable[JsonObject]) -> JsonObject:
     """Join the events of one output, across resumptions too, into a response body for the audit.
 
     If the last event is an error, it is the result. Raises InvalidRequestError if the events mix
-    versions, or repeat or omit a token.
+    versions or seeds, or repeat or omit a token.
     """
     response: JsonObject = {}
     token_ids: list[int] = []
@@ -163,6 +192,8 @@ def _check_continuation(first_event: JsonObject, token_count: int, event: JsonOb
         "weight_digest": first_event["weight_digest"],
         "first_token_index": first_event["first_token_index"] + token_count,
     }
+    if "seed" in first_event and "seed" in event:  # Release 0.1 returned none.
+        expected_fields["seed"] = first_event["seed"]
     for name, expected in expected_fields.items():
         if event[name] != expected:
             raise InvalidRequestError(

@@ -1,10 +1,9 @@
 """Signed tokens that bind a request's inputs, version, engine and output so far.
 
-A token is a fixed header, the version's digest and a keyed hash. The hash covers the inputs and
-every token ID, and is extended as the output grows, so signing costs the same at any length.
+A token is a fixed payload and a keyed hash. The hash covers the inputs and every token ID, and is
+extended as the output grows, so signing costs the same at any length.
 """
 
-import base64
 import hashlib
 import hmac
 import struct
@@ -12,22 +11,17 @@ from collections.abc import Sequence
 from functools import cache
 
 from weightcast.api.requests import CompletionRequest
-from weightcast.api.trajectory import (
-    ENGINE_FINGERPRINT_BYTES,
-    TokenBatch,
-    Trajectory,
-    TrajectoryPin,
+from weightcast.api.token_format import (
+    SIGNATURE_BYTES,
+    TokenFields,
+    create_token_error,
+    decode_token,
+    encode_payload,
+    encode_token,
 )
+from weightcast.api.trajectory import TokenBatch, Trajectory, TrajectoryPin
 from weightcast.config import ClusterConfig
-from weightcast.errors import InvalidRequestError
 from weightcast.runtime import get_boot_seconds, read_boot_id
-
-FORMAT_VERSION = 1
-# Format version, is_stopped, version, token count, engine fingerprint, pin age in seconds, and the
-# signer's boot ID and boot clock.
-_HEADER = struct.Struct(f"<B?QI{ENGINE_FINGERPRINT_BYTES}sf8sd")
-_DIGEST_BYTES = 32
-_SIGNATURE_BYTES = 16
 
 
 def derive_signing_key(config: ClusterConfig) -> bytes:
@@ -43,7 +37,7 @@ def _hash_boot_id() -> bytes:
 
 class _OutputHash:
     def __init__(self, key: bytes, request: CompletionRequest) -> None:
-        self._hash = hashlib.blake2b(request.encode_inputs(), key=key, digest_size=_SIGNATURE_BYTES)
+        self._hash = hashlib.blake2b(request.encode_inputs(), key=key, digest_size=SIGNATURE_BYTES)
         if request.resume is not None:
             self.add_tokens(request.resume.token_ids)
 
@@ -66,8 +60,7 @@ class ResumeTokenSigner:
     def sign_batch(self, batch: TokenBatch) -> str:
         pin = self._trajectory.get_pin()
         self._output_hash.add_tokens(batch.token_ids)
-        payload = _HEADER.pack(
-            FORMAT_VERSION,
+        fields = TokenFields(
             batch.finish_reason not in (None, "length"),
             pin.version,
             batch.first_token_index + len(batch.token_ids),
@@ -75,42 +68,34 @@ class ResumeTokenSigner:
             pin.age_seconds,
             _hash_boot_id(),
             get_boot_seconds(),
-        ) + bytes.fromhex(pin.digest)
-        signature = self._output_hash.compute_signature(payload)
-        return base64.urlsafe_b64encode(payload + signature).decode()
+            bytes.fromhex(pin.digest),
+            self._trajectory.request.seed,
+        )
+        payload = encode_payload(fields)
+        return encode_token(payload, self._output_hash.compute_signature(payload))
 
 
 def verify_resume_token(key: bytes, request: CompletionRequest) -> TrajectoryPin | None:
     """Return the pin that `request.resume` continues, or None if the request is new."""
     if request.resume is None:
         return None
-    try:
-        data = base64.urlsafe_b64decode(request.resume.resume_token)
-    except ValueError:
-        data = b""
-    if len(data) != _HEADER.size + _DIGEST_BYTES + _SIGNATURE_BYTES or data[0] != FORMAT_VERSION:
-        raise _create_error("is malformed; copy it unchanged from the last streamed event")
-    payload, signature = data[:-_SIGNATURE_BYTES], data[-_SIGNATURE_BYTES:]
-    _, is_stopped, version, token_count, fingerprint, age_seconds, boot_id, signed_seconds = (
-        _HEADER.unpack_from(payload)
-    )
-    if token_count != len(request.resume.token_ids):
-        raise _create_error(
-            f"follows {token_count} tokens, "
+    fields, payload, signature = decode_token(request.resume.resume_token)
+    if fields.token_count != len(request.resume.token_ids):
+        raise create_token_error(
+            f"follows {fields.token_count} tokens, "
             f"but resume.token_ids has {len(request.resume.token_ids)}"
         )
     if not hmac.compare_digest(signature, _OutputHash(key, request).compute_signature(payload)):
-        raise _create_error(
+        raise create_token_error(
             "was issued for another prompt, seed, sampling parameters, token_ids or cluster"
         )
-    if is_stopped:
-        raise _create_error("belongs to an output that has already stopped")
-    digest = payload[_HEADER.size :].hex()
+    if fields.is_stopped:
+        raise create_token_error("belongs to an output that has already stopped")
     # Machines share no trusted clock, so the time since signing counts only on the same machine.
-    now = get_boot_seconds()
-    signed_seconds = min(signed_seconds, now) if boot_id == _hash_boot_id() else now
-    return TrajectoryPin(version, digest, signed_seconds - age_seconds, fingerprint)
-
-
-def _create_error(reason: str) -> InvalidRequestError:
-    return InvalidRequestError(f"resume.resume_token {reason}", code="invalid_resume_token")
+    signed_seconds = get_boot_seconds()
+    if fields.boot_id == _hash_boot_id():
+        signed_seconds = min(fields.signed_boot_seconds, signed_seconds)
+    created_seconds = signed_seconds - fields.pin_age_seconds
+    return TrajectoryPin(
+        fields.version, fields.digest.hex(), created_seconds, fields.engine_fingerprint
+    )

@@ -6,36 +6,46 @@ import logging
 import socket
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from contextlib import asynccontextmanager, suppress
 from functools import partial
+from typing import Any
 
 import msgspec
 from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
 
+from weightcast.api.connections import StallMonitor, send_interim_responses
 from weightcast.api.requests import (
     DEFAULT_MODEL_NAME,
     MAX_BODY_BYTES,
+    check_nested_fields,
     decode_request_body,
     parse_completion_request,
 )
-from weightcast.api.responses import ResponseFormatter, format_error, get_error_status
+from weightcast.api.responses import (
+    ERROR_CODES,
+    RETRY_AFTER_SECONDS,
+    ResponseFormatter,
+    format_error,
+    get_error_status,
+)
 from weightcast.api.resume_token import derive_signing_key, verify_resume_token
 from weightcast.api.trajectory import Trajectory
 from weightcast.config import ClusterConfig
+from weightcast.engines.fields import refuse_fields
 from weightcast.errors import (
     GenerationError,
     InvalidRequestError,
     RequestAbortedError,
 )
+from weightcast.tasks import cancel_tasks
 from weightcast.transport.listener import accept_connections
 from weightcast.transport.metrics import METRICS_CONTENT_TYPE, Metric, format_metrics
 
 SESSION_HEADER = "X-Weightcast-Session"
 MIN_VERSION_HEADER = "X-Weightcast-Min-Version"
 BODY_TIMEOUT_SECONDS = 60.0
-SLOW_READER_TIMEOUT_SECONDS = 60.0
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
 TARGET_EVENT_TOKEN_COUNT = 512
 
@@ -62,6 +72,13 @@ def create_json_response(body: object, status: int = 200) -> web.Response:
     return web.Response(body=_encode_json(body), status=status, content_type="application/json")
 
 
+def _create_error_response(error: GenerationError) -> web.Response:
+    response = create_json_response(format_error(error), get_error_status(error))
+    if response.status == 503:
+        response.headers["Retry-After"] = str(RETRY_AFTER_SECONDS.get(error.code, 1))
+    return response
+
+
 def create_health_response(refusal: GenerationError | None, **fields: object) -> web.Response:
     """Return status 200 if new requests are admitted, and otherwise 503 with the reason."""
     if refusal is None:
@@ -78,7 +95,9 @@ class ApiServer:
     """Serves the completion routes through `start_generation`; its owner adds the others."""
 
     def __init__(self, config: ClusterConfig, start_generation: StartGeneration) -> None:
-        self.outcome_counts: Counter[str] = Counter()  # By "finished", "cancelled" or error code.
+        # Every outcome starts at zero, because a rate needs a sample before the first increase.
+        self.outcome_counts = Counter(dict.fromkeys(("finished", "cancelled", *ERROR_CODES), 0))
+        self._stall_monitor = StallMonitor()
         self._config = config
         self._api_key = config.require_secret("api_key").encode(errors="surrogateescape")
         self._signing_key = derive_signing_key(config)
@@ -99,13 +118,16 @@ class ApiServer:
         self, method: str, path: str, handler: Handler, *, is_public: bool = False
     ) -> None:
         async def handle_request(request: web.Request) -> web.StreamResponse:
+            self._stall_monitor.begin_request(request)
             try:
                 if not is_public:
                     self._check_api_key(request)
                 return await handler(request)
             except GenerationError as error:
                 self.outcome_counts[error.code] += 1
-                return create_json_response(format_error(error), get_error_status(error))
+                return _create_error_response(error)
+            finally:
+                self._stall_monitor.end_request(request)
 
         self._application.router.add_route(method, path, handle_request)
 
@@ -130,10 +152,12 @@ class ApiServer:
                     create_protocol, accepted_socket, ssl=tls_context
                 )
 
+        monitor_task = asyncio.create_task(self._stall_monitor.run(create_protocol))
         try:
             async with accept_connections(address, attach_protocol):
                 yield
         finally:
+            await cancel_tasks([monitor_task])
             await runner.cleanup()
 
     async def drain(self, timeout_seconds: float, abort_code: str) -> None:
@@ -168,8 +192,10 @@ class ApiServer:
         return create_json_response(model if name else {"object": "list", "data": [model]})
 
     async def _complete(self, http_request: web.Request, is_chat: bool) -> web.StreamResponse:
+        check_query_and_headers(http_request, (SESSION_HEADER, MIN_VERSION_HEADER))
         body = decode_request_body(await _read_body(http_request))
         request = parse_completion_request(body, is_chat=is_chat)
+        check_nested_fields(body)
         trajectory = Trajectory(request, verify_resume_token(self._signing_key, request))
         cancel_generation = await self._start_generation(trajectory, http_request.headers)
         self._active_trajectories.add(trajectory)
@@ -177,7 +203,9 @@ class ApiServer:
             formatter = ResponseFormatter(trajectory, self._signing_key)
             if request.is_streamed:
                 return await self._stream(http_request, trajectory, formatter)
-            response = create_json_response(formatter.format_response(await trajectory.read_all()))
+            with send_interim_responses(http_request):
+                batch = await trajectory.read_all()
+            response = create_json_response(formatter.format_response(batch))
             self.outcome_counts["finished"] += 1
             return response
         except asyncio.CancelledError:
@@ -191,16 +219,19 @@ class ApiServer:
         self, http_request: web.Request, trajectory: Trajectory, formatter: ResponseFormatter
     ) -> web.StreamResponse:
         # The headers wait for the first token, so that an earlier error gets its own status.
-        batch = await trajectory.read_batch(TARGET_EVENT_TOKEN_COUNT)
+        with send_interim_responses(http_request):
+            batch = await trajectory.read_batch(TARGET_EVENT_TOKEN_COUNT)
         response = web.StreamResponse(
             headers={"Content-Type": "text/event-stream", "Cache-Control": "no-cache"}
         )
         try:
             await response.prepare(http_request)
+            if trajectory.request.is_chat:
+                role_event = formatter.format_role_event(batch.first_token_index)
+                await response.write(_encode_event(role_event))
             try:
                 while batch.finish_reason is None:
-                    event = _encode_event(formatter.format_event(batch))
-                    await _write_with_timeout(http_request, response.write, event)
+                    await response.write(_encode_event(formatter.format_event(batch)))
                     batch = await trajectory.read_batch(TARGET_EVENT_TOKEN_COUNT)
             except GenerationError as error:
                 outcome, ending = error.code, _encode_event(format_error(error))
@@ -209,8 +240,8 @@ class ApiServer:
                 if trajectory.request.includes_usage_event:
                     ending += _encode_event(formatter.format_usage_event(batch.finish_reason))
                 ending += b"data: [DONE]\n\n"
-            await _write_with_timeout(http_request, response.write_eof, ending)
-        except (ConnectionError, TimeoutError):
+            await response.write_eof(ending)
+        except ConnectionError:
             outcome = "cancelled"
             if http_request.transport is not None:
                 http_request.transport.abort()  # A truncated stream must not look complete.
@@ -222,15 +253,25 @@ def _encode_event(event: object) -> bytes:
     return b"data: %b\n\n" % _encode_json(event)
 
 
-async def _write_with_timeout(
-    http_request: web.Request, write: Callable[[bytes], Awaitable[None]], data: bytes
-) -> None:
-    transport = http_request.transport
-    if transport is not None and transport.get_write_buffer_size() + len(data) < 8192:
-        await write(data)  # Below every flow control limit, so it cannot block; saves a timer.
-        return
-    async with asyncio.timeout(SLOW_READER_TIMEOUT_SECONDS):
-        await write(data)
+def check_query_and_headers(request: web.Request, applied_headers: Collection[str]) -> None:
+    """Refuse every query parameter, and each of our own headers that the route does not apply."""
+    known_names = {name.lower() for name in applied_headers}
+    names = [f"?{name}" for name in request.query]
+    names += [
+        name
+        for name in map(str.lower, request.headers)
+        if name.startswith("x-weightcast-") and name not in known_names
+    ]
+    names += [
+        f"a repeated {name}"
+        for name in applied_headers
+        if len(set(request.headers.getall(name, ()))) > 1
+    ]
+    refuse_fields(names, f"{request.method} {request.path}")
+
+
+async def read_optional_body(request: web.Request) -> dict[str, Any]:
+    return decode_request_body((await _read_body(request)).strip() or b"{}")
 
 
 async def _read_body(request: web.Request) -> bytes:

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from weightcast.api.requests import CompletionRequest
+from weightcast.api.token_format import ENGINE_FINGERPRINT_BYTES
 from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import (
     GenerationError,
@@ -18,8 +19,6 @@ from weightcast.errors import (
     RequestRefusedError,
 )
 from weightcast.runtime import get_boot_seconds
-
-ENGINE_FINGERPRINT_BYTES = 8
 
 
 def compute_engine_fingerprint(engine_parameters: dict[str, Any]) -> bytes:

@@ -98,7 +98,10 @@ def parse_record(line: str, line_number: int) -> Claim | None:
         if body.get("error") is not None and not body.get("choices"):
             return None
         response = msgspec.convert(body, _Response)
-        request = parse_completion_request(_decode_object(record.request))
+        request_body = _decode_object(record.request)
+        if request_body.get("seed") is None:  # Release 0.1 returned no seed, and used 0.
+            request_body = request_body | {"seed": body.get("seed") or 0}
+        request = parse_completion_request(request_body)
         msgspec.json.encode(response)  # Raises for a string that is not valid Unicode.
     except (ValueError, InvalidRequestError, RecursionError) as error:
         raise InvalidRecordError(
@@ -147,7 +150,7 @@ def find_difference(claim: Claim, output: Output, logprob_tolerance: float) -> s
         return f"{token_count=}, expected {len(output.token_ids)}"
     if claim.finish_reason not in (None, output.finish_reason):
         return f"finish_reason={claim.finish_reason!r}, expected {output.finish_reason!r}"
-    if claim.text not in (None, output.text):
+    if claim.text not in (None, "".join(output.token_texts)):
         return "the text does not match the token IDs"
     if not claim.logprobs:
         return None

@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from weightcast.engines.fields import MESSAGE_FIELDS
 from weightcast.errors import InvalidRequestError
 
 Message = dict[str, Any]
@@ -16,7 +17,7 @@ def normalize_messages(messages: Iterable[Mapping[str, Any]]) -> list[Message]:
     The result is still valid in the OpenAI protocol, so a server can take it.
     """
     return [
-        {name: value for name, value in message.items() if value not in (None, [])}
+        {name: message[name] for name in message if name in MESSAGE_FIELDS and message[name]}
         | {
             "role": "system" if message["role"] == "developer" else message["role"],
             "content": join_content(message),

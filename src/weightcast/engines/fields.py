@@ -116,11 +116,11 @@ def check_fields(
 def _find_unapplied_message_fields(
     message: Mapping[str, Any], message_fields: Collection[str], path: str
 ) -> list[str]:
-    # A client that repeats a reply includes its empty fields, such as `annotations`.
+    # A client that repeats a reply includes its `token_ids` and empty fields such as `annotations`.
     names = [
         f"{path}.{name}"
         for name, value in message.items()
-        if name not in message_fields and value not in (None, [])
+        if name not in message_fields and name != "token_ids" and value not in (None, [])
     ]
     content = message.get("content")
     for index, part in enumerate(content if isinstance(content, list) else ()):

@@ -46,7 +46,7 @@ class GenerationSink(Protocol):
 
 class Output(NamedTuple):
     token_ids: list[int]
-    text: str
+    token_texts: list[str]  # For each token, the text that a stream emits with it; may be empty.
     logprobs: list[float] | None
     finish_reason: str
 

@@ -10,9 +10,12 @@ from collections.abc import Callable, Mapping, Sequence
 from hashlib import sha256
 from itertools import accumulate
 from pathlib import Path
-from typing import Any, Self
+from typing import Annotated, Any, Self
+
+import msgspec
 
 from weightcast.config import GIB, KIB
+from weightcast.engines.fields import check_fields, parse_options
 from weightcast.engines.interface import (
     Engine,
     GenerationRequest,
@@ -33,6 +36,28 @@ _TIME_SLICE_SECONDS = 0.002  # Of stepping, between two iterations of the event 
 _UNPACED_BATCH_BYTES = 512 * KIB  # Read by one unpaced request before the next takes its turn.
 _MAX_BATCH_STEP_COUNT = 64
 _TIMER_RESOLUTION_SECONDS = 0.001
+
+
+class _SamplingOptions(msgspec.Struct, frozen=True):
+    """Each step gives one token a probability of 1, and no token ends the output.
+
+    These fields reshape the distribution or delay the end, so applying them changes nothing.
+    """
+
+    temperature: Annotated[float, msgspec.Meta(ge=0)] = 1.0
+    top_p: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
+    top_k: Annotated[int, msgspec.Meta(ge=0)] = 0
+    min_p: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    frequency_penalty: float = 0.0
+    presence_penalty: float = 0.0
+    repetition_penalty: Annotated[float, msgspec.Meta(gt=0)] = 1.0
+    min_tokens: Annotated[int, msgspec.Meta(ge=0)] = 0
+    ignore_eos: bool = False
+    logprobs: bool | int = False
+
+
+def _compute_logprobs(request: GenerationRequest, token_count: int) -> list[float] | None:
+    return None if request.parameters.get("logprobs", False) is False else [0.0] * token_count
 
 
 @functools.lru_cache(maxsize=1)  # Successive versions have equal headers, and parsing blocks.
@@ -134,7 +159,9 @@ def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
         token_ids = compute_tokens(
             weights, request.prompt, request.seed, request.max_tokens, step_read_bytes
         )
-        return Output(token_ids, format_tokens(token_ids), None, "length")
+        logprobs = _compute_logprobs(request, len(token_ids))
+        token_texts = [format_tokens([token_id]) for token_id in token_ids]
+        return Output(token_ids, token_texts, logprobs, "length")
 
     return recompute_output
 
@@ -145,6 +172,7 @@ class _Sequence:
         "due_seconds",
         "prompt_token_count",
         "remaining_count",
+        "request",
         "sink",
         "weights",
     )
@@ -153,6 +181,7 @@ class _Sequence:
         self, weights: StandinWeights, request: GenerationRequest, sink: GenerationSink
     ) -> None:
         self.weights: StandinWeights | None = weights  # None once cancelled.
+        self.request = request
         self.sink = sink
         self.context = compute_context(request.prompt, request.seed, request.token_ids)
         self.remaining_count = request.max_tokens - len(request.token_ids)
@@ -244,7 +273,8 @@ class StandinEngine(Engine):
             token_ids.append(token_id)
         if token_ids:
             sequence.remaining_count -= len(token_ids)
-            sequence.sink.add_tokens(token_ids, format_tokens(token_ids), None)
+            logprobs = _compute_logprobs(sequence.request, len(token_ids))
+            sequence.sink.add_tokens(token_ids, format_tokens(token_ids), logprobs)
         if sequence.remaining_count > 0:
             self._sequences.append(sequence)
         elif sequence.weights is not None:
@@ -258,6 +288,12 @@ class _StandinModel(Model):
         self._weights = [weights]  # Emptied by `close`.
 
     def start(self, request: GenerationRequest, sink: GenerationSink) -> Callable[[], None]:
+        if request.parameters:
+            applied_fields = _SamplingOptions.__struct_fields__
+            check_fields(
+                request.parameters, applied_fields, "the stand-in engine", ("role", "content")
+            )
+            parse_options(request.parameters, _SamplingOptions)
         sequence = _Sequence(self._weights[0], request, sink)
         self._engine.add_sequence(sequence, is_resumed=bool(request.token_ids))
         return sequence.cancel

@@ -189,7 +189,7 @@ def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
         steps = list(generate_steps(model, request, encode_prompt(model, request)))
         return Output(
             token_ids=[step.token_id for step in steps],
-            text="".join(step.text for step in steps),
+            token_texts=[step.text for step in steps],
             logprobs=[step.logprob for step in steps if step.logprob is not None] or None,
             finish_reason=steps[-1].finish_reason or "length",
         )

@@ -29,6 +29,7 @@ class Completion:
     finish_reason: str | None
     weight_version: int
     weight_digest: str
+    seed: int  # Random unless the request has one.
     request: JsonObject = field(repr=False)  # The bodies that the HTTP API would have carried.
     response: JsonObject = field(repr=False)
 
@@ -95,7 +96,7 @@ class Client:
         prompt: Prompt,
         *,
         max_tokens: int = DEFAULT_COMPLETION_MAX_TOKENS,
-        seed: int = 0,
+        seed: int | None = None,
         session: Session | str | None = None,
         **parameters: Any,
     ) -> Completion:
@@ -110,7 +111,7 @@ class Client:
         prompt: Prompt,
         *,
         max_tokens: int = DEFAULT_COMPLETION_MAX_TOKENS,
-        seed: int = 0,
+        seed: int | None = None,
         session: Session | str | None = None,
         **parameters: Any,
     ) -> AsyncIterator[Completion]:
@@ -169,6 +170,7 @@ def _create_completion(batch: TokenBatch, request: JsonObject, response: JsonObj
         batch.finish_reason,
         response["weight_version"],
         response["weight_digest"],
+        response["seed"],
         request,
         response,
     )

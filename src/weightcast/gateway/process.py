@@ -11,12 +11,15 @@ from weightcast.api.server import (
     MIN_VERSION_HEADER,
     SESSION_HEADER,
     ApiServer,
+    check_query_and_headers,
     create_health_response,
     create_json_response,
     create_metrics_response,
+    read_optional_body,
 )
 from weightcast.api.trajectory import Trajectory
 from weightcast.config import ClusterConfig
+from weightcast.engines.fields import refuse_fields
 from weightcast.errors import InvalidRequestError
 from weightcast.fleet.messages import SessionRecord
 from weightcast.gateway.dispatcher import Dispatcher, open_dispatcher
@@ -74,6 +77,11 @@ class _GatewayRoutes:
         return await self._dispatcher.start(trajectory, headers.get(SESSION_HEADER))
 
     async def _create_session(self, request: web.Request) -> web.Response:
+        # A client with a session's header as its default may also create the next session.
+        check_query_and_headers(request, [SESSION_HEADER])
+        body = await read_optional_body(request)
+        names = [name for name, value in body.items() if name != "model" and value is not None]
+        refuse_fields(names, "POST /v1/sessions")
         return self._format_session(await self._dispatcher.create_session())
 
     async def _get_session(self, request: web.Request) -> web.Response:
