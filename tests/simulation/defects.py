@@ -219,8 +219,8 @@ SIMULATED_DEFECTS = {
             log_defects.DEFECTS["host_ignores_head_at_start"],
             Defect(
                 Updater._adopt_versions,
-                "self._host.adopt(entry)",
-                "self._host.adopt(entry); self._host.current_version or self._activate(entry)",
+                "self._node.serve(data)",
+                "self._node.serve(data); self._host.current_version or self._activate(entry)",
             ),
         ],
     ),

@@ -124,6 +124,7 @@ def restart_agent_under_pins(world: World) -> None:
     with world.injector.kill(agent, worker):
         (path,) = agent.data_directory.glob("versions/2/files/*")
         content = path.read_bytes()
+        path.chmod(0o600)
         path.write_bytes(content[:KIB] + bytes(len(content) - KIB))
     kernel.sleep(0.5)
     world.wait_for_outcome([world.start_request(worker, 0.5)])

@@ -184,11 +184,13 @@ class _Token:
 def _import_weightcast() -> None:
     from weightcast import runtime
     from weightcast.format import available_memory
+    from weightcast.versions.write_watcher import WriteWatcher
 
     def get_boot_id() -> str:
         return f"{kernel.process.machine.ip_address} {kernel.process.machine.boot_count}"
 
     runtime.read_boot_id = get_boot_id
+    WriteWatcher.add_files = lambda *arguments: None  # Other programs use up inotify's limits.
     available_memory.read_available_memory_bytes = lambda: DISK_BYTES
     importlib.import_module("tests.simulation.cluster")
     from weightcast.api import resume_token

@@ -4,24 +4,20 @@ import asyncio
 import logging
 import math
 import os
-import uuid
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
-import msgspec
-
+from weightcast.agent.admission_writer import AdmissionWriter
+from weightcast.agent.slot_monitor import SlotMonitor
 from weightcast.directories import lock_directory
 from weightcast.errors import ConfigurationError
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import ClusterSettings, LogEntry
-from weightcast.log.lease_table import exceeds_lag
 from weightcast.runtime import get_boot_seconds, wait_for_event
-from weightcast.tasks import cancel_tasks, start_task
-from weightcast.versions.admission import AdmissionRecord, write_admission_record
+from weightcast.tasks import cancel_tasks, run_all, start_task
 from weightcast.versions.layout import (
     ADMISSION_FILE,
     SLOTS_DIRECTORY,
@@ -41,6 +37,8 @@ MIN_RESIDENT_VERSIONS = 2  # One serves while the next is downloaded.
 REVOCATION_GRACE_SECONDS = 0.25
 _EVICTION_POLL_SECONDS = 0.05
 _EXPIRY_POLL_SECONDS = 0.25
+
+StoredVersions = list[tuple[LogEntry, VersionData]]
 
 
 @dataclass
@@ -72,23 +70,21 @@ class Host:
         self._directory = directory
         self._release_data = release_data
         self._pool = SlotPool(directory, max_resident_versions)
+        self._monitor = SlotMonitor(self.revoke_corrupt_version)
         self._residents: dict[int, _Resident] = {}
         self._filling_slots: dict[VersionData, Slot] = {}
         self._evictions: set[asyncio.Task[None]] = set()
         self._releases: set[asyncio.Task[None]] = set()  # Each frees a slot within milliseconds.
         self._eviction_wakeup = asyncio.Event()
-        self._record = AdmissionRecord(agent_id=uuid.uuid4().hex)
-        self._refusal_code = "not_ready"  # As last announced to the callbacks.
-        self._highest_activated_version = 0
-        self._newest_known_version = 0
-        self._has_admitted = False
+        self._admission = AdmissionWriter(
+            self._get_reports, self._notify_workers, self._announce_change
+        )
         self._update_error = ""
-        self._lock_descriptor = self._admission_descriptor = -1
+        self._lock_descriptor = -1
         self._link: LinkServer | None = None
         self._change_callbacks: list[Callable[[], object]] = []
-        self._lease_callbacks: list[Callable[[int], None]] = []
 
-    async def open(self) -> list[tuple[LogEntry, VersionData]]:
+    async def open(self) -> StoredVersions:
         """Close admission and return the stored versions whose content matches their entry.
 
         The caller checks each entry against the log, then calls `adopt` or `drop`.
@@ -101,39 +97,60 @@ class Host:
                     f"{path} was not created by an agent, which would delete its content"
                 )
         try:
-            self._admission_descriptor = os.open(admission_path, os.O_RDWR | os.O_CREAT, 0o644)
-            write_admission_record(self._admission_descriptor, self._record)
+            self._admission.descriptor = os.open(admission_path, os.O_RDWR | os.O_CREAT, 0o644)
+            self._admission.reset()
             versions = await asyncio.to_thread(self._pool.recover_versions)
-            self._link = LinkServer(self._directory, self._record.agent_id, self._handle_report)
+            self._open_link()
         except OSError as error:
             raise ConfigurationError(
                 f"cannot use data directory {self._directory}: {error.strerror}"
             ) from error
         for slot, entry, data in versions:
-            self._residents[entry.version] = _Resident(slot, entry, data, is_adopted=False)
+            self._add_resident(_Resident(slot, entry, data, is_adopted=False))
         return [(entry, data) for _, entry, data in reversed(versions)]
 
+    async def reopen(self, cause: str) -> StoredVersions:
+        """Return to the state after `open`, without callbacks, for a log that has lost versions.
+
+        Workers see a restart of the agent, so the current version may then decrease.
+        """
+        self._change_callbacks.clear()
+        self._update_error = ""
+        self._admission.reset(truncate_cause(cause))
+        self._open_link()
+        for version, resident in list(self._residents.items()):
+            resident.is_adopted = False
+            if resident.eviction:  # It could be the new head, which must not be evicting.
+                await self.drop(version)
+            else:
+                await self._release_data(resident.data)
+        return [(item.entry, item.data) for _, item in sorted(self._residents.items())]
+
     async def run(self) -> None:
-        """Announce the expiry of the admission deadline, until cancelled or the data is deleted."""
+        """Monitor the slots and the admission deadline, until cancelled or the data is deleted."""
+        await run_all([self._monitor.run(), self._announce_expiry()])
+
+    async def _announce_expiry(self) -> None:
         while True:
             await asyncio.sleep(_EXPIRY_POLL_SECONDS)
-            if not os.fstat(self._admission_descriptor).st_nlink:
+            if not os.fstat(self._admission.descriptor).st_nlink:
                 raise ConfigurationError(
                     f"data directory {self._directory} was deleted; restart the agent to refill it"
                 )
-            self._update_record()
+            self._admission.update()
 
     async def close(self) -> None:
         """Leave the committed versions and the admission deadline in place for the workers."""
         await cancel_tasks(self._evictions | self._releases)
+        self._monitor.close()
         if self._link is not None:
             self._link.close()
             self._link = None
             await asyncio.to_thread(self._pool.close)
-        for descriptor in (self._admission_descriptor, self._lock_descriptor):
+        for descriptor in (self._admission.descriptor, self._lock_descriptor):
             if descriptor >= 0:
                 os.close(descriptor)
-        self._lock_descriptor = self._admission_descriptor = -1
+        self._lock_descriptor = self._admission.descriptor = -1
 
     def add_change_callback(self, callback: Callable[[], object]) -> None:
         """Call `callback` whenever `get_state()` may have changed, worker load included."""
@@ -141,12 +158,12 @@ class Host:
 
     def add_lease_callback(self, callback: Callable[[int], None]) -> None:
         """Call `callback(version)` once no worker can admit a request below `version`."""
-        self._lease_callbacks.append(callback)
+        self._admission.lease_callbacks.append(callback)
 
     @property
     def current_version(self) -> int:
         """0 if there is none."""
-        return self._record.current_version
+        return self._admission.record.current_version
 
     @property
     def has_free_slot(self) -> bool:
@@ -170,7 +187,7 @@ class Host:
         pin_counts: Counter[int] = Counter()
         for report in reports:
             pin_counts.update(report.pin_counts)
-        refusal_code = self._record.get_refusal_code(get_boot_seconds())
+        refusal_code = self._admission.record.get_refusal_code(get_boot_seconds())
         served_versions = {report.lease_version for report in reports}
         return HostState(
             current_version=self.current_version,
@@ -183,12 +200,12 @@ class Host:
                     version,
                     pin_counts[version],
                     bool(self._residents[version].eviction),
-                    version in served_versions and version >= self._record.lease_version,
+                    version in served_versions and version >= self._admission.record.lease_version,
                 )
                 for version in self.get_versions()
             ),
             workers=tuple(report.state for report in reports if report.state is not None),
-            update_error=self._update_error,
+            update_error=self._update_error or self._admission.record.refusal_cause,
         )
 
     def set_update_error(self, cause: str) -> None:
@@ -199,12 +216,15 @@ class Host:
 
     def observe_version(self, version: int) -> None:
         """Move the lease so that `version`, chosen or requested, waits for no slow engine."""
-        self._newest_known_version = max(self._newest_known_version, version)
-        self._update_record()
+        self._admission.observe_version(version)
 
-    def adopt(self, entry: LogEntry) -> None:
-        self._residents[entry.version].is_adopted = True
+    def adopt(self, entry: LogEntry) -> bool:
+        """Return False if the version has been revoked since `open`."""
+        if (resident := self._residents.get(entry.version)) is None:
+            return False
+        resident.is_adopted = True
         self._announce_change()
+        return True
 
     async def acquire_slot(self, manifest: Manifest) -> VersionData | None:
         """Return files for `manifest`, with arbitrary content, or None if no slot is free."""
@@ -221,7 +241,10 @@ class Host:
 
     async def prepare_free_slot(self, manifest: Manifest) -> None:
         """Map and prefault a free slot for a version like `manifest`. `acquire_slot` ends this."""
-        await self._pool.prepare_spare_slot(manifest)
+        try:
+            await self._pool.prepare_spare_slot(manifest)
+        except (OSError, RuntimeError, MemoryError) as error:  # `acquire_slot` allocates instead.
+            logger.warning("cannot prepare a spare slot: error=%r", error)
 
     async def discard(self, data: VersionData) -> None:
         """Free the slot of `data`, unless it has been committed or discarded."""
@@ -234,24 +257,22 @@ class Host:
         slot = self._filling_slots[data]
         slot.commit(entry)
         del self._filling_slots[data]
-        self._residents[entry.version] = _Resident(slot, entry, data, is_adopted=True)
+        self._add_resident(_Resident(slot, entry, data, is_adopted=True))
         self._announce_change()
 
     def activate(self, version: int) -> None:
         """Direct new requests to `version`. In-flight requests keep their pins."""
-        assert version >= self._highest_activated_version, (
-            f"{version=} is below {self._highest_activated_version=}"
-        )
         assert self.get_data(version) is not None, f"{version=} is not resident"
-        self._highest_activated_version = version
-        self._update_record(current_version=version)
+        self._admission.activate(self._residents[version].entry)
 
     def set_admission(self, deadline_boot_seconds: float, refusal_code: str) -> None:
         """Once this returns, no worker admits a request after the deadline."""
-        self._update_record(deadline_boot_seconds=deadline_boot_seconds, refusal_code=refusal_code)
+        self._admission.update(
+            deadline_boot_seconds=deadline_boot_seconds, refusal_code=refusal_code
+        )
 
     def set_settings(self, settings: ClusterSettings) -> None:
-        self._update_record(
+        self._admission.update(
             cluster_id=settings.cluster_id, max_pin_seconds=settings.max_pin_seconds
         )
 
@@ -268,11 +289,33 @@ class Host:
         """Remove a version that must not be served, revoking its pins at once."""
         await self._remove_version(version, window_seconds=0.0, grace_seconds=0.0)
 
+    def revoke_corrupt_version(self, data: VersionData, cause: str) -> bool:
+        """If `data` is committed, revoke its pins, start to remove it, and return True.
+
+        Its files are not reused: the process that changed them may still have them open.
+        """
+        resident = next((item for item in self._residents.values() if item.data is data), None)
+        if resident is None:
+            return False
+        version = resident.entry.version
+        logger.error("revoking a corrupt version: version=%d cause=%r", version, cause)
+        resident.slot.is_corrupt = True
+        resident.slot.set_header(RecordHeader(SlotState.REMOVED))
+        if version == self.current_version:
+            cause = truncate_cause(f"{version=} was revoked and is downloaded again: {cause}")
+            self._admission.update(refusal_cause=cause)
+        self._start_eviction(resident, window_seconds=0.0, grace_seconds=0.0)
+        return True
+
     async def _remove_version(
         self, version: int, window_seconds: float, grace_seconds: float
     ) -> None:
-        if (resident := self._residents.get(version)) is None:
-            return
+        if (resident := self._residents.get(version)) is not None:
+            await asyncio.shield(self._start_eviction(resident, window_seconds, grace_seconds))
+
+    def _start_eviction(
+        self, resident: _Resident, window_seconds: float, grace_seconds: float
+    ) -> asyncio.Task[None]:
         deadline = get_boot_seconds() + window_seconds
         resident.eviction_boot_seconds = min(resident.eviction_boot_seconds, deadline)
         resident.revocation_boot_seconds = min(
@@ -282,13 +325,13 @@ class Host:
         if resident.eviction is None:
             resident.eviction = start_task(self._evictions, self._run_eviction(resident))
             self._announce_change()
-        await asyncio.shield(resident.eviction)
+        return resident.eviction
 
     async def _run_eviction(self, resident: _Resident) -> None:
         version, slot = resident.entry.version, resident.slot
         # A slow engine keeps admitting on this version while it loads the current one.
         while (
-            self._record.lease_version <= version < self.current_version
+            self._admission.record.lease_version <= version < self.current_version
             and any(report.lease_version == version for report in self._get_reports())
             and get_boot_seconds() < resident.eviction_boot_seconds
         ):
@@ -296,7 +339,7 @@ class Host:
         announced_header = None
         while True:
             if version == self.current_version:
-                self._update_record(current_version=0)
+                self._admission.update(current_version=0)
             if slot.try_lock_exclusively():
                 break
             if get_boot_seconds() >= resident.revocation_boot_seconds:
@@ -312,6 +355,7 @@ class Host:
             await self._wait_for_eviction_progress()
         slot.remove_version()
         del self._residents[version]
+        self._monitor.remove_version(resident.data)
         self._notify_workers()
         logger.info("evicted version=%d", version)
         await self._release_slot(slot, resident.data)
@@ -328,48 +372,24 @@ class Host:
 
         await asyncio.shield(start_task(self._releases, release()))
 
+    def _add_resident(self, resident: _Resident) -> None:
+        self._residents[resident.entry.version] = resident
+        self._monitor.add_version(resident.data, resident.slot.get_committed_files())
+
+    def _open_link(self) -> None:
+        if self._link is not None:
+            self._link.close()
+        agent_id = self._admission.record.agent_id
+        self._link = LinkServer(self._directory, agent_id, self._handle_report)
+
     def _get_reports(self) -> list[WorkerReport]:
         return list(self._link.reports.values()) if self._link else []
 
     def _handle_report(self) -> None:
+        self._monitor.add_processes(self.get_worker_process_ids())
         self._eviction_wakeup.set()
-        self._update_record()
+        self._admission.update()
         self._announce_change()
-
-    def _select_lease_version(self, record: AdmissionRecord) -> int:
-        """Trail the current version for slow engines, as far as P5 allows."""
-        if not self._has_admitted:  # The first lease must cover the head that was read at start.
-            return self._highest_activated_version
-        head_version = max(self._newest_known_version, self._highest_activated_version)
-        versions = [
-            version
-            for report in self._get_reports()
-            for version in report.get_needed_versions()
-            if not exceeds_lag(version, head_version)
-        ]
-        return max(min([self._highest_activated_version, *versions]), record.lease_version)
-
-    def _update_record(self, **changes: Any) -> None:
-        if self._admission_descriptor < 0:
-            return  # Closed: another agent may own the directory.
-        previous = self._record
-        record = msgspec.structs.replace(previous, **changes)
-        record = msgspec.structs.replace(record, lease_version=self._select_lease_version(record))
-        if record != previous:
-            record = msgspec.structs.replace(record, sequence_number=previous.sequence_number + 1)
-            write_admission_record(self._admission_descriptor, record)
-            self._record = record
-            self._notify_workers()
-        refusal_code = record.get_refusal_code(get_boot_seconds())
-        has_changed = refusal_code != self._refusal_code
-        self._refusal_code = refusal_code
-        self._has_admitted |= not refusal_code
-        if record.lease_version != previous.lease_version:
-            # After the write: the lease on the previous version may now be given up.
-            for callback in self._lease_callbacks:
-                callback(record.lease_version)
-        if has_changed or record.current_version != previous.current_version:
-            self._announce_change()
 
     def _notify_workers(self) -> None:
         if self._link is not None:

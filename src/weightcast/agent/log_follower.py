@@ -9,20 +9,25 @@ from collections.abc import Callable
 from weightcast.errors import AuthenticationError, ConfigurationError, WeightcastError
 from weightcast.log.client import LogClient
 from weightcast.log.driver import run_operation
-from weightcast.log.entry import ClusterSettings, LogEntry, get_version
+from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest, get_version
 from weightcast.log.lease_holder import NOT_READY, LeaseHolder
 from weightcast.log.lease_table import MAX_HOLDER_ID_LENGTH, exceeds_lag
 from weightcast.log.messages import LogNotice, ReleaseLease, WatchLog
 from weightcast.log.rounds import Quorum
 from weightcast.runtime import get_boot_seconds, wait_for_event
+from weightcast.tasks import run_all
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
 
 logger = logging.getLogger(__name__)
 
-FIRST_READ_ATTEMPT_SECONDS = 10.0
+READ_ATTEMPT_SECONDS = 10.0
 RENEWALS_PER_LEASE = 4
 MAX_RETRY_SECONDS = 1.0
+
+
+class LogDivergedError(WeightcastError):
+    """The log has lost an entry that this host saw: the origins were restored or recreated."""
 
 
 class LogFollower:
@@ -31,6 +36,10 @@ class LogFollower:
     `on_admission(deadline_boot_seconds, refusal_code)` must take effect before it returns.
     `settings` is set before either is first called. `on_version` receives each chosen or requested
     version before the lease is checked against it. `address` names the host in its lease.
+
+    Entries form a hash chain, so a log that has `head` has every earlier entry too. An origin's log
+    can lose entries only while it is stopped, and its notice precedes its votes on each connection.
+    So each connection is confirmed once, by its notice or else by a read from a majority.
     """
 
     def __init__(
@@ -43,6 +52,7 @@ class LogFollower:
     ) -> None:
         self.settings: ClusterSettings | None = None
         self.head: LogEntry | None = None
+        self.has_started = asyncio.Event()  # Set after the first read.
         self._origins = origins
         self._on_head = on_head
         self._on_admission = on_admission
@@ -51,6 +61,8 @@ class LogFollower:
         self._serving_version = 0
         self._holder: LeaseHolder | None = None
         self._renewal_requested = asyncio.Event()
+        self._confirmations: dict[Connection, bool] = {}  # The open ones that have sent a notice.
+        self._confirmation_requested = asyncio.Event()
         origins.router.add(LogNotice, self._handle_notice)
 
     def set_serving_version(self, version: int) -> None:
@@ -62,6 +74,7 @@ class LogFollower:
                 self._renewal_requested.set()
 
     async def run(self) -> None:
+        """Follow the log until cancelled, or stop admission and raise LogDivergedError."""
         settings, head = await self._read_first_head()
         self.settings = settings
         self._holder = holder = LeaseHolder(
@@ -69,14 +82,20 @@ class LogFollower:
             f"{secrets.token_hex(8)}@{self._address}"[:MAX_HOLDER_ID_LENGTH],
             get_version(head),
             get_boot_seconds,
-            self._on_admission,
+            self._set_admission,
         )
         holder.set_serving_version(self._serving_version)
         self._advance_head(head)
+        self.has_started.set()
         for origin in self._origins:
             origin.add_connect_callback(lambda connection: connection.send(WatchLog()))
         try:
-            await self._renew_forever(holder, settings.lease_seconds)
+            await run_all(
+                [
+                    self._renew_forever(holder, settings.lease_seconds),
+                    self._confirm_forever(settings),
+                ]
+            )
         finally:
             self._holder = None
             self._send_release(holder.release_lease(NOT_READY))
@@ -85,7 +104,7 @@ class LogFollower:
         while True:
             client = LogClient(self._origins)
             try:
-                head = await client.read_head(timeout_seconds=FIRST_READ_ATTEMPT_SECONDS)
+                head = await client.read_head(timeout_seconds=READ_ATTEMPT_SECONDS)
                 return await client.read_settings(), head
             except (AuthenticationError, ConfigurationError):
                 raise
@@ -109,6 +128,58 @@ class LogFollower:
                     delay_seconds = min(MAX_RETRY_SECONDS, interval_seconds / 4)
             await wait_for_event(self._renewal_requested, delay_seconds * random.uniform(0.5, 1))
 
+    def _set_admission(self, deadline_boot_seconds: float, refusal_code: str) -> None:
+        """Origins grant a lease on a number, so one of the voters must have this host's entries."""
+        states = self._confirmations.values()
+        is_confirmed = all(states) or sum(states) >= self._origins.config.majority_count
+        if is_confirmed or not deadline_boot_seconds:
+            self._on_admission(deadline_boot_seconds, refusal_code)
+
+    async def _confirm_forever(self, settings: ClusterSettings) -> None:
+        while await self._confirmation_requested.wait():
+            self._confirmation_requested.clear()
+            connections = list(self._confirmations)
+            try:
+                head = await self._read_confirming_head(settings, self.head)
+            except LogDivergedError:
+                raise
+            except WeightcastError as error:
+                logger.warning("cannot confirm the head, retrying: error=%r", str(error))
+                self._confirmation_requested.set()
+                await asyncio.sleep(MAX_RETRY_SECONDS * random.uniform(0.5, 1))
+                continue
+            self._confirmations |= {c: True for c in connections if c in self._confirmations}
+            self._advance_head(head)
+            self._renewal_requested.set()
+
+    async def _read_confirming_head(
+        self, settings: ClusterSettings, known: LogEntry | None
+    ) -> LogEntry | None:
+        """Return the head if the log has `known`. One stale origin cannot decide these reads."""
+        client = LogClient(self._origins)
+        cluster_id = (await client.read_settings(timeout_seconds=READ_ATTEMPT_SECONDS)).cluster_id
+        if cluster_id != settings.cluster_id:
+            raise LogDivergedError(
+                f"the cluster was recreated: {cluster_id=}, expected {settings.cluster_id}"
+            )
+        logged = head = await client.read_head(timeout_seconds=READ_ATTEMPT_SECONDS)
+        if known is not None and get_version(head) > known.version:
+            logged = await client.read_entry(known.version, timeout_seconds=READ_ATTEMPT_SECONDS)
+        if known is not None and logged != known:
+            raise LogDivergedError(
+                f"the log has lost version={known.version} with digest={known.digest}, as after a "
+                f"restore of the origins: head_version={get_version(head)}"
+            )
+        return head
+
+    def _is_consistent(self, head: LogEntry | None, is_confirmed: bool) -> bool:
+        """Return whether an origin with `head` is known to follow the same log as this host."""
+        if self.head is None:
+            return True
+        if head is not None and head.version == self.head.version + 1:
+            return head.parent_entry_digest == compute_entry_digest(self.head)
+        return head == self.head if get_version(head) == self.head.version else is_confirmed
+
     def _handle_notice(self, connection: Connection, notice: LogNotice) -> None:
         # Any rollout host can connect to this agent, so only connections that it opened count.
         if not any(origin.connection is connection for origin in self._origins):
@@ -116,10 +187,14 @@ class LogFollower:
         if self._holder is None or self.settings is None:
             return
         if notice.cluster_id != self.settings.cluster_id:
-            raise ConfigurationError(
-                f"the origin belongs to cluster_id={notice.cluster_id}, not "
-                f"{self.settings.cluster_id}; restart this agent if the cluster was recreated"
-            )
+            logger.warning("notice from another cluster: origin=%s", connection.peer)
+            self._confirmation_requested.set()
+            return
+        if connection not in self._confirmations:
+            self._confirmations[connection] = False
+            connection.add_close_callback(lambda: self._confirmations.pop(connection))
+        is_confirmed = self._is_consistent(notice.head, self._confirmations[connection])
+        self._confirmations[connection] = is_confirmed
         head_version = get_version(notice.head)
         newest_version = max(head_version, notice.requested_version)
         self._on_version(newest_version)  # It may raise the serving version, which keeps the lease.
@@ -127,7 +202,10 @@ class LogFollower:
         self._send_release(release)
         if release is None and notice.requested_version > head_version:
             self._renewal_requested.set()  # That origin may have missed the last renewal.
-        self._advance_head(notice.head)
+        if is_confirmed:
+            self._advance_head(notice.head)
+        else:
+            self._confirmation_requested.set()
 
     def _advance_head(self, head: LogEntry | None) -> None:
         if head is not None and head.version > get_version(self.head):

@@ -6,8 +6,8 @@ from pathlib import Path
 
 from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.health import report_health
-from weightcast.agent.host import Host
-from weightcast.agent.log_follower import LogFollower
+from weightcast.agent.host import Host, StoredVersions
+from weightcast.agent.log_follower import LogDivergedError, LogFollower
 from weightcast.agent.metrics import report_metrics
 from weightcast.agent.updater import Updater
 from weightcast.agent.worker_delay import WorkerDelayMonitor
@@ -15,7 +15,7 @@ from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.log.entry import LogEntry
 from weightcast.runtime import run_until_stopped
-from weightcast.tasks import lower_thread_priority
+from weightcast.tasks import lower_thread_priority, run_all
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
 from weightcast.transport.server import Server
@@ -38,48 +38,60 @@ async def serve_agent(
     server = Server(config, listen_address, Router())
     node.attach(server)
     server.http_routes["/health"] = lambda: report_health(host)
+    node.on_corruption = host.revoke_corrupt_version
     config.require_origins()
+
+    async def follow_log(origins: OriginConnections, stored_versions: StoredVersions) -> None:
+        updater = Updater(origins, node, host)
+
+        def handle_head(entry: LogEntry) -> None:
+            assert follower.settings is not None
+            host.set_settings(follower.settings)
+            updater.set_head(entry)
+
+        async def run_updater() -> None:
+            # The follower notices the loss of an adopted version only after its first read.
+            await follower.has_started.wait()
+            await updater.run(stored_versions)
+
+        follower = LogFollower(
+            origins, handle_head, host.set_admission, host.observe_version, advertised_address
+        )
+        host.add_lease_callback(follower.set_serving_version)
+        reporter = FleetReporter(
+            origins,
+            advertised_address,
+            zone,
+            host,
+            updater.set_sources,
+            updater.retention.set_plan,
+            updater.retention.get_failed_reload_versions,
+        )
+        server.http_routes["/metrics"] = lambda: report_metrics(
+            origins, node, host, follower, updater.retention
+        )
+        await run_all([follower.run(), reporter.run(), run_updater(), updater.retention.run()])
+
+    async def follow_each_log(stored_versions: StoredVersions) -> None:
+        """After a divergence, only the slots remain, and each is checked against the log again."""
+        while True:
+            try:
+                async with OriginConnections(config, Role.FLEET) as origins:
+                    await follow_log(origins, stored_versions)
+            except LogDivergedError as error:
+                logger.error("the log has diverged: error=%r", str(error))
+                stored_versions = await host.reopen(str(error))
+
     try:
         async with server:
             stored_versions = await host.open()
-            async with OriginConnections(config, Role.FLEET) as origins:
-                updater = Updater(origins, node, host)
-
-                def handle_head(entry: LogEntry) -> None:
-                    assert follower.settings is not None
-                    host.set_settings(follower.settings)
-                    updater.set_head(entry)
-
-                follower = LogFollower(
-                    origins,
-                    handle_head,
-                    host.set_admission,
-                    host.observe_version,
-                    advertised_address,
-                )
-                host.add_lease_callback(follower.set_serving_version)
-                reporter = FleetReporter(
-                    origins,
-                    advertised_address,
-                    zone,
-                    host,
-                    updater.set_sources,
-                    updater.retention.set_plan,
-                    updater.retention.get_failed_reload_versions,
-                )
-                server.http_routes["/metrics"] = lambda: report_metrics(
-                    origins, node, host, follower, updater.retention
-                )
-                logger.info("agent started: address=%s zone=%r", advertised_address, zone)
-                await run_until_stopped(
-                    stop,
-                    node.run(),
-                    WorkerDelayMonitor(node, host.get_worker_process_ids).run(),
-                    host.run(),
-                    follower.run(),
-                    reporter.run(),
-                    updater.run(stored_versions),
-                    updater.retention.run(),
-                )
+            logger.info("agent started: address=%s zone=%r", advertised_address, zone)
+            await run_until_stopped(
+                stop,
+                node.run(),
+                WorkerDelayMonitor(node, host.get_worker_process_ids).run(),
+                host.run(),
+                follow_each_log(stored_versions),
+            )
     finally:
         await host.close()

@@ -16,7 +16,8 @@ class StagedUploads:
 
     def __init__(self, origins: OriginConnections, on_change: Callable[[], object]) -> None:
         self.expected: Manifest | None = None
-        self.head_version = 0  # The owner's newest committed version.
+        self._head_version = 0  # The owner's newest committed version.
+        self._announced_head_version = 0  # The highest in the notices of `expected`.
         self._on_change = on_change
         self._manifests: OrderedDict[str, Manifest] = OrderedDict()
         self._announcing_origins: set[str] = set()
@@ -24,6 +25,12 @@ class StagedUploads:
         origins.router.add(UploadAbandoned, self._handle_abandoned)
         for origin in origins:
             origin.add_connect_callback(lambda connection: connection.send(WatchUploads()))
+
+    def set_head_version(self, version: int) -> None:
+        """The owner may skip the head that committed `expected`, and must not download it later."""
+        self._head_version = version
+        if self.expected is not None and self._is_stale(self._announced_head_version):
+            self.dismiss(self.expected.update_id)
 
     def get_manifest(self, update_id: str) -> Manifest | None:
         return self._manifests.get(update_id)
@@ -36,18 +43,23 @@ class StagedUploads:
             self.expected = None
             self._on_change()
 
+    def _is_stale(self, announced_head_version: int) -> bool:
+        return announced_head_version < self._head_version - 1  # Its origin may lag by one commit.
+
     def _handle_staged(self, connection: Connection, notice: UploadStaged) -> None:
         manifest = notice.manifest
-        is_stale = notice.head_version < self.head_version - 1
+        is_stale = self._is_stale(notice.head_version)
         if manifest.update_id not in self._manifests and not is_stale:
             validate_manifest(manifest)
             self._manifests[manifest.update_id] = self.expected = manifest
             if len(self._manifests) > REMEMBERED_MANIFEST_COUNT:
                 self._manifests.popitem(last=False)
             self._announcing_origins.clear()
+            self._announced_head_version = 0
             self._on_change()
         if self.is_expected(manifest.update_id):
             self._announcing_origins.add(connection.peer)
+            self._announced_head_version = max(self._announced_head_version, notice.head_version)
 
     def _handle_abandoned(self, connection: Connection, notice: UploadAbandoned) -> None:
         if self.is_expected(notice.update_id):

@@ -68,7 +68,7 @@ class Updater:
             self._commit_times.setdefault(entry.version, time.monotonic())
         if len(self._recent_entries) > REMEMBERED_ENTRY_COUNT:
             del self._recent_entries[next(iter(self._recent_entries))]
-        self._staged.head_version = entry.version
+        self._staged.set_head_version(entry.version)
         self._changed.set()
 
     def set_sources(self, addresses: tuple[str, ...]) -> None:
@@ -101,10 +101,10 @@ class Updater:
                 )
             except VersionUnavailableError:
                 logged = None
-            if logged == entry:
-                self._host.adopt(entry)
+            if logged == entry and self._host.adopt(entry):
                 self._node.serve(data)
             else:
+                logger.warning("dropping a stored version: version=%d", entry.version)
                 await self._host.drop(entry.version)
             del stored_versions[0]
 
@@ -235,6 +235,8 @@ class Updater:
     async def _read_from_archive(self, entry: LogEntry, data: VersionData) -> None:
         try:
             await self._archive.read_version(entry, data)
+            if self._node.find_store(entry.update_id) is not None:
+                raise VersionUnavailableError(f"version={entry.version} is still being staged")
             self._host.commit(data, entry)
             self._node.serve(data)
         finally:

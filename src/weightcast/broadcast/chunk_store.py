@@ -135,18 +135,18 @@ class ChunkStore:
         return indexes
 
     def recheck_chunk(self, index: int) -> bool:
-        """Hash a verified chunk again. If it has changed, unverify it and return False."""
+        """Hash a verified chunk again, and return False if it has changed."""
         with self.use_files(None) as is_open:
             if not is_open or not self._is_verified[index]:
                 return True
-            if hash_chunk(self.data.get_chunk(index)) == self.data.get_chunk_digest(index):
-                return True
-            with self._condition:
-                # Workers may be reading these files, so the repair accepts only the same content.
-                if all(self._is_verified):
-                    self.trusted_digests = self.trusted_digests or bytes(self.data.chunk_digests)
-                self._is_verified[index] = False
-            return False
+            return hash_chunk(self.data.get_chunk(index)) == self.data.get_chunk_digest(index)
+
+    def unverify_chunk(self, index: int) -> None:
+        """Permit writes to a chunk. A complete version then accepts only the same content."""
+        with self._condition:
+            if all(self._is_verified):
+                self.trusted_digests = self.trusted_digests or bytes(self.data.chunk_digests)
+            self._is_verified[index] = False
 
     def has_users(self) -> bool:
         with self._condition:

@@ -45,6 +45,8 @@ class BroadcastNode:
         self.rejected_chunk_count = 0
         self.pacer = Pacer()
         self.download_started = asyncio.Event()  # For whoever feeds the pacer, who clears it.
+        # Returns whether the owner withdraws the corrupt copy, which is then not repaired in place.
+        self.on_corruption: Callable[[VersionData, str], bool] = lambda data, cause: False
         self._kind = kind
         self._address = address
         self._closed_link_bytes = 0
@@ -256,7 +258,7 @@ class BroadcastNode:
     async def _handle_bad_chunk(
         self, connection: Connection, message: messages.ReportBadChunk
     ) -> None:
-        """Find out whether the wire or this node's copy is at fault, and repair the copy."""
+        """Find out whether the wire or this node's copy is at fault, and replace the copy."""
         link, supply = self._get_receiver(connection, message)
         update_id, index = message.update_id, message.index
         if supply is None or index < 0 or not supply.available >> index & 1:
@@ -265,10 +267,11 @@ class BroadcastNode:
         if await asyncio.to_thread(supply.store.recheck_chunk, index):
             await asyncio.sleep(REOFFER_DELAY_SECONDS)
             supply.reoffer_chunk(link, index)
-        else:
+        elif not self.on_corruption(supply.store.data, f"chunk {index=} differs from its digest"):
             logger.error(
                 "repairing a corrupt stored chunk: update_id=%s index=%d", update_id, index
             )
+            supply.store.unverify_chunk(index)
             download.fetch_chunks(1 << index)
 
     def _handle_offer(self, connection: Connection, message: messages.OfferChunks) -> None:

@@ -35,6 +35,8 @@ class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
     lease_version: int = 0  # The oldest version that the lease covers.
     deadline_boot_seconds: float = 0.0
     refusal_code: str = "not_ready"  # Applies after the deadline.
+    current_digest: str = ""
+    refusal_cause: str = ""  # Why the last current version was revoked, until the next activation.
 
     def get_refusal_code(self, now_boot_seconds: float) -> str:
         """Return why the host refuses new requests, or an empty string if it admits them."""
@@ -45,6 +47,7 @@ class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
     def check_admitting(self, now_boot_seconds: float) -> None:
         if code := self.get_refusal_code(now_boot_seconds):
             message = _REFUSAL_MESSAGES.get(code, "the host refuses new requests")
+            message = self.refusal_cause or message
             raise RequestRefusedError(f"{message} (current_version={self.current_version})", code)
 
 

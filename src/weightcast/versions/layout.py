@@ -20,6 +20,7 @@ from typing import NamedTuple
 import msgspec
 
 from weightcast.errors import ConfigurationError
+from weightcast.format.manifest import Manifest
 from weightcast.log.entry import LogEntry
 
 LAYOUT_FORMAT_VERSION = 1  # Also the protocol version of the messages on SOCKET_FILE.
@@ -49,6 +50,10 @@ class RecordHeader(NamedTuple):
 
 def get_version_directory(directory: Path, version: int) -> Path:
     return directory / VERSIONS_DIRECTORY / str(version)
+
+
+def read_manifest(slot_directory: Path) -> Manifest:
+    return msgspec.json.decode((slot_directory / MANIFEST_FILE).read_bytes(), type=Manifest)
 
 
 def write_header(descriptor: int, header: RecordHeader) -> None:

@@ -40,10 +40,9 @@ class LocalVersions:
         # already read. That rejects a directory left from before a reboot or restored from a copy.
         self._agent_id = ""
         self._sequence_number = 0
-        self._cluster_id = ""
         self._format_error = ""  # Set while the directory belongs to an incompatible release.
         self._highest_admitted_version = 0
-        self._announced_version = 0
+        self._announced_label = (0, "")  # The version and its digest.
         self._worker_report = WorkerReport()
         self._change_callbacks: list[Callable[[], object]] = []
         self._activation_callbacks: list[Callable[[int], object]] = []
@@ -67,7 +66,10 @@ class LocalVersions:
             pin.release()
 
     def add_activation_callback(self, callback: Callable[[int], object]) -> None:
-        """Call `callback(version)` when the host's current version changes; some may be skipped."""
+        """Call `callback(version)` when the host's current version changes; some may be skipped.
+
+        A number repeats if its pins were revoked, and can decrease after a restore of the origins.
+        """
         self._activation_callbacks.append(callback)
 
     def add_eviction_callback(self, callback: Callable[[Eviction], object]) -> None:
@@ -160,8 +162,6 @@ class LocalVersions:
             if record.agent_id != self._agent_id or record.sequence_number < self._sequence_number:
                 return AdmissionRecord()
             self._sequence_number = record.sequence_number
-            if record.cluster_id and record.cluster_id != self._cluster_id:
-                self._cluster_id, self._highest_admitted_version = record.cluster_id, 0
             return record
 
     def report_state(self, state: WorkerState | None = None, lease_version: int = 0) -> None:
@@ -198,18 +198,25 @@ class LocalVersions:
 
     def _handle_notice(self, agent_id: str) -> None:
         evictions = {}
+        if agent_id != self._agent_id:
+            self._link.send_report()  # The agent learns of this process before its first pin.
         with self._condition:
             if agent_id != self._agent_id:
                 self._agent_id, self._sequence_number = agent_id, 0
-            version = self.read_admission_record().current_version
+                # An agent's first lease covers only the log's head, which a restore can lower.
+                self._highest_admitted_version = 0
+            record = self.read_admission_record()
             for pin, announced_eviction in self._pins.items():
                 if (eviction := pin.get_eviction()) and eviction != announced_eviction:
                     self._pins[pin] = evictions[pin.version] = eviction
+                    if (pin.version, pin.digest) == self._announced_label:
+                        self._announced_label = (0, "")
             self._condition.notify_all()
         for change_callback in self._change_callbacks:
             change_callback()
-        if version and version != self._announced_version:
-            self._announced_version = version
+        version = record.current_version
+        if version and (label := (version, record.current_digest)) != self._announced_label:
+            self._announced_label = label
             for activation_callback in self._activation_callbacks:
                 activation_callback(version)
         for eviction in evictions.values():

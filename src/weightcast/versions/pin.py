@@ -13,6 +13,7 @@ import msgspec
 from weightcast.errors import PinRevokedError, RequestRefusedError
 from weightcast.runtime import get_boot_seconds
 from weightcast.versions import layout
+from weightcast.versions.integrity import compare_with_manifest
 from weightcast.versions.layout import SlotState
 from weightcast.versions.tensors import TensorView, map_tensors
 
@@ -35,8 +36,9 @@ class Eviction(NamedTuple):
 class VersionPin:
     """One complete, verified version. Its files and tensors are valid only while the pin is.
 
-    The host revokes a pin whose slot it urgently needs, so call `check()` after computing a result
-    and before using it. Leaving a `with` block does that, then releases the pin.
+    The host revokes a pin whose slot it urgently needs, whose files have changed, or whose version
+    the log has lost. So call `check()` after computing a result and before using it. Leaving a
+    `with` block does that, then releases the pin.
     """
 
     def __init__(
@@ -77,8 +79,18 @@ class VersionPin:
 
     def check(self) -> None:
         if not self.is_valid():
-            cause = "released" if self._descriptor < 0 else "revoked because its slot was needed"
+            cause = "released" if self._descriptor < 0 else "revoked by the host"
             raise PinRevokedError(f"the pin on version={self.version} was {cause}")
+
+    def check_files(self) -> None:
+        """Like `check`, and require exactly the published names and sizes in `directory`."""
+        try:
+            manifest = layout.read_manifest(self.directory.parent)
+            difference = compare_with_manifest(self.directory, manifest)
+        finally:
+            self.check()  # A revocation explains any failure, and invalidates any result.
+        if difference:
+            raise PinRevokedError(f"version={self.version} has changed on this host: {difference}")
 
     def check_digest(self, digest: str | None) -> None:
         if digest and digest != self.digest:
@@ -103,7 +115,7 @@ class VersionPin:
         try:
             return map_tensors(self.directory)
         finally:
-            self.check()  # A revocation explains any failure, and invalidates any result.
+            self.check_files()
 
     def duplicate(self) -> "VersionPin":
         """Return a pin on the same version that is released separately and is not reported."""

@@ -11,6 +11,7 @@ import threading
 import time
 import uuid
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -21,12 +22,15 @@ from weightcast.format.mapped_file import MappedFile
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
 from weightcast.versions import layout
+from weightcast.versions.integrity import FileStatus, compare_with_manifest, scan_files
 from weightcast.versions.layout import RecordHeader, SlotState
 
 _RESERVED_RECORD_BYTES = 128 * KIB  # So that a commit succeeds on a full file system.
 _PREFAULT_CPU_SHARE = 0.1  # Of the host, whose workers are generating meanwhile.
 _PREFAULT_RANGE_BYTES = 4 * MIB
 _MADV_POPULATE_WRITE = 23
+_READ_ONLY_MODE = 0o440  # The agent writes through the mapping that it made before.
+_TIMESTAMP_RESOLUTION_SECONDS = 1.0  # The coarsest of Linux's own file systems.
 
 # Unlike mmap.madvise, a ctypes call releases the GIL.
 _madvise = ctypes.CDLL(None).madvise
@@ -37,6 +41,11 @@ def _advise_range(view: memoryview, advice: int) -> None:
     """Errors are ignored: each use only saves time or memory."""
     if view:
         _madvise(ctypes.addressof(ctypes.c_char.from_buffer(view)), len(view), advice)
+
+
+class CommittedFiles(NamedTuple):
+    directory: Path
+    statuses: dict[str, FileStatus]  # By name, at the commit.
 
 
 class Slot:
@@ -50,10 +59,19 @@ class Slot:
         self._spare_path = data_directory / layout.SLOTS_DIRECTORY / uuid.uuid4().hex
         self._path = self._spare_path
         self._files: dict[FileSpec, MappedFile] = {}
+        self._statuses: dict[str, FileStatus] = {}  # Of `_files`, by name.
         self._record_descriptor = -1
         self._lock = threading.Lock()
         self._may_have_readers = False
         self.size = 0
+        self.is_corrupt = False  # Then `allocate` replaces the files.
+
+    @property
+    def _files_path(self) -> Path:
+        return self._path / layout.FILES_DIRECTORY
+
+    def get_committed_files(self) -> CommittedFiles:
+        return CommittedFiles(self._files_path, self._statuses.copy())
 
     def load(self, path: Path) -> tuple[LogEntry, VersionData]:
         """Map the version that an earlier agent left in `path`. The caller verifies its content."""
@@ -63,25 +81,22 @@ class Slot:
         if not layout.is_content_intact(self._record_descriptor):
             raise ChecksumMismatchError("the record is damaged, removed or of another format")
         entry = layout.read_entry(self._record_descriptor)
-        manifest = msgspec.json.decode((path / layout.MANIFEST_FILE).read_bytes(), type=Manifest)
+        manifest = layout.read_manifest(path)
         validate_manifest(manifest)
         if (str(entry.version), entry.update_id) != (path.name, manifest.update_id):
             raise ChecksumMismatchError(f"the record of version {entry.version} does not match")
-        files_path = path / layout.FILES_DIRECTORY
-        found_files = {
-            FileSpec(str(file.relative_to(files_path)), file.stat().st_size)
-            for file in files_path.rglob("*")
-            if not file.is_dir()
-        }
-        if differing_files := found_files ^ set(manifest.files):
-            raise ChecksumMismatchError(f"{differing_files.pop()} differs from the manifest")
+        if difference := compare_with_manifest(self._files_path, manifest):
+            raise ChecksumMismatchError(difference)
         data = self._map_files(manifest)
+        self._record_modification_times()
         self.set_header(RecordHeader(SlotState.RESIDENT))
         return entry, data
 
     def allocate(self, manifest: Manifest) -> VersionData:
         """Reserve all the space for `manifest`, keeping the mappings of files of equal size."""
         with self._lock:
+            if self.is_corrupt or not self._has_only_own_files():
+                self._delete_directory()
             self._delete_files(set(self._files) - set(manifest.files))
             required_bytes = manifest.total_size - self.size + _RESERVED_RECORD_BYTES
             try:
@@ -120,6 +135,7 @@ class Slot:
 
     def commit(self, entry: LogEntry) -> None:
         """Make the content pinnable as `entry.version`."""
+        self._record_modification_times()
         layout.write_entry(self._record_descriptor, entry)
         self.set_header(RecordHeader(SlotState.RESIDENT))
         self._move_to(layout.get_version_directory(self._data_directory, entry.version))
@@ -141,7 +157,11 @@ class Slot:
             self.set_header(RecordHeader(SlotState.REMOVED))
             self._may_have_readers |= not self.try_lock_exclusively()
             self._close_record()
-        self._move_to(self._spare_path)
+        try:
+            self._move_to(self._spare_path)
+        except OSError:  # Another process has deleted a directory, or the file system is full.
+            shutil.rmtree(self._path, ignore_errors=True)
+            self._path = self._spare_path
 
     def delete(self) -> None:
         with self._lock:
@@ -157,10 +177,27 @@ class Slot:
     def _map_files(self, manifest: Manifest) -> VersionData:
         for spec in manifest.files:
             if spec not in self._files:
-                path = self._path / layout.FILES_DIRECTORY / spec.name
+                path = self._files_path / spec.name
+                with contextlib.suppress(FileNotFoundError):
+                    path.chmod(0o600)
                 self._files[spec] = MappedFile.open_path(path, spec.size)
                 self.size += spec.size
+                path.chmod(_READ_ONLY_MODE)
+                self._statuses[spec.name] = FileStatus(spec.size, path.stat().st_ino, 0)
         return VersionData(manifest, [self._files[spec] for spec in manifest.files])
+
+    def _has_only_own_files(self) -> bool:
+        def identify_files(statuses: dict[str, FileStatus]) -> set[tuple[str, int, int]]:
+            return {(name, status.size, status.inode) for name, status in statuses.items()}
+
+        return identify_files(scan_files(self._files_path)) == identify_files(self._statuses)
+
+    def _record_modification_times(self) -> None:
+        """Set a past time, so that even a write in the same clock tick changes it."""
+        nanoseconds = int(time.time() - _TIMESTAMP_RESOLUTION_SECONDS) * 10**9
+        for name, status in self._statuses.items():
+            os.utime(f"{self._files_path}/{name}", ns=(nanoseconds, nanoseconds))
+            self._statuses[name] = status._replace(modification_nanoseconds=nanoseconds)
 
     def _create_record(self) -> None:
         self._close_record()
@@ -186,13 +223,14 @@ class Slot:
                 _advise_range(file.view, mmap.MADV_REMOVE)
             file.close()
             self.size -= spec.size
-            files_path = self._path / layout.FILES_DIRECTORY
-            (files_path / spec.name).unlink(missing_ok=True)
+            self._statuses.pop(spec.name, None)
             with contextlib.suppress(OSError):  # The directory has other files.
+                (self._files_path / spec.name).unlink()
                 for parent in Path(spec.name).parents[:-1]:
-                    (files_path / parent).rmdir()
+                    (self._files_path / parent).rmdir()
 
     def _delete_directory(self) -> None:
         self._close_record()
         self._delete_files(set(self._files))
         shutil.rmtree(self._path, ignore_errors=True)
+        self.is_corrupt = False

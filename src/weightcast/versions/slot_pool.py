@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import shutil
+import stat
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -57,8 +58,11 @@ class SlotPool:
     def recover_versions(self) -> list[tuple[Slot, LogEntry, VersionData]]:
         """Verify what an earlier agent committed, newest first, and delete the rest. Blocks."""
         shutil.rmtree(self._directory / SLOTS_DIRECTORY, ignore_errors=True)
+        # The set-group-ID bit is how an operator, or Kubernetes' fsGroup, shares a directory.
+        is_shared = self._directory.stat().st_mode & stat.S_ISGID
         for name in (SLOTS_DIRECTORY, VERSIONS_DIRECTORY):
             (self._directory / name).mkdir(exist_ok=True)
+            (self._directory / name).chmod(0o2750 if is_shared else 0o700)
         paths = (self._directory / VERSIONS_DIRECTORY).iterdir()
         version_paths = [path for path in paths if path.name.isdecimal() and path.is_dir()]
         versions = []

@@ -1,0 +1,90 @@
+"""The agent's side of the admission record: the current version, and the one that is leased."""
+
+import uuid
+from collections.abc import Callable
+from typing import Any
+
+from msgspec.structs import replace
+
+from weightcast.log.entry import LogEntry
+from weightcast.log.lease_table import exceeds_lag
+from weightcast.runtime import get_boot_seconds
+from weightcast.versions.admission import AdmissionRecord, write_admission_record
+from weightcast.versions.link import WorkerReport
+
+
+class AdmissionWriter:
+    """Versions never decrease under one `agent_id`. Writes nothing while `descriptor` is -1.
+
+    `on_write` follows each write, and `on_change` each new current version or refusal code.
+    """
+
+    def __init__(
+        self,
+        get_reports: Callable[[], list[WorkerReport]],
+        on_write: Callable[[], None],
+        on_change: Callable[[], None],
+    ) -> None:
+        self.descriptor = -1
+        self.record = AdmissionRecord()
+        self._get_reports = get_reports
+        self._on_write = on_write
+        self._on_change = on_change
+        self.reset()
+
+    def reset(self, refusal_cause: str = "") -> None:
+        """Close admission and take a new `agent_id`. Removes the lease callbacks."""
+        self.record = AdmissionRecord(agent_id=uuid.uuid4().hex, refusal_cause=refusal_cause)
+        self.lease_callbacks: list[Callable[[int], None]] = []
+        self._refusal_code = "not_ready"  # As last announced.
+        self._highest_activated_version = 0
+        self._newest_known_version = 0
+        self._has_admitted = False
+        if self.descriptor >= 0:
+            write_admission_record(self.descriptor, self.record)
+
+    def activate(self, entry: LogEntry) -> None:
+        assert entry.version >= self._highest_activated_version, (
+            f"{entry.version=} is below {self._highest_activated_version=}"
+        )
+        self._highest_activated_version = entry.version
+        self.update(current_version=entry.version, current_digest=entry.digest, refusal_cause="")
+
+    def observe_version(self, version: int) -> None:
+        self._newest_known_version = max(self._newest_known_version, version)
+        self.update()
+
+    def update(self, **changes: Any) -> None:
+        """Apply `changes`, the workers' reports and the clock."""
+        if self.descriptor < 0:
+            return  # Closed: another agent may own the directory.
+        previous = self.record
+        record = replace(previous, **changes, lease_version=self._select_lease_version())
+        if record != previous:
+            record = replace(record, sequence_number=previous.sequence_number + 1)
+            write_admission_record(self.descriptor, record)
+            self.record = record
+            self._on_write()
+        refusal_code = record.get_refusal_code(get_boot_seconds())
+        has_changed = refusal_code != self._refusal_code
+        self._refusal_code = refusal_code
+        self._has_admitted |= not refusal_code
+        if record.lease_version != previous.lease_version:
+            # After the write: the lease on the previous version may now be given up.
+            for callback in self.lease_callbacks:
+                callback(record.lease_version)
+        if has_changed or record.current_version != previous.current_version:
+            self._on_change()
+
+    def _select_lease_version(self) -> int:
+        """Trail the current version for slow engines, as far as P5 allows."""
+        if not self._has_admitted:  # The first lease must cover the head that was read at start.
+            return self._highest_activated_version
+        head_version = max(self._newest_known_version, self._highest_activated_version)
+        versions = [
+            version
+            for report in self._get_reports()
+            for version in report.get_needed_versions()
+            if not exceeds_lag(version, head_version)
+        ]
+        return max(min([self._highest_activated_version, *versions]), self.record.lease_version)

@@ -1,0 +1,99 @@
+"""Finds the committed versions whose files another process changes.
+
+File modes stop neither root nor the creation of files. A file lease would report every writable
+open, but the kernel grants none while the agent keeps a writable mapping for the slot's reuse.
+A write through a mapping need not change the modification time, so mappings have their own checks:
+in /proc while they exist, and through inotify when they end.
+"""
+
+import asyncio
+import logging
+import os
+import time
+from collections.abc import Callable, Iterable
+
+from weightcast.format.version_data import VersionData
+from weightcast.tasks import run_all
+from weightcast.versions.integrity import describe_difference, read_writable_mappings, scan_files
+from weightcast.versions.layout import FILES_DIRECTORY
+from weightcast.versions.slot import CommittedFiles
+from weightcast.versions.write_watcher import WriteWatcher
+
+logger = logging.getLogger(__name__)
+
+FILE_CHECK_INTERVAL_SECONDS = 0.25
+MAPPING_CHECK_INTERVAL_SECONDS = 1.0
+MAX_CHECK_CPU_SHARE = 0.01  # Of one core. It lengthens the interval for thousands of files.
+
+_Causes = dict[VersionData, str]
+
+
+class SlotMonitor:
+    """`on_corruption(data, cause)` may also get a version that has just been removed."""
+
+    def __init__(self, on_corruption: Callable[[VersionData, str], object]) -> None:
+        self._on_corruption = on_corruption
+        self._versions: dict[VersionData, CommittedFiles] = {}
+        self._process_ids: set[int] = set()
+        self._watcher = WriteWatcher[VersionData]()
+
+    def add_version(self, data: VersionData, files: CommittedFiles) -> None:
+        self._versions[data] = files
+        self._watcher.add_files(data, files.directory, files.statuses)
+
+    def remove_version(self, data: VersionData) -> None:
+        del self._versions[data]
+        self._watcher.remove_files(data)
+
+    def add_processes(self, process_ids: Iterable[int]) -> None:
+        """Check their mappings until they exit: a mapping can outlive its pin."""
+        self._process_ids |= set(process_ids) - {0, os.getpid()}
+
+    async def run(self) -> None:
+        await run_all(
+            [
+                self._repeat_check(self._find_changed_files, FILE_CHECK_INTERVAL_SECONDS),
+                self._repeat_check(self._find_mapped_files, MAPPING_CHECK_INTERVAL_SECONDS),
+            ]
+        )
+
+    def close(self) -> None:
+        self._watcher.close()
+
+    async def _repeat_check(self, check: Callable[[], _Causes], interval_seconds: float) -> None:
+        def run_check() -> tuple[_Causes, float]:
+            start_seconds = time.thread_time()
+            return check(), time.thread_time() - start_seconds
+
+        cpu_seconds = 0.0
+        while True:
+            await asyncio.sleep(max(interval_seconds, cpu_seconds / MAX_CHECK_CPU_SHARE))
+            try:
+                causes, cpu_seconds = await asyncio.to_thread(run_check)
+            except (OSError, RuntimeError) as error:  # No descriptor, memory or thread is free.
+                logger.warning("cannot check the slots, retrying: error=%r", str(error))
+                causes = {}
+            for data, name in self._watcher.read_written_files().items():
+                causes.setdefault(data, f"file {name!r} was opened for writing")
+            for data, cause in causes.items():
+                self._on_corruption(data, cause)
+
+    def _find_changed_files(self) -> _Causes:
+        return {
+            data: difference
+            for data, files in self._versions.copy().items()
+            if (difference := describe_difference(scan_files(files.directory), files.statuses))
+        }
+
+    def _find_mapped_files(self) -> _Causes:
+        causes = {}
+        for process_id in self._process_ids.copy():
+            if (paths := read_writable_mappings(process_id)) is None:
+                self._process_ids.discard(process_id)
+                continue
+            for data, files in self._versions.copy().items():
+                for name, status in files.statuses.items():
+                    # The process may mount the directory elsewhere, so only the suffix is known.
+                    if paths.get(status.inode, "").endswith(f"/{FILES_DIRECTORY}/{name}"):
+                        causes[data] = f"{process_id=} has a writable mapping of file {name!r}"
+        return causes
