@@ -8,12 +8,13 @@ import sys
 import time
 from contextlib import closing
 from pathlib import Path
+from typing import get_args
 
-from tests.faults.campaign import Campaign
+from tests.faults.campaign import PUBLISH_INTERVAL_SECONDS, Campaign
 from tests.faults.checker import Report, check_history
 from tests.faults.cluster import MISSING_PRIVILEGES, has_privileges
 from tests.faults.harness import MIB, Scenario, start_harness
-from tests.faults.history import Setup, read_fault_schedule, read_history
+from tests.faults.history import EngineName, Setup, read_fault_schedule, read_history
 from tests.faults.recorder import Recorder
 from tests.faults.workload import LoadProfile
 
@@ -29,6 +30,7 @@ def build_profile(options: argparse.Namespace) -> LoadProfile:
         step_interval_seconds=options.step_interval_seconds,
         probe_interval_seconds=options.probe_interval_seconds,
         stream_fraction=options.stream_fraction,
+        omits_seeds=options.omit_seeds,
     )
 
 
@@ -96,6 +98,8 @@ def run_campaign(options: argparse.Namespace) -> int:
         python_client_count=options.python_client_count,
         zone_count=options.zone_count,
         has_tls=options.tls,
+        engine=options.engine,
+        rank_count=options.rank_count,
         uses_publish_async=True,
         model_bytes=int(options.model_mib * MIB),
         max_pin_seconds=options.max_pin_seconds,
@@ -107,7 +111,13 @@ def run_campaign(options: argparse.Namespace) -> int:
         disk_bytes=(16 << 30) if is_privileged else None,
     )
     with start_harness(scenario, options.output_directory) as harness:
-        campaign = Campaign(harness, has_privileges=is_privileged)
+        campaign = Campaign(
+            harness,
+            has_privileges=is_privileged,
+            restores_origins=options.restore_origins,
+            publishes_unloadable_versions=options.unloadable_versions,
+            publish_interval_seconds=options.publish_interval_seconds,
+        )
         defects = []
         try:
             if options.only_host_failures:
@@ -146,6 +156,7 @@ def parse_options() -> argparse.Namespace:
         add_numbers(subparser, seed=1, model_mib=4.0, client_count=48, min_tokens=4, max_tokens=300)
         add_numbers(subparser, step_interval_seconds=0.02, probe_interval_seconds=0.1)
         add_numbers(subparser, step_read_bytes=65536, stream_fraction=0.85, archive_limit_mib=0.0)
+        subparser.add_argument("--omit-seeds", action="store_true", help="in every second request")
     for flag in ("--origins", "--gateways", "--workers"):
         record.add_argument(flag, required=True, metavar="HOST:PORT,...")
     add_numbers(record, duration_seconds=120.0, steady_seconds=10.0, publish_interval_seconds=3.0)
@@ -162,7 +173,23 @@ def parse_options() -> argparse.Namespace:
     add_numbers(campaign, python_client_count=1, zone_count=2, max_pin_seconds=120.0)
     add_numbers(campaign, host_core_count=0)
     add_numbers(campaign, origin_count=3, agent_count=8, workers_per_agent=1)
-    return parser.parse_args()
+    add_numbers(campaign, rank_count=1, publish_interval_seconds=PUBLISH_INTERVAL_SECONDS)
+    campaign.add_argument(
+        "--engine",
+        choices=get_args(EngineName),
+        default="standin",
+        help="process and reload are modes of the external engine, with a mock of vLLM",
+    )
+    campaign.add_argument(
+        "--restore-origins", action="store_true", help="from a backup, after every few faults"
+    )
+    campaign.add_argument(
+        "--unloadable-versions", action="store_true", help="publish some that lack a tensor"
+    )
+    options = parser.parse_args()
+    if getattr(options, "unloadable_versions", False) and options.engine == "standin":
+        parser.error("--unloadable-versions needs another --engine: standin loads any tensors")
+    return options
 
 
 if __name__ == "__main__":

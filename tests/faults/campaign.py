@@ -23,7 +23,18 @@ STEADY_SECONDS = 4.0
 class Campaign:
     """Stays within the fault model: one origin at a time has an old, empty or corrupt disk."""
 
-    def __init__(self, harness: Harness, *, has_privileges: bool) -> None:
+    def __init__(
+        self,
+        harness: Harness,
+        *,
+        has_privileges: bool,
+        restores_origins: bool = False,
+        publishes_unloadable_versions: bool = False,
+        publish_interval_seconds: float = PUBLISH_INTERVAL_SECONDS,
+    ) -> None:
+        self._restores_origins = restores_origins
+        self._publishes_unloadable_versions = publishes_unloadable_versions
+        self._publish_interval_seconds = publish_interval_seconds
         self._harness = harness
         self._cluster = harness.cluster
         self._injector = harness.injector
@@ -37,17 +48,22 @@ class Campaign:
         harness = self._harness
         while not self._has_reached(fault_count, output_count):
             harness.wait_for_archives()
-            for process in [*self._cluster.origins, *self._cluster.agents]:
-                self._injector.save_disk(process)
+            harness.back_up_origins()
+            for agent in self._cluster.agents:
+                self._injector.save_disk(agent)
             self._unreliable_origin = self._generator.choice(self._cluster.origins)
-            harness.recorder.start_publishing(PUBLISH_INTERVAL_SECONDS)
+            harness.recorder.start_publishing(self._publish_interval_seconds)
             for _ in range(ROUNDS_PER_CONVERGENCE):
                 with self._draw_overlay():
                     self._run_round()
             if self._cluster.spec.zone_count > 1:
                 self._run_zone_outage()
+            if self._restores_origins:
+                self._run_restore()
             harness.recorder.stop_publishing()
             harness.advance_fleet()
+            if self._publishes_unloadable_versions:
+                self._run_unloadable_versions()
             print(f"injected {len(harness.history.get_records(Fault))} faults", flush=True)
 
     def run_host_failures(self, fault_count: int) -> None:
@@ -87,6 +103,27 @@ class Campaign:
         processes = [process for agent in agents for process in injector.get_host_processes(agent)]
         with injector.kill(*processes, disk=generator.choice(["intact", "empty", "old"])):
             time.sleep(generator.uniform(0.1, 3.0))
+
+    def _run_restore(self) -> None:
+        """One host is paused, and one is down, until the new log has overtaken their versions."""
+        injector, recorder = self._injector, self._harness.recorder
+        agents = self._overlay_generator.sample(self._cluster.agents, 2)
+        paused, killed = map(injector.get_host_processes, agents)
+        with injector.pause(*paused), injector.kill(*killed):
+            lost_version = recorder.training.head_version + 1  # One may be in progress.
+            self._harness.restore_origins()
+            time.sleep(self._overlay_generator.uniform(0, 10))
+            while recorder.publish_versions() < lost_version:
+                pass
+        time.sleep(self._overlay_generator.uniform(0, 10))
+
+    def _run_unloadable_versions(self) -> None:
+        time.sleep(STEADY_SECONDS)  # Until then, the last faults would explain a refusal.
+        self._harness.advance_fleet()
+        for _ in range(self._overlay_generator.randint(1, 5)):
+            self._harness.publish_unloadable_version()
+            time.sleep(self._overlay_generator.uniform(0, STEADY_SECONDS))
+        self._harness.advance_fleet()
 
     def _has_reached(self, fault_count: int, output_count: int) -> bool:
         history = self._harness.history
@@ -140,7 +177,10 @@ class Campaign:
         injector = self._injector
         processes = injector.get_host_processes(agent)
         worker = self._generator.choice(processes[1:])
+        has_servers = self._harness.history.setup.engine in ("process", "reload")
+        server_faults = [injector.kill_servers] * 6 + [injector.pause_servers] * 2
         return [
+            *(partial(f, worker) for f in server_faults if has_servers),
             *self._list_server_faults(agent),
             *(partial(f, worker) for f in (injector.kill, injector.pause, injector.terminate)),
             partial(injector.pause, *processes),

@@ -1,9 +1,19 @@
-"""With a majority of origins, publishes, log reads and fetches succeed."""
+"""With a majority of origins, publishes, log reads and fetches succeed, and workers admit."""
 
 from collections.abc import Iterator
 
-from tests.faults.check_log import ObservedLog, Violation
-from tests.faults.history import LEARNER_DIED, LEARNER_HUNG, Fault, Fetch, History, LogRead, Publish
+from tests.faults.check_log import MAX_VERSION_LAG, ObservedLog, VersionObservations, Violation
+from tests.faults.check_outputs import REFUSAL_CODES
+from tests.faults.history import (
+    LEARNER_DIED,
+    LEARNER_HUNG,
+    Completion,
+    Fault,
+    Fetch,
+    History,
+    LogRead,
+    Publish,
+)
 from tests.faults.timeline import FaultTimeline, find_longest_gap, overlaps
 
 # A publish may wait for one lease, and then needs this long at most for the harness's models.
@@ -31,6 +41,34 @@ def check_availability(
             yield Violation("availability", message, (publish,))
 
 
+def check_previous_version(
+    history: History,
+    log: ObservedLog,
+    workers: dict[str, VersionObservations],
+    timeline: FaultTimeline,
+) -> Iterator[Violation]:
+    """While newer versions cannot load, a healthy worker serves its own as long as P5 allows."""
+    for refusal in history.get_records(Completion):
+        if refusal.error_code not in REFUSAL_CODES or not refusal.is_new_work:
+            continue
+        head_version = log.begun.find_highest_before(refusal.end)[0]
+        if not log.is_unloadable(head_version):
+            continue
+        version = max(v for v in range(head_version) if not log.is_unloadable(v))
+        for worker in [refusal.address] if refusal.address in workers else workers:
+            served_time = workers[worker].find_first_time(version)
+            impairments = timeline.get_worker_faults(worker) + timeline.quorum_outages
+            impairments += timeline.get_process_faults(refusal.address)
+            if (
+                head_version - version <= MAX_VERSION_LAG
+                and served_time < refusal.start
+                and not overlaps(impairments, served_time, refusal.end)
+            ):
+                message = f"refused although {worker} had {version=}, with {head_version=}"
+                yield Violation("availability", message, (refusal,))
+                break
+
+
 def _is_failure_justified(
     publish: Publish, history: History, log: ObservedLog, timeline: FaultTimeline
 ) -> bool:
@@ -40,6 +78,8 @@ def _is_failure_justified(
         return any(
             p.publisher != publish.publisher and p.start < publish.end for p in log.publishes
         )
+    if publish.error == "RankFailedError":
+        return any(start < publish.end for start, _ in timeline.learner_faults)
     if publish.error == "InsufficientSpaceError":
         return history.setup.archive_limit_bytes is not None or any(
             fault.kind.startswith("full_disk") and fault.start < publish.end

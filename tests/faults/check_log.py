@@ -8,7 +8,6 @@ from itertools import accumulate, groupby
 from typing import NamedTuple
 
 from tests.faults.history import (
-    LEARNER_DIED,
     LEARNER_HUNG,
     Completion,
     Entry,
@@ -22,8 +21,6 @@ from tests.faults.reference import Content
 
 MAX_VERSION_LAG = 3
 MAX_CLOCK_RATE_ERROR = 0.02
-# Any other error of `publish` promises that the attempt published nothing.
-UNKNOWN_OUTCOME_ERRORS = ("PublishOutcomeUnknownError", LEARNER_DIED, LEARNER_HUNG)
 
 
 class Violation(NamedTuple):
@@ -97,12 +94,17 @@ class ObservedLog:
         attempts = self.attempts.get(entry.request_id) if entry else None
         return attempts[0].content if attempts else None
 
+    def is_unloadable(self, version: int) -> bool:
+        content = self.get_content(version)
+        return content is not None and content.is_unloadable
+
 
 def check_log(log: ObservedLog) -> Iterator[Violation]:
     yield from _check_agreement(log)
     yield from _check_real_time_order(log)
     yield from _check_entries(log)
     yield from _check_fencing(log)
+    yield from _check_ranks(log)
     for publish in log.publishes:
         if publish.error == LEARNER_HUNG:
             yield Violation("P2", "publish reported no outcome within its timeout", (publish,))
@@ -141,8 +143,8 @@ def _check_entries(log: ObservedLog) -> Iterator[Violation]:
             continue
         if request_counts[entry.request_id] > 1:
             yield Violation("P2", f"{entry.request_id=} was published twice", attempts)
-        if all(a.error not in (None, *UNKNOWN_OUTCOME_ERRORS) for a in attempts):
-            message = f"{version=} is published, but every attempt reported a definite failure"
+        for rank in {a.rank for a in attempts} - {a.rank for a in attempts if a.may_commit}:
+            message = f"{version=} is published, but {rank=} only reported definite failures"
             yield Violation("P2", message, attempts)
         content = attempts[0].content
         if (
@@ -151,6 +153,15 @@ def _check_entries(log: ObservedLog) -> Iterator[Violation]:
         ):
             message = f"the digest of {version=} does not identify {content}"
             yield Violation("P2", message, attempts)
+
+
+def _check_ranks(log: ObservedLog) -> Iterator[Violation]:
+    """No rank reports a definite failure of a call for which another rank reports a version."""
+    successes = {(p.publisher, p.start): p for p in log.publishes if p.version is not None}
+    for publish in log.publishes:
+        if not publish.may_commit and (other := successes.get((publish.publisher, publish.start))):
+            message = f"rank {publish.rank} got {publish.error} for version {other.version}"
+            yield Violation("P2", message, (publish, other))
 
 
 def _check_fencing(log: ObservedLog) -> Iterator[Violation]:

@@ -1,16 +1,15 @@
 """P1, P3, P5 and P6: checks of each request against the weights, the log and earlier requests."""
 
 import os
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from functools import partial
-from hashlib import sha256
 
 from tests.faults.check_log import MAX_VERSION_LAG, ObservedLog, VersionObservations, Violation
-from tests.faults.history import Completion, Fetch, History, Session, SessionDeletion
-from tests.faults.reference import WeightsBuilder, compute_tokens
+from tests.faults.history import Completion, Fetch, History, Restore, Session, SessionDeletion
+from tests.faults.models import Model, create_model
 from tests.faults.timeline import FaultTimeline, overlaps
 
 REFUSAL_CODES = {"not_ready", "version_lag_exceeded", "lease_expired", "overloaded"}
@@ -26,6 +25,8 @@ ABORT_CODES = {
 EXPIRY_MARGIN_SECONDS = 5.0
 # Hashing releases the GIL, but threads only gain if each step hashes this much per thread.
 STEP_BYTES_PER_THREAD = 65536
+# Random seeds of 31 bits collide in a long run, but three outputs hardly ever share one.
+MAX_OUTPUTS_PER_RANDOM_SEED = 2
 
 
 def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
@@ -34,12 +35,14 @@ def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
     for completion in history.get_records(Completion):
         if len(completion.labels) > 1 or (completion.token_ids and not completion.labels):
             yield Violation("P1", "an output does not carry exactly one version", (completion,))
+        elif completion.labels and (message := _find_seed_defect(completion)):
+            yield Violation("seed", message, (completion,))
         elif completion.labels and not completion.is_resume_altered:
             records_by_version[completion.version].append(completion)
     for fetch in history.get_records(Fetch):
         if fetch.weights_sha256 is not None:
             records_by_version[fetch.version].append(fetch)
-    builder = WeightsBuilder(history.setup.model_bytes)
+    model = create_model(history.setup)
     step_read_bytes = history.setup.step_read_bytes
     thread_count = min(step_read_bytes // STEP_BYTES_PER_THREAD, len(os.sched_getaffinity(0)))
     for version, records in sorted(records_by_version.items()):
@@ -47,36 +50,56 @@ def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
         if content is None:
             yield Violation("P2", f"{version=} was served but is not published", (records[0],))
             continue
-        weights = memoryview(builder.build_elements(content)).cast("B")
+        model.select_content(content)
         outputs = []
         for record in records:
             if isinstance(record, Fetch):
-                if record.weights_sha256 != sha256(weights).hexdigest():
+                if record.weights_sha256 != model.hash_weights():
                     yield Violation("P2", f"fetch of {version=} is not {content}", (record,))
             elif record.labels[0][1] != log.entries[version].digest:
                 yield Violation("P1", f"the digest is not that of {version=}", (record,))
+            elif content.is_unloadable:
+                yield Violation("P1", f"{version=} was served without a tensor", (record,))
             else:
                 outputs.append(record)
-        find_violation = partial(_find_wrong_token, weights, step_read_bytes)
+        find_violation = partial(_find_wrong_token, model)
         with ThreadPoolExecutor(thread_count) if thread_count > 1 else nullcontext() as executor:
             yield from filter(None, (executor.map if executor else map)(find_violation, outputs))
 
 
-def _find_wrong_token(
-    weights: memoryview, step_read_bytes: int, completion: Completion
-) -> Violation | None:
-    actual = completion.resumed_token_ids + completion.token_ids
-    expected = compute_tokens(
-        weights, completion.prompt, completion.seed, len(actual), step_read_bytes
-    )
-    if actual != expected:
-        index = next(i for i in range(len(actual)) if actual[i] != expected[i])
-        message = (
-            f"token {index=} is {actual[index]}, but version {completion.version} "
-            f"gives {expected[index]}"
-        )
-        return Violation("P1", message, (completion,))
+def _find_wrong_token(model: Model, completion: Completion) -> Violation | None:
+    message = model.find_output_defect(completion) if completion.token_ids else None
+    return message and Violation("P1", f"version {completion.version}: {message}", (completion,))
+
+
+def _find_seed_defect(completion: Completion) -> str | None:
+    seeds = completion.reported_seeds
+    if completion.is_seed_omitted and (len(seeds) != 1 or seeds[0] is None):
+        return f"a request without a seed got {seeds=}, expected one"
+    if completion.seed is not None and set(seeds) - {completion.seed, None}:
+        return f"the response has {seeds=}, expected {completion.seed}"
     return None
+
+
+def check_seeds(history: History) -> Iterator[Violation]:
+    """Omitted seeds differ, and a repetition with the reported seed gives the same tokens."""
+    outputs = [
+        c for c in history.get_records(Completion) if c.reported_seeds and not c.is_resume_altered
+    ]
+    seed_counts = Counter(
+        c.reported_seeds[0] for c in outputs if c.is_seed_omitted and c.resumed_version is None
+    )
+    for seed, count in seed_counts.items():
+        if count > MAX_OUTPUTS_PER_RANDOM_SEED:
+            yield Violation("seed", f"{count} requests without a seed got {seed=}")
+    longest_outputs: dict[tuple, Completion] = {}
+    for output in sorted(outputs, key=lambda c: -len(c.output_token_ids)):
+        seed, token_ids = output.reported_seeds[0], output.output_token_ids
+        if (seed := output.seed if seed is None else seed) is not None:
+            key = (output.labels[0], output.prompt, seed, output.max_tokens)
+            longest = longest_outputs.setdefault(key, output)
+            if longest.output_token_ids[: len(token_ids)] != token_ids:
+                yield Violation("seed", f"two outputs differ with {seed=}", (longest, output))
 
 
 def observe_workers(history: History) -> dict[str, VersionObservations]:
@@ -127,6 +150,8 @@ def _find_ending_defect(completion: Completion, timeline: FaultTimeline) -> str 
         return "an altered resumption produced output" if completion.labels else None
     if completion.labels and completion.resumed_version not in (None, completion.version):
         return f"resumption switched from version {completion.resumed_version}"
+    if completion.labels and completion.resumed_digest not in (None, completion.labels[0][1]):
+        return f"resumption switched from digest {completion.resumed_digest}"
     if token_count > completion.max_tokens or (
         completion.outcome == "finished" and token_count != completion.max_tokens
     ):
@@ -149,6 +174,13 @@ def check_sessions(history: History) -> Iterator[Violation]:
         for deletion in reversed(history.get_records(SessionDeletion))
         if deletion.is_acknowledged
     }
+    restores = history.get_records(Restore)
+
+    def is_undone(deletion: SessionDeletion, time: float) -> bool:
+        return any(
+            r.backup_start < deletion.end and deletion.start < r.time < time for r in restores
+        )
+
     for completion in history.get_records(Completion):
         if completion.session_id is None or not completion.labels:
             continue
@@ -161,7 +193,11 @@ def check_sessions(history: History) -> Iterator[Violation]:
             yield Violation("P6", "an unknown session got a pin", (completion,))
         elif completion.version != session.version:
             yield Violation("P6", "a session changed its version", (session, completion))
-        elif deletion and deletion.end < completion.start:
+        elif session.digest not in (None, completion.labels[0][1]):
+            yield Violation("P6", "a session changed its digest", (session, completion))
+        elif (
+            deletion and deletion.end < completion.start and not is_undone(deletion, completion.end)
+        ):
             yield Violation("P6", "a deleted session ran", (session, deletion, completion))
         elif completion.start > session.end + lifetime_seconds:
             yield Violation("P6", "an expired session ran", (session, completion))

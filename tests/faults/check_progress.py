@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left
 from collections.abc import Iterator
-from itertools import accumulate, dropwhile
+from itertools import accumulate, dropwhile, filterfalse
 from statistics import median, quantiles
 from typing import NamedTuple
 
@@ -49,7 +49,7 @@ def check_activation(
     history_end = max((c.start for c in history.get_records(Completion)), default=-math.inf)
     for worker, observations in workers.items():
         impairments = timeline.get_worker_faults(worker) + timeline.quorum_outages
-        for version in sorted(log.entries):
+        for version in sorted(filterfalse(log.is_unloadable, log.entries)):
             published_time = log.published.find_first_time(version)
             served_time = min(observations.find_first_time(version), history_end)
             if served_time - published_time <= ACTIVATION_LIMIT_SECONDS:
@@ -129,7 +129,7 @@ def check_completion(
 ) -> Iterator[Violation]:
     """P8: a gateway aborts only past max_pin_seconds, or when the fleet may have had no slot."""
     setup = history.setup
-    session_ids = {session.session_id for session in history.get_records(Session)}
+    session_versions = {s.session_id: s.version for s in history.get_records(Session)}
     deletions = reversed(history.get_records(SessionDeletion))
     deletion_starts = {deletion.session_id: deletion.start for deletion in deletions}
     pins = _list_pins(history, log)
@@ -138,7 +138,7 @@ def check_completion(
         if completion.address not in setup.gateways or completion.error_code not in ABORT_CODES:
             continue
         if session_id and (
-            session_id not in session_ids or deletion_starts.get(session_id, math.inf) < end
+            session_id not in session_versions or deletion_starts.get(session_id, math.inf) < end
         ):
             continue
         if end - (completion.pin_start or start) > setup.max_pin_seconds - EXPIRY_MARGIN_SECONDS:
@@ -150,11 +150,39 @@ def check_completion(
             yield Violation("P8", "no lack of slots can cause this abort", (completion,))
             continue
         head_version = log.begun.find_highest_before(end)[0]
+        version = (
+            completion.version or completion.resumed_version or session_versions.get(session_id)
+        )
+        if setup.engine == "reload" and (version or 1) < head_version:
+            if evidence := _find_remaining_holder(history, completion, version, timeline):
+                message = f"aborted although {evidence.address} still ran {version=}"
+                yield Violation("P8", message, (completion, evidence))
+            continue
         version_count = _count_peak_versions(pins, end - PLANNING_DELAY_SECONDS, end, head_version)
         slot_count = timeline.count_healthy_hosts(start, end) * (setup.max_resident_versions - 2)
         if max(version_count, 1) <= slot_count:
             message = f"aborted although {version_count} pinned old versions fit {slot_count} slots"
             yield Violation("P8", message, (completion,))
+
+
+def _find_remaining_holder(
+    history: History, abort: Completion, version: int | None, timeline: FaultTimeline
+) -> Completion | None:
+    """A server that reloads in place has no slot for an old version, unless it still runs it."""
+    for completion in history.get_records(Completion):
+        if (
+            completion.start > abort.end + PLANNING_DELAY_SECONDS
+            and completion.labels
+            and completion.version == version
+            and completion.address in history.setup.worker_hosts
+            and not overlaps(
+                timeline.get_worker_faults(completion.address),
+                abort.start - ACTIVATION_LIMIT_SECONDS,  # It may have been loading since a fault.
+                completion.end,
+            )
+        ):
+            return completion
+    return None
 
 
 def _list_pins(history: History, log: ObservedLog) -> list[Pin]:

@@ -8,9 +8,10 @@ from typing import Any
 import msgspec
 
 from tests.faults import check_outputs, check_progress
-from tests.faults.check_availability import check_availability
+from tests.faults.branches import check_lost_versions, split_history
+from tests.faults.check_availability import check_availability, check_previous_version
 from tests.faults.check_log import ObservedLog, Violation, check_log
-from tests.faults.history import Completion, Fault, Fetch, History, LogRead, Session
+from tests.faults.history import Completion, Fault, Fetch, History, LogRead, Publish, Session
 from tests.faults.timeline import FaultTimeline, overlaps
 
 EXAMPLES_PER_PROMISE = 4
@@ -47,24 +48,35 @@ def _format_excerpt(record: object) -> str:
 
 def check_history(history: History, *, is_throughput_checked: bool = False) -> Report:
     """P7 is always measured, but is only meaningful, and checked, on an otherwise idle machine."""
-    log = ObservedLog(history)
-    timeline = FaultTimeline(history)
-    workers = check_outputs.observe_workers(history)
-    update_spans = check_progress.measure_activation_times(log, workers, timeline)
-    throughput = check_progress.measure_throughput(history, update_spans, timeline)
+    timeline, branches = FaultTimeline(history), split_history(history)
     violations = [
-        *check_log(log),
-        *check_availability(history, log, timeline),
-        *check_outputs.check_contents(history, log),
-        *check_outputs.check_admission(history, log, workers),
+        *check_lost_versions(history, branches),
         *check_outputs.check_endings(history, timeline),
         *check_outputs.check_sessions(history),
-        *check_progress.check_activation(history, log, workers, timeline),
-        *check_progress.check_completion(history, log, timeline),
+        *check_outputs.check_seeds(history),
     ]
+    update_spans, request_ids = {}, set()
+    for branch in branches:
+        log, branch_timeline = ObservedLog(branch), FaultTimeline(branch)
+        workers = check_outputs.observe_workers(branch)
+        violations += [
+            *check_log(log),
+            *check_availability(branch, log, branch_timeline),
+            *check_previous_version(branch, log, workers, branch_timeline),
+            *check_outputs.check_contents(branch, log),
+            *check_outputs.check_admission(branch, log, workers),
+            *check_progress.check_activation(branch, log, workers, branch_timeline),
+            *check_progress.check_completion(branch, log, branch_timeline),
+        ]
+        spans = check_progress.measure_activation_times(log, workers, timeline)
+        update_spans |= {
+            v: s for v, s in spans.items() if log.entries[v].request_id not in request_ids
+        }
+        request_ids |= {entry.request_id for entry in log.entries.values()}
+    throughput = check_progress.measure_throughput(history, update_spans, timeline)
     if is_throughput_checked:
         violations += check_progress.check_throughput(throughput)
-    figures = _count_records(history, log) | {
+    figures = _count_records(history, len(request_ids)) | {
         "activation_seconds": summarize_values([b - a for a, b in update_spans.values()]),
         "worst_update_throughput_ratio": throughput and min(throughput.update_ratios.values()),
         "gateway_latency_seconds": _measure_latency(history, timeline),
@@ -85,7 +97,7 @@ def summarize_values(values: list[float]) -> dict[str, float]:
     }
 
 
-def _count_records(history: History, log: ObservedLog) -> dict[str, Any]:
+def _count_records(history: History, version_count: int) -> dict[str, Any]:
     completions = history.get_records(Completion)
     finished = [c for c in completions if c.outcome == "finished"]
     outcomes: dict[str, Counter[str]] = {"gateway": Counter(), "worker": Counter()}
@@ -99,10 +111,13 @@ def _count_records(history: History, log: ObservedLog) -> dict[str, Any]:
         "finished_output_count": len(finished),
         "verified_token_count": sum(len(completion.token_ids) for completion in completions),
         "caller_resumption_count": sum(c.resumed_version is not None for c in finished),
+        "seedless_output_count": sum(c.is_seed_omitted for c in finished),
         "session_count": len(history.get_records(Session)),
         "outcomes": {role: dict(counts) for role, counts in outcomes.items()},
-        "version_count": len(log.entries),
-        "publish_outcomes": dict(Counter(p.error or "published" for p in log.publishes)),
+        "version_count": version_count,
+        "publish_outcomes": dict(
+            Counter(p.error or "published" for p in history.get_records(Publish))
+        ),
         "log_read_count": sum(r.entries is not None for r in history.get_records(LogRead)),
         "fetch_count": sum(f.weights_sha256 is not None for f in history.get_records(Fetch)),
         "failed_fetch_count": sum(f.weights_sha256 is None for f in history.get_records(Fetch)),

@@ -24,7 +24,14 @@ def format_completion(completion: weightcast.Completion) -> dict:
     return {
         "weight_version": completion.weight_version,
         "weight_digest": completion.weight_digest,
-        "choices": [{"token_ids": completion.token_ids, "finish_reason": completion.finish_reason}],
+        "seed": completion.response.get("seed"),
+        "choices": [
+            {
+                "token_ids": completion.token_ids,
+                "logprobs": completion.logprobs and {"token_logprobs": completion.logprobs},
+                "finish_reason": completion.finish_reason,
+            }
+        ],
         "resume_token": completion.response["resume_token"],
     }
 

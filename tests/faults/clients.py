@@ -14,6 +14,7 @@ from tests.faults.history import (
     SessionDeletion,
     get_time,
 )
+from tests.faults.models import create_model
 
 # Longer than a gateway waits for a holder of a version (120 s by default).
 STALL_TIMEOUT_SECONDS = 140.0
@@ -33,6 +34,7 @@ class RecordingClient:
     ) -> None:
         self.streamed_token_count = 0
         self._history = history
+        self._model = create_model(history.setup)
         self._step_interval_seconds = step_interval_seconds
         self._scheme = "https" if ca_file else "http"
         tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else True
@@ -56,9 +58,10 @@ class RecordingClient:
         """Fill in and record `completion`. Return the last resume token."""
         body: dict[str, Any] = {
             "prompt": completion.prompt,
-            "seed": completion.seed,
             "max_tokens": completion.max_tokens,
             "stream": completion.is_stream,
+            **({} if completion.is_seed_omitted else {"seed": completion.seed}),
+            **self._model.get_request_fields(completion),
         }
         if resume_token is not None:
             body["resume"] = {
@@ -127,6 +130,7 @@ class RecordingClient:
         session = Session(
             session_id=body["session_id"],
             version=body["weight_version"],
+            digest=body.get("weight_digest"),
             start=start,
             end=get_time(),
         )
@@ -173,7 +177,10 @@ class _ResponseParser:
         label = (event["weight_version"], event["weight_digest"])
         if label not in completion.labels:
             completion.labels.append(label)
+        if event.get("seed") not in completion.reported_seeds:
+            completion.reported_seeds.append(event.get("seed"))
         choice = event["choices"][0]
+        completion.logprobs += (choice.get("logprobs") or {}).get("token_logprobs", [])
         completion.token_ids += choice["token_ids"]
         self._is_finished = choice["finish_reason"] is not None
         if completion.is_stream:
@@ -182,7 +189,7 @@ class _ResponseParser:
             completion.first_token_time = now
         else:
             completion.max_gap_seconds = max(completion.max_gap_seconds, now - self._previous_time)
-        self._previous_time = now
+        self._previous_time = completion.last_token_time = now
         return len(choice["token_ids"])
 
     def finish_response(self) -> None:

@@ -1,17 +1,23 @@
-"""A `LocalCluster` with separate gateway hosts, small disks, TLS or a defective build."""
+"""A `LocalCluster` with separate gateway hosts, small disks, TLS, mock servers or a defect."""
 
 import os
+import shlex
+import socket
 import subprocess
 import sys
-from contextlib import ExitStack
+from collections.abc import Mapping
+from contextlib import ExitStack, suppress
 from functools import cache
 from ipaddress import IPv4Address
 from pathlib import Path
 
 import trustme
 
+from tests.faults.external_server import write_initial_checkpoint
+from tests.faults.history import EngineName
 from tests.faults.publishers import REPOSITORY_ROOT
 from weightcast.cluster.local import WEIGHTCAST_COMMAND, WITHHELD_SECRETS, ClusterSpec, LocalCluster
+from weightcast.cluster.network import NetworkHost
 from weightcast.cluster.process import ServerProcess
 
 MISSING_PRIVILEGES = "needs root, network namespaces, tmpfs mounts, iproute2 and nftables"
@@ -31,11 +37,26 @@ def has_privileges() -> bool:
         return False
 
 
+SERVER_MODULE = "tests.faults.external_server"
+
+
+def list_descendants(process_id: int) -> list[int]:
+    children = []
+    for path in Path(f"/proc/{process_id}/task").glob("*/children"):
+        with suppress(OSError):
+            children += map(int, path.read_text().split())
+    return children + [descendant for child in children for descendant in list_descendants(child)]
+
+
+def build_search_path(environment: Mapping[str, str]) -> str:
+    """Return a PYTHONPATH under which the modules in `tests` can be imported."""
+    return os.pathsep.join(filter(None, (environment.get("PYTHONPATH"), str(REPOSITORY_ROOT))))
+
+
 def use_test_module(process: ServerProcess, *arguments: str) -> None:
     """Make `process` run `python -m ARGUMENTS` in place of `weightcast` from its next start."""
     process.command[: len(WEIGHTCAST_COMMAND)] = [sys.executable, "-m", *arguments]
-    search_paths = (process.environment.get("PYTHONPATH"), str(REPOSITORY_ROOT))
-    process.environment["PYTHONPATH"] = os.pathsep.join(filter(None, search_paths))
+    process.environment["PYTHONPATH"] = build_search_path(process.environment)
 
 
 class FaultCluster(LocalCluster):
@@ -45,16 +66,24 @@ class FaultCluster(LocalCluster):
     """
 
     def __init__(
-        self, spec: ClusterSpec, disk_bytes: int | None = None, defect: str | None = None
+        self,
+        spec: ClusterSpec,
+        disk_bytes: int | None = None,
+        defect: str | None = None,
+        engine: EngineName = "standin",
+        step_interval_seconds: float = 0.0,
     ) -> None:
         super().__init__(spec)
         self._disk_bytes = disk_bytes
         self._defect = defect
-        self._mounts = ExitStack()
+        self._engine = engine
+        self._step_interval_seconds = step_interval_seconds
+        self._resources = ExitStack()
+        self.reload_servers: dict[ServerProcess, ServerProcess] = {}  # By worker.
 
     def close(self) -> None:
         try:
-            self._mounts.close()
+            self._resources.close()
         finally:
             super().close()
 
@@ -81,6 +110,57 @@ class FaultCluster(LocalCluster):
     def get_zone_agents(self, zone_index: int) -> list[ServerProcess]:
         return self.agents[zone_index :: self.spec.zone_count]
 
+    def find_server_process_ids(self, worker: ServerProcess) -> list[int]:
+        if server := self.reload_servers.get(worker):
+            return [server.pid]
+        process_ids = []
+        for process_id in list_descendants(worker.pid) if worker.is_running else ():
+            with suppress(OSError):
+                arguments = Path(f"/proc/{process_id}/cmdline").read_text().split("\0")
+                process_ids += [process_id] if arguments[1:3] == ["-m", SERVER_MODULE] else []
+        return process_ids
+
+    def _build_server_command(self, *arguments: str) -> list[str]:
+        step_option = f"--step-interval-seconds={self._step_interval_seconds}"
+        return [sys.executable, "-m", SERVER_MODULE, *arguments, step_option]
+
+    def _start_reload_server(self, name: str, host: NetworkHost) -> ServerProcess:
+        # While this socket is bound, no other test is given the port, even if the server is down.
+        reservation = self._resources.enter_context(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        port = reservation.getsockname()[1]
+        directory = self.disk_directory / f"{name}-checkpoint"
+        write_initial_checkpoint(directory)
+        server = ServerProcess(
+            name=f"{name}-server",
+            address=f"127.0.0.1:{port}",
+            host=host,
+            command=self._build_server_command(
+                str(directory), f"--port={port}", "--served-model-name=base"
+            ),
+            environment=os.environ | {"PYTHONPATH": build_search_path(os.environ)},
+            log_path=self.log_directory / f"{name}-server.log",
+            process_group=self.reaper.process_group,
+        )
+        server.start()
+        self._resources.callback(server.kill)
+        return server
+
+    def _list_engine_arguments(self, reload_server: ServerProcess | None) -> list[str]:
+        if self._engine in ("standin", "transformers"):
+            return [f"--engine={self._engine}"]
+        if reload_server:  # The stagger and the drain are as much shorter as the publish interval.
+            mode_arguments = [f"--server-url=http://{reload_server.address}"]
+            mode_arguments += ["--reload-stagger-seconds=0.5", "--reload-drain-seconds=1"]
+        else:
+            command = self._build_server_command(
+                "{directory}", "--port={port}", "--served-model-name={name}"
+            )
+            search_path = f"PYTHONPATH={build_search_path(os.environ)}"
+            mode_arguments = ["--server-command", shlex.join(["env", search_path, *command])]
+        return ["--engine=external", "--server-type=vllm", *mode_arguments]
+
     def _write_certificates(self) -> None:
         """Issue one certificate for all hosts, whose addresses follow that of `local_host`."""
         first_address = IPv4Address(self.network.local_host.ip_address)
@@ -99,9 +179,15 @@ class FaultCluster(LocalCluster):
             host = self.network.add_host()
         if data_directory is not None and self._disk_bytes is not None:
             self._mount_disk(data_directory)
+        has_reload_server = role == "worker" and self._engine == "reload"
+        reload_server = self._start_reload_server(name, host) if has_reload_server else None
+        if role == "worker":
+            arguments = [*arguments, *self._list_engine_arguments(reload_server)]
         process = super()._start_server(
             role, name, host, arguments, data_directory, *more_arguments, **options
         )
+        if reload_server:
+            self.reload_servers[process] = reload_server
         if self._defect is not None:
             process.kill()
             use_test_module(process, "tests.faults.defects", self._defect)
@@ -112,4 +198,4 @@ class FaultCluster(LocalCluster):
         directory.mkdir()
         size_option = f"size={self._disk_bytes},mode=0700"
         subprocess.run(["mount", "-t", "tmpfs", "-o", size_option, "test", directory], check=True)
-        self._mounts.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+        self._resources.callback(subprocess.run, ["umount", "--lazy", directory], check=True)

@@ -5,6 +5,7 @@ import os
 import re
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -13,10 +14,26 @@ from functools import partial
 from http.client import HTTPConnection, HTTPSConnection
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from tests.faults.check_log import ObservedLog
+from tests.faults.check_outputs import check_contents
+from tests.faults.check_progress import ACTIVATION_LIMIT_SECONDS
 from tests.faults.checker import Report, check_history
 from tests.faults.cluster import FaultCluster
-from tests.faults.history import Completion, Fetch, LogRead, Session, Setup, get_time
+from tests.faults.history import (
+    Completion,
+    EngineName,
+    Fetch,
+    LogRead,
+    Restore,
+    Session,
+    Setup,
+    build_history,
+    get_time,
+)
 from tests.faults.injector import Injector, list_files
+from tests.faults.models import REQUIRED_TENSOR_NAME, create_model
 from tests.faults.recorder import Recorder, wait_until
 from tests.faults.workload import LoadProfile
 from weightcast.cluster.local import ClusterSpec
@@ -25,6 +42,13 @@ from weightcast.config import TlsConfig
 
 MIB = 1 << 20
 HEADER_ALLOWANCE_BYTES = 64 * 1024
+MIN_DISTINCT_TOKEN_COUNT = 8  # Two versions of the mock server agree on one token in 26.
+RESTORE_SECONDS = 1.0  # Every reply of the stopped origins has arrived after this time.
+LOAD_FAILURE_CAUSES = {
+    "transformers": REQUIRED_TENSOR_NAME,
+    "process": "exited",
+    "reload": "tensors",
+}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -38,7 +62,9 @@ class Scenario:
     zone_count: int = 1
     has_tls: bool = False
     uses_publish_async: bool = False
-    model_bytes: int = 4 * MIB
+    engine: EngineName = "standin"
+    rank_count: int = 1
+    model_bytes: int = 4 * MIB  # Of the stand-in engine. The others have fixed models.
     lease_seconds: float = 2.0
     max_pin_seconds: float = 120.0
     archive_limit_bytes: int | None = None
@@ -60,6 +86,7 @@ class Harness:
         self.injector = injector
         self.peak_resident_bytes = 0
         self.peak_archive_bytes = 0
+        self._backup = (0, 0.0)  # Its head version and start time.
 
     def get_other_workers(self, *processes: ServerProcess) -> list[str]:
         """Return the addresses of the workers that neither are, nor depend on, `processes`."""
@@ -72,6 +99,41 @@ class Harness:
         version = self.recorder.publish_versions(version_count)
         self.recorder.wait_until_served(version, self.get_other_workers(*excluded))
         return version
+
+    def back_up_origins(self) -> None:
+        """Copy every origin's directory. The last publish must have succeeded, and none may run."""
+        self._backup = (self.recorder.training.head_version, get_time())
+        for origin in self.cluster.origins:
+            self.injector.save_disk(origin)
+
+    def restore_origins(self) -> int:
+        """Restart every origin from the last backup, and return the version at which it ends."""
+        head_version, backup_start = self._backup
+        with self.injector.kill(*self.cluster.origins, disk="old"):
+            time.sleep(RESTORE_SECONDS)
+            self.recorder.discard_versions_after(head_version)
+            restore_time = get_time()
+        self.history.add_record(
+            Restore(
+                head_version=head_version,
+                backup_start=backup_start,
+                time=restore_time,
+                end=get_time(),
+            )
+        )
+        return head_version
+
+    def publish_unloadable_version(self) -> None:
+        """Publish a version that lacks a tensor, and wait until `status` gives the cause."""
+        self.recorder.training.prepare_unloadable_update()
+        version = self.recorder.publish_versions()
+        cause = LOAD_FAILURE_CAUSES[self.history.setup.engine]
+
+        def has_cause() -> bool:
+            lines = (self.recorder.run_command("status")[0] or "").splitlines()
+            return re.search(rf"\b{version}\b.*{re.escape(cause)}", " ".join(lines)) is not None
+
+        wait_until(has_cause, f"status gave {cause=} for {version=}", ACTIVATION_LIMIT_SECONDS)
 
     def wait_for_refusal(self, worker: ServerProcess) -> str:
         """Wait until `worker` refuses a request sent from now on, and return the code."""
@@ -177,6 +239,20 @@ class Harness:
         assert not defects, "\n".join(defects)
         return report
 
+    def assert_other_weights_detected(self) -> None:
+        """Give recorded outputs the label of the previous version, and expect P1 for each."""
+        log = ObservedLog(self.history)
+        relabeled = [
+            replace(output, labels=[(entry.version, entry.digest)])
+            for output in self.history.get_records(Completion)
+            if len(output.token_ids) >= MIN_DISTINCT_TOKEN_COUNT
+            and (entry := log.entries.get(output.version - 1))
+            and log.get_content(entry.version) != log.get_content(output.version)
+        ]
+        history = build_history(self.history.setup, relabeled)
+        violations = [v for v in check_contents(history, log) if v.promise == "P1"]
+        assert len(violations) == len(relabeled) > 0
+
     def sample_memory(self, stop: threading.Event) -> None:
         while not stop.wait(0.1):
             for agent in list(self.cluster.agents):
@@ -207,6 +283,10 @@ def _scan_file_bytes(directory: Path, suffix: str) -> int:
 def _build_spec(scenario: Scenario, log_directory: Path, tls_directory: Path) -> ClusterSpec:
     tls = TlsConfig(str(tls_directory / "ca.pem"), str(tls_directory / "server.pem"))
     limit_bytes = scenario.archive_limit_bytes
+    standin_arguments = [
+        f"--step-interval-seconds={scenario.profile.step_interval_seconds}",
+        f"--step-read-bytes={scenario.step_read_bytes}",
+    ]
     return ClusterSpec(
         origin_count=scenario.origin_count,
         agent_count=scenario.agent_count,
@@ -217,10 +297,8 @@ def _build_spec(scenario: Scenario, log_directory: Path, tls_directory: Path) ->
             f"--max-pin-seconds={scenario.max_pin_seconds}",
         ],
         origin_arguments=[f"--archive-limit-bytes={limit_bytes}"] if limit_bytes else [],
-        worker_arguments=[
-            f"--step-interval-seconds={scenario.profile.step_interval_seconds}",
-            f"--step-read-bytes={scenario.step_read_bytes}",
-        ],
+        worker_arguments=standin_arguments if scenario.engine == "standin" else [],
+        environment={"OMP_NUM_THREADS": "1"},
         tls=tls if scenario.has_tls else None,
         link_mbit=scenario.link_mbit,
         zone_count=scenario.zone_count,
@@ -235,7 +313,14 @@ def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harnes
     with ExitStack() as stack:
         tls_directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="weightcast-tls-"))
         spec = _build_spec(scenario, output_directory, Path(tls_directory))
-        cluster = stack.enter_context(FaultCluster(spec, scenario.disk_bytes, scenario.defect))
+        cluster = FaultCluster(
+            spec,
+            scenario.disk_bytes,
+            scenario.defect,
+            scenario.engine,
+            scenario.profile.step_interval_seconds,
+        )
+        stack.enter_context(cluster)
         for index in range(scenario.python_client_count):
             cluster.add_python_client(f"client{index}")
         if scenario.host_cores:  # The load's threads and the learners inherit this affinity.
@@ -256,7 +341,10 @@ def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harnes
             archive_limit_bytes=scenario.archive_limit_bytes,
             uses_publish_async=scenario.uses_publish_async,
             seed=scenario.seed,
+            engine=scenario.engine,
+            rank_count=scenario.rank_count,
         )
+        setup.model_bytes = create_model(setup).byte_count
         learner_host = cluster.network.add_host()
         recorder = Recorder(
             setup,

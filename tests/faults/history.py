@@ -22,6 +22,10 @@ def get_time() -> float:
     return time.monotonic() + _CLOCK_OFFSET
 
 
+# process and reload are the external engine's modes, with the mock server.
+EngineName = Literal["standin", "transformers", "process", "reload"]
+
+
 class Setup(msgspec.Struct, tag=True, kw_only=True):
     """The deployment as its operator configured it."""
 
@@ -36,6 +40,8 @@ class Setup(msgspec.Struct, tag=True, kw_only=True):
     archive_limit_bytes: int | None = None
     uses_publish_async: bool = False  # For every second publish of a learner.
     seed: int = 0
+    engine: EngineName = "standin"
+    rank_count: int = 1  # Above 1, a learner is that many ranks of a `DistributedPublisher`.
 
 
 # finished: saw finish_reason. error: saw an error object. disconnected, timeout: the transport
@@ -48,19 +54,24 @@ class Completion(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
 
     address: str
     prompt: str
-    seed: int
+    seed: int | None  # None: unknown to the client.
     max_tokens: int
     is_stream: bool
     start: float
     session_id: str | None = None
     resumed_version: int | None = None  # Set when the caller resumes.
+    resumed_digest: str | None = None
     resumed_token_ids: list[int] = []
+    is_seed_omitted: bool = False  # A resumption then has the `seed` of the first response.
     is_resume_altered: bool = False  # The prompt or tokens do not belong to the resume token.
     pin_start: float | None = None  # When the session or the first attempt began.
     status: int | None = None
     labels: list[tuple[int, str]] = []  # Each distinct (weight_version, weight_digest) received.
     token_ids: list[int] = []
+    logprobs: list[float] = []
+    reported_seeds: list[int | None] = []  # Each distinct `seed` received.
     first_token_time: float | None = None
+    last_token_time: float | None = None
     max_gap_seconds: float = 0.0  # Between two events of a stream.
     end: float = math.inf
     outcome: Outcome = "cancelled"
@@ -70,6 +81,10 @@ class Completion(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
     @property
     def version(self) -> int | None:
         return self.labels[0][0] if self.labels else None
+
+    @property
+    def output_token_ids(self) -> list[int]:
+        return self.resumed_token_ids + self.token_ids
 
     @property
     def is_new_work(self) -> bool:
@@ -83,6 +98,7 @@ class Session(msgspec.Struct, tag=True, kw_only=True):
     version: int
     start: float
     end: float
+    digest: str | None = None  # `weightcast.Client` does not report it.
 
 
 class LostSession(msgspec.Struct, tag=True, kw_only=True):
@@ -112,6 +128,12 @@ class Publish(msgspec.Struct, tag=True, kw_only=True):
     digest: str | None = None
     error: str | None = None  # The exception's class name, LEARNER_DIED or LEARNER_HUNG.
     detail: str = ""
+    rank: int = 0  # The records of one distributed call have the same `publisher` and `start`.
+
+    @property
+    def may_commit(self) -> bool:
+        """Any other error promises that the attempt published nothing."""
+        return self.error in (None, "PublishOutcomeUnknownError", LEARNER_DIED, LEARNER_HUNG)
 
 
 LEARNER_DIED = "LearnerDied"
@@ -165,6 +187,20 @@ class Fault(msgspec.Struct, tag=True, kw_only=True):
         return address in self.targets or address.rpartition(":")[0] in self.targets
 
 
+class Restore(msgspec.Struct, tag=True, kw_only=True):
+    """The operator replaced every origin's directory by a backup that ends at `head_version`."""
+
+    head_version: int
+    backup_start: float
+    time: float  # No origin ran at this moment.
+    end: float  # Every origin listened again.
+
+
+def format_server_target(worker_address: str) -> str:
+    """Return the fault target that names a worker's external servers."""
+    return f"{worker_address}/server"
+
+
 Record = (
     Setup
     | Completion
@@ -176,6 +212,7 @@ Record = (
     | Fetch
     | TokenCount
     | Fault
+    | Restore
 )
 RecordType = TypeVar("RecordType", bound=Record)
 

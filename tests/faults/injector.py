@@ -7,13 +7,14 @@ import random
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import Literal
+from typing import BinaryIO, Literal
 
 from tests.faults.cluster import FaultCluster
-from tests.faults.history import Fault, History, get_time
+from tests.faults.history import Fault, History, format_server_target, get_time
 from tests.faults.publishers import Learner, is_stopped
 from tests.faults.recorder import wait_until
 from weightcast.cluster.network import NetworkHost
@@ -22,14 +23,28 @@ from weightcast.cluster.process import ServerProcess
 Direction = Literal["both", "inbound", "outbound"]
 DiskState = Literal["intact", "empty", "old", "corrupt"]
 
+PUBLISH_WAIT_SECONDS = 2.0
+MAX_PUBLISH_DELAY_SECONDS = 0.04  # About the duration of a distributed publish of a few MiB.
+
 
 def list_files(directory: Path) -> list[Path]:
     """Unlike `Path.rglob`, tolerates directories that are renamed or deleted meanwhile."""
     return sorted(Path(parent, name) for parent, _, names in os.walk(directory) for name in names)
 
 
+@contextmanager
+def open_keeping_metadata(path: Path) -> Iterator[BinaryIO]:
+    status = path.stat()
+    path.chmod(status.st_mode | 0o200)
+    with path.open("r+b", buffering=0) as file:
+        os.chmod(file.fileno(), status.st_mode)
+        yield file
+        os.utime(file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
 def flip_bytes(path: Path, generator: random.Random, byte_count: int) -> None:
-    with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+    """Change the content alone, as a failing disk or memory does, also of a read-only file."""
+    with suppress(FileNotFoundError), open_keeping_metadata(path) as file:
         size = os.fstat(file.fileno()).st_size
         for offset in generator.sample(range(size), min(size, byte_count)):
             if byte := os.pread(file.fileno(), 1, offset):
@@ -48,15 +63,17 @@ class Injector:
     def get_host_processes(self, agent: ServerProcess) -> list[ServerProcess]:
         return [agent, *self._cluster.get_agent_workers(agent)]
 
-    @contextmanager
-    def record_fault(self, kind: str, processes: Sequence[ServerProcess] = ()) -> Iterator[None]:
+    def record_fault(
+        self, kind: str, processes: Sequence[ServerProcess] = ()
+    ) -> AbstractContextManager[None]:
         """A fault without `processes` is one of the learner."""
         roles = sorted({process.name.split("-")[-1].rstrip("0123456789") for process in processes})
-        fault = Fault(
-            kind=f"{kind} {'+'.join(roles) or 'learner'}",
-            targets=[process.address for process in processes],
-            start=get_time(),
-        )
+        targets = [process.address for process in processes]
+        return self._record_targets(f"{kind} {'+'.join(roles) or 'learner'}", targets)
+
+    @contextmanager
+    def _record_targets(self, kind: str, targets: list[str]) -> Iterator[None]:
+        fault = Fault(kind=kind, targets=targets, start=get_time())
         try:
             yield
         finally:
@@ -108,17 +125,53 @@ class Injector:
                 process.resume()
 
     @contextmanager
-    def pause_learner(self, learner: Learner) -> Iterator[None]:
+    def pause_learner(self, learner: Learner, rank: int | None = None) -> Iterator[None]:
+        process = self._select_rank(learner, rank)
         with self.record_fault("pause"):
-            learner.process.send_signal(signal.SIGSTOP)
+            process.send_signal(signal.SIGSTOP)
             yield
-            learner.process.send_signal(signal.SIGCONT)
+            process.send_signal(signal.SIGCONT)
 
     @contextmanager
-    def kill_learner(self, learner: Learner) -> Iterator[None]:
+    def kill_learner(self, learner: Learner, rank: int | None = None) -> Iterator[None]:
+        process = self._select_rank(learner, rank)
         with self.record_fault("kill"):
-            learner.process.kill()
+            process.kill()
             yield
+
+    def _select_rank(self, learner: Learner, rank: int | None) -> subprocess.Popen:
+        """By default, of several ranks return a random one at a random moment of a publish."""
+        if rank is None and len(learner.processes) > 1:
+            learner.is_publishing.wait(PUBLISH_WAIT_SECONDS)
+            time.sleep(self._generator.uniform(0, MAX_PUBLISH_DELAY_SECONDS))
+            return self._generator.choice(learner.processes)
+        return learner.processes[rank or 0]
+
+    @contextmanager
+    def kill_servers(self, worker: ServerProcess) -> Iterator[None]:
+        """SIGKILL the external servers of `worker`. One that reloads restarts on other weights."""
+        with self._signal_servers("kill", worker, signal.SIGKILL):
+            yield
+            if server := self._cluster.reload_servers.get(worker):
+                server.restart()
+
+    @contextmanager
+    def pause_servers(self, worker: ServerProcess) -> Iterator[None]:
+        with self._signal_servers("pause", worker, signal.SIGSTOP) as process_ids:
+            try:
+                yield
+            finally:
+                _send_signal(process_ids, signal.SIGCONT)
+
+    @contextmanager
+    def _signal_servers(
+        self, kind: str, worker: ServerProcess, signal_number: int
+    ) -> Iterator[list[int]]:
+        target = format_server_target(worker.address)
+        with self._record_targets(f"{kind} server", [target]):
+            process_ids = self._cluster.find_server_process_ids(worker)
+            _send_signal(process_ids, signal_number)
+            yield process_ids
 
     @contextmanager
     def partition(
@@ -262,6 +315,12 @@ class Injector:
         _run_nft(host, f"table ip {table} {{\n{chains}}}")
         yield table
         _run_nft(host, f"delete table ip {table}")
+
+
+def _send_signal(process_ids: list[int], signal_number: int) -> None:
+    for process_id in process_ids:
+        with suppress(ProcessLookupError):
+            os.kill(process_id, signal_number)
 
 
 def _run_nft(host: NetworkHost, script: str, *options: str) -> str:

@@ -1,4 +1,4 @@
-"""A learner process: one `Publisher`, one JSON line in and one out per publish.
+"""A learner, or one rank of it: one `Publisher`, one JSON line in and one out per publish.
 
 It is a separate process so that it can be killed, paused and partitioned like any other node.
 """
@@ -8,14 +8,20 @@ import json
 import os
 import signal
 import sys
+import tempfile
 from contextlib import AbstractContextManager, ExitStack
 from functools import partial
+from pathlib import Path
+from typing import Any
 from unittest import mock
 
+import msgspec
 import numpy as np
 
 import weightcast
-from tests.faults.reference import Content, WeightsBuilder
+from tests.faults.history import Setup
+from tests.faults.models import create_model
+from tests.faults.reference import Content
 
 
 def install_crash_point(crash_step: int) -> None:
@@ -76,8 +82,36 @@ def corrupt_deltas() -> AbstractContextManager:
     return mock.patch.object(Upload, "add_chunk", add_corrupt_chunk)
 
 
+def select_rank_tensors(tensors: dict[str, np.ndarray], rank: int, mesh: Any) -> dict[str, Any]:
+    """Return views that are in turn sharded by rows, local to one rank, and replicated."""
+    import torch
+    from torch.distributed.tensor import DTensor, Shard
+
+    weights = {}
+    for index, (name, array) in enumerate(tensors.items()):
+        tensor = torch.from_numpy(array)
+        if index % 3 == 0:
+            shard = tensor.chunk(mesh.size())[rank]
+            weights[name] = DTensor.from_local(
+                shard, mesh, [Shard(0)], shape=tensor.shape, stride=tensor.stride()
+            )
+        elif index % 3 == 2 or rank == (index // 3 + 1) % mesh.size():
+            weights[name] = tensor
+    return weights
+
+
+def join_process_group(rank: int, rank_count: int, store_path: str) -> Any:
+    """Return the device mesh of all ranks."""
+    from torch import distributed
+    from torch.distributed.device_mesh import init_device_mesh
+
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+    distributed.init_process_group("gloo", f"file://{store_path}", rank=rank, world_size=rank_count)
+    return init_device_mesh("cpu", (rank_count,))
+
+
 def publish_and_overwrite(
-    publisher: weightcast.Publisher, tensors: dict[str, np.ndarray], **options
+    publisher: weightcast.Publisher, tensors: dict[str, np.ndarray], weights: Any, **options
 ) -> weightcast.PublishedVersion:
     """Change every element as soon as `publish_async` returns, as the next optimizer step would."""
 
@@ -85,7 +119,7 @@ def publish_and_overwrite(
         for tensor in tensors.values():
             np.invert(tensor.view(np.uint16), out=tensor.view(np.uint16))
 
-    future = publisher.publish_async(tensors, **options)
+    future = publisher.publish_async(weights, **options)
     invert_tensors()
     try:
         return future.result()
@@ -93,12 +127,21 @@ def publish_and_overwrite(
         invert_tensors()  # The builder derives the next content from these tensors.
 
 
-def run_learner(model_bytes: int) -> None:
-    builder = WeightsBuilder(model_bytes)
-    with weightcast.Publisher() as publisher:
+def run_learner(setup: Setup, rank: int, directory: Path) -> None:
+    """`directory` is shared by the ranks."""
+    model = create_model(setup)
+    extra_files = model.write_extra_files(Path(tempfile.mkdtemp(dir=directory)))
+    is_distributed = setup.rank_count > 1
+    if is_distributed:
+        mesh = join_process_group(rank, setup.rank_count, str(directory / "store"))
+    with (
+        weightcast.DistributedPublisher() if is_distributed else weightcast.Publisher() as publisher
+    ):
         for line in sys.stdin:
             request = json.loads(line)
-            tensors = builder.build_tensors(Content(*request["content"]))
+            model.select_content(Content(*request["content"]))
+            tensors = model.tensors
+            weights = select_rank_tensors(tensors, rank, mesh) if is_distributed else tensors
             if request["crash_step"] is not None:
                 install_crash_point(request["crash_step"])
             patches = ExitStack()
@@ -109,9 +152,10 @@ def run_learner(model_bytes: int) -> None:
             print("started", flush=True)
             sys.stdin.readline()  # The recorder answers once it has noted the start time.
             try:
-                publish = partial(publish_and_overwrite, publisher)
+                publish = partial(publish_and_overwrite, publisher, tensors)
                 published = (publish if request["is_async"] else publisher.publish)(
-                    tensors,
+                    weights,
+                    extra_files=extra_files,
                     metadata={"request_id": request["request_id"], **request["metadata"]},
                     allow_schema_change=True,
                     request_id=request["request_id"],
@@ -125,4 +169,4 @@ def run_learner(model_bytes: int) -> None:
 
 
 if __name__ == "__main__":
-    run_learner(int(sys.argv[1]))
+    run_learner(msgspec.json.decode(sys.argv[1], type=Setup), int(sys.argv[2]), Path(sys.argv[3]))

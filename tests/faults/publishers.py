@@ -5,11 +5,15 @@ import json
 import random
 import subprocess
 import sys
+import tempfile
 import threading
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
+
+import msgspec
 
 from tests.faults.history import LEARNER_DIED, LEARNER_HUNG, History, Publish, get_time
 from tests.faults.reference import Content
@@ -17,6 +21,7 @@ from tests.faults.reference import Content
 REPOSITORY_ROOT = Path(__file__).parents[2]
 PUBLISH_TIMEOUT_SECONDS = 60.0
 HANG_MARGIN_SECONDS = 60.0
+FATAL_ERRORS = (LEARNER_DIED, LEARNER_HUNG, "PublisherFencedError", "RankFailedError")
 
 
 def is_stopped(stat_path: Path) -> bool:
@@ -27,7 +32,7 @@ def is_stopped(stat_path: Path) -> bool:
 
 
 class Learner:
-    """One learner process, and so one publisher epoch. Use it from one thread at a time."""
+    """One publisher epoch, with a process per rank. Use it from one thread at a time."""
 
     def __init__(
         self,
@@ -41,17 +46,24 @@ class Learner:
         self.corrupts_deltas = False
         self._history = history
         self._async_choices = itertools.cycle([False, history.setup.uses_publish_async])
-        model_bytes = str(history.setup.model_bytes)
+        self.is_publishing = threading.Event()
+        self._directory = tempfile.TemporaryDirectory(prefix="weightcast-learner-")
+        setup = msgspec.structs.replace(history.setup, origins=[], gateways=[], worker_hosts={})
+        command = [sys.executable, "-m", "tests.faults.learner", msgspec.json.encode(setup)]
         with log_path.open("ab") as log_file:
-            self.process = subprocess.Popen(
-                [*command_prefix, sys.executable, "-m", "tests.faults.learner", model_bytes],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                stderr=log_file,
-                env={**environment, "OPENBLAS_NUM_THREADS": "1"},
-                cwd=REPOSITORY_ROOT,
-                text=True,
-            )
+            self.processes = [
+                subprocess.Popen(
+                    [*command_prefix, *command, str(rank), self._directory.name],
+                    stdin=subprocess.PIPE,
+                    stdout=subprocess.PIPE,
+                    stderr=log_file,
+                    env={**environment, "OPENBLAS_NUM_THREADS": "1"},
+                    cwd=REPOSITORY_ROOT,
+                    text=True,
+                )
+                for rank in range(setup.rank_count)
+            ]
+        self.process = self.processes[0]
 
     def publish_content(
         self,
@@ -61,14 +73,15 @@ class Learner:
         metadata: Mapping[str, Any] | None = None,
         timeout_seconds: float = PUBLISH_TIMEOUT_SECONDS,
         crash_step: int | None = None,
+        crash_rank: int = 0,
         pauses_before_commit: bool = False,
     ) -> Publish:
+        """Record each rank's result. Return a success if there is one, or else the worst error."""
         request = {
             "request_id": request_id,
-            "content": [content.dense_seed, content.sparse_count],
+            "content": msgspec.to_builtins(content),
             "metadata": metadata or {},
             "timeout_seconds": timeout_seconds,
-            "crash_step": crash_step,
             "pauses_before_commit": pauses_before_commit,
             "corrupts_deltas": self.corrupts_deltas,
             "is_async": next(self._async_choices),
@@ -77,41 +90,62 @@ class Learner:
 
         def kill_hung_learner() -> None:
             has_hung.set()
-            self.process.kill()
+            self.kill()
+
+        def prepare_rank(rank: int) -> None:
+            line = json.dumps(request | {"crash_step": crash_step if rank == crash_rank else None})
+            if not self._exchange_line(rank, line):
+                self.kill()  # As a launcher does: the others may wait for it to join their group.
+
+        def run_rank(rank: int) -> Publish:
+            line = self._exchange_line(rank, "")
+            failure = {"error": LEARNER_HUNG if has_hung.is_set() else LEARNER_DIED}
+            return Publish(
+                publisher=self.name,
+                rank=rank,
+                request_id=request_id,
+                content=content,
+                start=start,
+                end=get_time(),
+                **(json.loads(line) if line.endswith("\n") else failure),
+            )
 
         watchdog = threading.Timer(timeout_seconds + HANG_MARGIN_SECONDS, kill_hung_learner)
         watchdog.start()
-        self._exchange_line(json.dumps(request))
-        start = get_time()
-        line = self._exchange_line("")
+        ranks = range(len(self.processes))
+        with ThreadPoolExecutor(len(ranks)) as executor:
+            list(executor.map(prepare_rank, ranks))
+            start = get_time()
+            self.is_publishing.set()
+            publishes = list(executor.map(run_rank, ranks))
+        self.is_publishing.clear()
         watchdog.cancel()
-        failure = {"error": LEARNER_HUNG if has_hung.is_set() else LEARNER_DIED}
-        publish = Publish(
-            publisher=self.name,
-            request_id=request_id,
-            content=content,
-            start=start,
-            end=get_time(),
-            **(json.loads(line) if line.endswith("\n") else failure),
-        )
-        self._history.add_record(publish)
-        return publish
+        for publish in publishes:
+            self._history.add_record(publish)
+        return max(publishes, key=lambda p: (p.error is None, p.error in FATAL_ERRORS))
 
     def is_paused(self) -> bool:
         return is_stopped(Path(f"/proc/{self.process.pid}/stat"))
 
-    def _exchange_line(self, line: str) -> str:
+    def _exchange_line(self, rank: int, line: str) -> str:
+        process = self.processes[rank]
         with suppress(BrokenPipeError):
-            self.process.stdin.write(line + "\n")
-            self.process.stdin.flush()
-        return self.process.stdout.readline()
+            process.stdin.write(line + "\n")
+            process.stdin.flush()
+        return process.stdout.readline()
+
+    def kill(self) -> None:
+        for process in self.processes:
+            process.kill()
 
     def close(self) -> None:
-        self.process.kill()
-        self.process.wait()
-        self.process.stdout.close()
-        with suppress(BrokenPipeError):
-            self.process.stdin.close()
+        self.kill()
+        for process in self.processes:
+            process.wait()
+            process.stdout.close()
+            with suppress(BrokenPipeError):
+                process.stdin.close()
+        self._directory.cleanup()
 
 
 class TrainingRun:
@@ -143,6 +177,11 @@ class TrainingRun:
         self._contents.append(content)
         return f"seed-{self._seed}-step-{index}", content
 
+    def prepare_unloadable_update(self) -> None:
+        """Make the next update one that lacks a tensor. No publish may be pending."""
+        request_id, content = self.draw_update(is_dense=True)
+        self._pending = request_id, msgspec.structs.replace(content, is_unloadable=True)
+
     def attempt_publish(
         self, is_dense: bool | None = None, timeout_seconds: float = PUBLISH_TIMEOUT_SECONDS
     ) -> Publish:
@@ -152,8 +191,8 @@ class TrainingRun:
             publish = self.learner.publish_content(*self._pending, timeout_seconds=timeout_seconds)
             if publish.version is not None:
                 self._pending = None
-                self.head_version = max(self.head_version, publish.version)
-            elif publish.error in (LEARNER_DIED, LEARNER_HUNG, "PublisherFencedError"):
+                self.head_version = publish.version
+            elif publish.error in FATAL_ERRORS:
                 self.learner.close()
                 self.learner = self._start_learner()
             return publish

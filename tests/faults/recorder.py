@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from tests.faults.branches import split_history
 from tests.faults.check_log import ObservedLog
 from tests.faults.clients import RecordingClient
 from tests.faults.history import Completion, Entry, Fetch, History, LogRead, Setup, get_time
@@ -69,6 +70,7 @@ class Recorder:
         self._stop_publishing = threading.Event()
         self._served_versions = dict.fromkeys(setup.worker_hosts, 0)
         self._scanned_count = 0
+        self._lost_labels: set[tuple[int, str]] = set()
 
     async def _create_client(self, profile: LoadProfile) -> RecordingClient:
         api_key = self._environment["WEIGHTCAST_API_KEY"]
@@ -122,9 +124,18 @@ class Recorder:
         self._scanned_count += len(completions)
         versions = self._served_versions
         for completion in completions:
-            if completion.address in versions and completion.labels:
+            if completion.address in versions and set(completion.labels) - self._lost_labels:
                 versions[completion.address] = max(versions[completion.address], completion.version)
         return dict(versions)
+
+    def discard_versions_after(self, version: int) -> None:
+        """Stop counting the later versions as served. Call it while no origin runs."""
+        self.training.head_version = version
+        labels = {(e.version, e.digest) for e, _ in ObservedLog(self.history).claims}
+        labels.update(*(completion.labels for completion in self.history.get_records(Completion)))
+        self._lost_labels = {label for label in labels if label[0] > version}
+        self.get_served_versions()
+        self._served_versions = dict.fromkeys(self._served_versions, 0)
 
     def wait_until_served(self, version: int, workers: Sequence[str] | None = None) -> None:
         def find_lagging_workers() -> dict[str, int]:
@@ -187,7 +198,7 @@ class Recorder:
     def find_oldest_protected_version(self) -> int:
         """Return the oldest version that the archive must keep for FETCH_MARGIN_SECONDS more."""
         deadline = get_time() + FETCH_MARGIN_SECONDS
-        log = ObservedLog(self.history)
+        log = ObservedLog(split_history(self.history)[-1])
         max_pin_seconds = self.history.setup.max_pin_seconds
         return min(v for v in log.entries if log.find_protection_end(v, max_pin_seconds) > deadline)
 
@@ -209,7 +220,7 @@ class Recorder:
         self._stop_reading.set()
         self._stop_publishing.set()
         for learner in self.learners:
-            learner.process.kill()
+            learner.kill()
         self._executor.shutdown()
         for learner in self.learners:
             learner.close()

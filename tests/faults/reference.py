@@ -18,12 +18,14 @@ class Content(msgspec.Struct, frozen=True, order=True, array_like=True):
 
     dense_seed: int
     sparse_count: int = 0
+    is_unloadable: bool = False  # Lacks a tensor that the engine needs.
 
 
 class WeightsBuilder:
     """Builds any `Content`. Successive sparse contents cost one update each."""
 
-    def __init__(self, model_bytes: int) -> None:
+    def __init__(self, model_bytes: int, *, may_reshape: bool = True) -> None:
+        self._may_reshape = may_reshape
         self._element_count = model_bytes // 2
         self._content: Content | None = None
         self._elements = np.empty(self._element_count, np.uint16)
@@ -51,6 +53,7 @@ class WeightsBuilder:
     def _count_omitted_elements(self, content: Content) -> int:
         """Some contents have a shorter first tensor, which resizes files and shifts offsets."""
         is_reshaped = content.dense_seed % 8 == 7 or content.sparse_count % 4 == 3
+        is_reshaped &= self._may_reshape
         return self._element_count * TENSOR_SHARES[0] // 200 if is_reshaped else 0
 
     def build_tensors(self, content: Content) -> dict[str, np.ndarray]:
@@ -82,8 +85,7 @@ def compute_tokens(
     return token_ids
 
 
-def hash_directory_weights(directory: Path) -> str:
-    """Return the SHA-256 of W as read from the safetensors files under `directory`."""
+def read_directory_tensors(directory: Path) -> dict[str, memoryview]:
     tensors = {}
     for path in directory.rglob("*.safetensors"):
         content = memoryview(path.read_bytes())
@@ -92,7 +94,12 @@ def hash_directory_weights(directory: Path) -> str:
             if name != "__metadata__":
                 start, end = fields["data_offsets"]
                 tensors[name] = content[data_offset + start : data_offset + end]
-    hasher = sha256()
+    return tensors
+
+
+def hash_directory_weights(directory: Path) -> str:
+    """Return the SHA-256 of W as read from the safetensors files under `directory`."""
+    tensors, hasher = read_directory_tensors(directory), sha256()
     for name in sorted(tensors):
         hasher.update(tensors[name])
     return hasher.hexdigest()

@@ -15,6 +15,7 @@ from tests.faults.history import (
     LogRead,
     Publish,
     Record,
+    Restore,
     Session,
     SessionDeletion,
     Setup,
@@ -97,8 +98,38 @@ TIMED_OUT_PUBLISH = replace(FAILED_PUBLISH, end=100)
 FAILED_FETCH = Fetch(version=2, start=8, end=9, weights_sha256=None)
 FAILED_READ = LogRead(start=8, end=9, entries=None)
 ORIGIN_OUTAGE = Fault(kind="kill", targets=["origin1", "origin2"], start=7.5)
+RANK_FAILURE = replace(FAILED_PUBLISH, rank=1, error="RankFailedError")
+RANK_FAULT = Fault(kind="kill", targets=[], start=7.1, end=7.2)
+SEEDLESS = create_output(6, 8, seed=None, is_seed_omitted=True, reported_seeds=[0])
+REFUSAL = replace(ABORT, address=WORKER, labels=[], token_ids=[], error_code="not_ready", start=12)
+REFUSAL.end = 12.1
+UNLOADABLE = [create_publish(v, content=Content(1, v, True)) for v in range(7, 11)]
+# Versions 5 and 6 are lost. The new version 5 has the content that `build_weights(7)` returns.
+RESTORE = [
+    Restore(head_version=4, backup_start=4.6, time=20, end=21),
+    Fault(kind="old_disk", targets=SETUP.origins, start=19, end=21),
+    replace(create_publish(7, start=90, end=91), version=5),
+    create_output(4, 82, WORKER),
+    create_output(4, 82, OTHER_WORKER),
+]
+NEW_OUTPUT = create_output(7, 92, labels=[(5, "digest7")])
 
 CORRECT_CASES = {
+    "rank with an unknown outcome": [
+        create_publish(7),
+        replace(RANK_FAILURE, error="PublishOutcomeUnknownError"),
+    ],
+    "random seed": [SEEDLESS],
+    "refusal behind four unloadable versions": [*UNLOADABLE, REFUSAL],
+    "unloadable version is never served": [UNLOADABLE[0], create_output(6, 50, WORKER)],
+    "version number is reused after a restore": [*RESTORE, NEW_OUTPUT, create_read(4, 22)],
+    "lost version within a lease": [*RESTORE, create_output(6, 80, last_token_time=85)],
+    "restore undoes a deletion": [*RESTORE, create_output(2, 30, session_id="session")],
+    "commit without a reply before a restore": [
+        *RESTORE[:2],
+        replace(create_publish(7, start=18, end=22), version=5),
+        create_output(7, 18.5),
+    ],
     "nothing added": [],
     "lag of three": [create_output(3, 8)],
     "admitted during a publish": [create_output(2, 6.2)],
@@ -126,6 +157,34 @@ CORRECT_CASES = {
     ],
 }
 VIOLATING_CASES = {
+    "P1 lost weights under the new digest": [*RESTORE, replace(NEW_OUTPUT, token_ids=OTHER_TOKENS)],
+    "P1 unloadable version is served": [UNLOADABLE[0], create_output(7, 8)],
+    "P1 tokens of another seed": [replace(SEEDLESS, reported_seeds=[1])],
+    "P2 new work on a lost version": [*RESTORE, create_output(5, 83)],
+    "P2 lost version keeps running": [*RESTORE, create_output(5, 8, last_token_time=95)],
+    "P2 restore loses a version of the backup": [*RESTORE, create_read(3, 22)],
+    "P2 rank denies a published version": [RANK_FAILURE, RANK_FAULT, create_read(7, 8)],
+    "P2 ranks disagree before a retry": [
+        create_publish(7),
+        RANK_FAILURE,
+        RANK_FAULT,
+        create_publish(7, rank=1, start=8, end=9),
+    ],
+    "P4 host does not follow a restore": [*RESTORE[:2], create_output(4, 120, WORKER)],
+    "P6 resumption switches to a reused number": [
+        *RESTORE,
+        replace(NEW_OUTPUT, resumed_version=5, resumed_digest="digest5"),
+    ],
+    "P6 session switches to a reused number": [
+        *RESTORE,
+        Session(session_id="lost", version=5, digest="digest5", start=8, end=8.1),
+        replace(NEW_OUTPUT, session_id="lost"),
+    ],
+    "availability of the previous version": [*UNLOADABLE[:3], REFUSAL],
+    "availability to healthy ranks": [RANK_FAILURE],
+    "seed is not reported": [replace(SEEDLESS, reported_seeds=[None])],
+    "seed is constant": 3 * [SEEDLESS],
+    "seed changes in a resumption": [replace(SEEDLESS, seed=1, resumed_version=6)],
     "P1 mixed tokens": [create_output(6, 8, token_ids=TOKENS[:2] + OTHER_TOKENS[2:])],
     "P1 wrong token before a disconnect": [
         create_output(6, 8, token_ids=OTHER_TOKENS[:1], outcome="cancelled")

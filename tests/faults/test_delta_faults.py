@@ -33,8 +33,9 @@ def test_delta_meets_a_base_that_changed_after_verification(
     )
     agent, worker = harness.cluster.agents[0], harness.cluster.workers[0]
     with harness.injector.kill(worker):  # It would compute from the damaged version 1.
-        for path in (agent.data_directory / "versions" / "1").rglob("*.safetensors"):
-            corrupt_file(path)
+        with harness.injector.pause(agent):
+            for path in (agent.data_directory / "versions" / "1").rglob("*.safetensors"):
+                corrupt_file(path)
         version = harness.recorder.publish_versions(1, is_dense=False)
         wait_until(lambda: f"activated {version=}" in agent.read_log(), "the agent activated")
     harness.recorder.wait_until_served(version)

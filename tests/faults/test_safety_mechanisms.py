@@ -6,6 +6,7 @@ import pytest
 
 from tests.faults.harness import Harness, StartScenario
 from tests.faults.history import Completion
+from tests.faults.injector import open_keeping_metadata
 from tests.faults.recorder import wait_until
 
 CORRUPTION_STRIDE_BYTES = 32 * 1024  # Every step of the engine reads a corrupt byte.
@@ -56,14 +57,24 @@ def test_paused_relay_refuses_work_then_skips_to_the_head(
 
 
 def corrupt_file(path: Path) -> bytes:
-    """Flip bytes in place, after the safetensors header, and return the new content."""
-    with path.open("r+b", buffering=0) as file:
+    """Flip bytes after the safetensors header, and return the new content.
+
+    As with damaged memory, the file's metadata stays the same. Pause its agent meanwhile.
+    """
+    with open_keeping_metadata(path) as file:
         content = bytearray(file.read())
         for offset in range(CORRUPTION_STRIDE_BYTES, len(content), CORRUPTION_STRIDE_BYTES):
             content[offset] ^= 0xFF
         file.seek(0)
         file.write(content)
     return bytes(content)
+
+
+def has_other_content(path: Path, content: bytes) -> bool:
+    try:
+        return path.read_bytes() != content
+    except FileNotFoundError:
+        return False
 
 
 @pytest.mark.parametrize(("defect", "violated_promise"), [(None, None), ("verification", "P1")])
@@ -78,11 +89,12 @@ def test_relay_serves_chunks_that_changed_after_verification(
         directories = [relay.data_directory / "versions" / str(version) for relay in relays]
         wait_until(lambda: all(d.exists() for d in directories), "the relays had the version")
         paths = [path for directory in directories for path in directory.rglob("*.safetensors")]
-        corrupt_contents = {path: corrupt_file(path) for path in paths}
+        with injector.pause(*relays):
+            corrupt_contents = {path: corrupt_file(path) for path in paths}
     harness.recorder.wait_until_served(version)
     if defect is None:
         wait_until(
-            lambda: any(path.read_bytes() != corrupt_contents[path] for path in paths),
+            lambda: any(has_other_content(path, corrupt_contents[path]) for path in paths),
             "a relay repaired its copy",
         )
     assert_result(harness, violated_promise)

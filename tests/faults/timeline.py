@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable
 from itertools import combinations
 
-from tests.faults.history import Fault, History
+from tests.faults.history import Fault, History, format_server_target
 
 Interval = tuple[float, float]
 
@@ -53,9 +53,10 @@ class FaultTimeline:
         return self._intervals[address]
 
     def get_worker_faults(self, address: str) -> list[Interval]:
-        """Return the faults of a worker and of its agent."""
+        """Return the faults of a worker, of its agent and of its external servers."""
         agent_faults = self.get_process_faults(self._setup.worker_hosts[address])
-        return self.get_process_faults(address) + agent_faults
+        server_faults = self.get_process_faults(format_server_target(address))
+        return self.get_process_faults(address) + agent_faults + server_faults
 
     def count_healthy_hosts(self, start: float, end: float) -> int:
         impaired_hosts = {

@@ -27,6 +27,7 @@ class LoadProfile:
     step_interval_seconds: float = 0.02  # What the workers were started with.
     probe_interval_seconds: float = 0.1  # One single-token request per worker; resolves P3-P5.
     stream_fraction: float = 0.85  # Only streamed tokens count toward the throughput of P7.
+    omits_seeds: bool = False  # In every second request, and in its resumptions.
 
 
 class Workload:
@@ -80,7 +81,7 @@ class Workload:
         self, generator: random.Random, addresses: list[str], token_count: int | None = None
     ) -> Completion:
         drawn_count = int(self._profile.min_token_count * generator.paretovariate(1.2))
-        return Completion(
+        completion = Completion(
             address=generator.choice(addresses),
             prompt=f"prompt \N{GREEK SMALL LETTER PI} {int(generator.paretovariate(0.7))}",
             seed=generator.getrandbits(40),
@@ -88,6 +89,9 @@ class Workload:
             is_stream=generator.random() < self._profile.stream_fraction,
             start=get_time(),
         )
+        if self._profile.omits_seeds and completion.seed % 2:
+            completion.seed, completion.is_seed_omitted = None, True
+        return completion
 
     async def _probe_worker(self, worker: str, generator: random.Random) -> bool:
         completion = self._draw_completion(generator, [worker], 1)
@@ -132,19 +136,35 @@ class Workload:
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
             completion = self._continue_completion(generator, completion)
             resume_token = await self._client.send_completion(completion, resume_token)
+        if self._history.setup.engine == "transformers" and is_interrupted and completion.labels:
+            await self._repeat_completion(generator, completion)
         return completion.outcome == "finished"
+
+    async def _repeat_completion(self, generator: random.Random, previous: Completion) -> None:
+        """The reference computes the logprobs of sampled tokens, but not the draws of a seed."""
+        repetition = Completion(
+            address=generator.choice(self._gateways),
+            prompt=previous.prompt,
+            seed=previous.seed if previous.seed is not None else previous.reported_seeds[0],
+            max_tokens=previous.max_tokens,
+            is_stream=False,
+            start=get_time(),
+        )
+        await self._client.send_completion(repetition)
 
     def _continue_completion(self, generator: random.Random, previous: Completion) -> Completion:
         others = [gateway for gateway in self._gateways if gateway != previous.address]
         return Completion(
             address=generator.choice(others or self._gateways),
             prompt=previous.prompt,
-            seed=previous.seed,
+            seed=previous.seed if previous.seed is not None else previous.reported_seeds[0],
+            is_seed_omitted=previous.is_seed_omitted,
             max_tokens=previous.max_tokens,
             is_stream=True,
             start=get_time(),
             resumed_version=previous.resumed_version or previous.version,
-            resumed_token_ids=previous.resumed_token_ids + previous.token_ids,
+            resumed_digest=previous.resumed_digest or previous.labels[0][1],
+            resumed_token_ids=previous.output_token_ids,
             pin_start=previous.pin_start or previous.start,
         )
 
