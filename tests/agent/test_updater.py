@@ -7,8 +7,9 @@ from unittest.mock import MagicMock
 from msgspec.structs import replace
 
 from tests.support.cluster import wait_until_async
-from tests.support.host import install_version, open_host
+from tests.support.host import create_files, create_manifest, install_version, open_host
 from tests.support.swarm import FLEET_TOKEN, PUBLISH_TOKEN
+from weightcast.agent.staging import StagedUploads
 from weightcast.agent.updater import Updater
 from weightcast.archive.messages import UploadStaged, WatchUploads
 from weightcast.broadcast.node import BroadcastNode, NodeKind
@@ -59,3 +60,15 @@ async def test_pacing_deadline_counts_from_the_oldest_version_that_is_not_served
         assert deadlines[0] == math.inf
         assert 0 < deadlines[1] == deadlines[2] == deadlines[3] < math.inf
         assert deadlines[4] == 0  # The host refuses new work.
+
+
+def test_staged_upload_is_dismissed_when_the_head_skips_it():
+    origins = MagicMock(router=Router())
+    staged = StagedUploads(origins, lambda: None)
+    staged.set_head_version(4)
+    notice = UploadStaged(create_manifest(create_files(5)), 4)
+    origins.router.routes["UploadStaged"].handler(MagicMock(), notice)
+    staged.set_head_version(5)  # The notice may be that of version 6 from a lagging origin.
+    assert staged.expected == notice.manifest
+    staged.set_head_version(6)
+    assert staged.expected is None

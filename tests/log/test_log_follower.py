@@ -2,15 +2,19 @@
 
 import asyncio
 import contextlib
+import shutil
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, LogOrigins, run_log_origins
-from weightcast.agent.log_follower import LogFollower
+from weightcast.agent.log_follower import LogDivergedError, LogFollower
 from weightcast.errors import AuthenticationError, PublishOutcomeUnknownError
 from weightcast.log.messages import LogNotice
 from weightcast.runtime import get_boot_seconds
+from weightcast.transport import persistent
 from weightcast.transport.router import Role
 
 
@@ -133,3 +137,72 @@ async def test_notice_from_a_connection_that_the_agent_did_not_open_is_refused(t
         handler = host.connections.router.routes["LogNotice"].handler
         with pytest.raises(AuthenticationError):
             handler(other_connection, LogNotice("cluster", None, 0))
+
+
+async def restart_origins(origins: LogOrigins, indexes, change_directory) -> None:
+    for index in indexes:
+        await origins.stop_origin(index)
+        change_directory(origins.directories[index])
+    for index in indexes:
+        await origins.start_origin(index)
+
+
+def back_up_directory(directory: Path) -> None:
+    shutil.copytree(directory, directory.with_suffix(".backup"))
+
+
+def restore_directory(directory: Path) -> None:
+    shutil.rmtree(directory)
+    shutil.copytree(directory.with_suffix(".backup"), directory)
+
+
+@pytest.mark.parametrize("new_head_version", [1, 2, 3, 4])
+async def test_restored_log_stops_the_follower_and_grants_it_no_lease(
+    tmp_path, monkeypatch, new_head_version
+):
+    """The host has version 2. The new log is behind it, level with it, or one or two ahead."""
+    may_dial, dial = asyncio.Event(), persistent.dial
+
+    async def dial_when_permitted(address, config, role, router):
+        if role is Role.FLEET:
+            await may_dial.wait()
+        return await dial(address, config, role, router)
+
+    async with run_log_origins(tmp_path, lease_seconds=1) as origins:
+        await (await Appender(origins).take_over()).append_until(1)
+        await restart_origins(origins, range(3), back_up_directory)
+        await (await Appender(origins).take_over()).append_until(2)
+        host = RecordingHost(origins)
+        task = asyncio.create_task(host.follower.run())
+        await host.serve_version(2)
+        monkeypatch.setattr(persistent, "dial", dial_when_permitted)
+        await restart_origins(origins, range(3), restore_directory)
+        appender = await Appender(origins).take_over()
+        for version in range(2, new_head_version + 1):
+            await appender.append(f"other{version}")
+        await wait_until_async(host.get_refusal_code)
+        admission_count = len(host.admissions)
+        may_dial.set()
+        with pytest.raises(LogDivergedError, match="has lost version=2"):
+            await asyncio.wait_for(task, 60)
+        assert host.head_versions == [2]
+        assert host.admissions[admission_count:] == [(0.0, "not_ready")]
+
+
+async def test_stale_notice_or_one_restored_origin_does_not_stop_the_follower(tmp_path):
+    async with run_log_origins(tmp_path) as origins, run_host(origins) as host:
+        appender = await Appender(origins).take_over()
+        await appender.append_until(1)
+        await restart_origins(origins, [0], back_up_directory)
+        await appender.append_until(3)
+        await host.serve_version(3)
+        await restart_origins(origins, [0], restore_directory)
+        await wait_until_async(lambda: origins.services[0].is_active)
+        handler = host.connections.router.routes["LogNotice"].handler
+        connection = await host.connections[0].wait_connected(30)
+        for head in (None, replace(appender.head, digest="other")):
+            handler(connection, LogNotice("cluster", head, 0))
+        handler(connection, LogNotice("other cluster", None, 0))
+        await appender.append_until(4)
+        await host.serve_version(4)
+        assert {code for _, code in host.admissions[1:]} == {"lease_expired"}
