@@ -15,12 +15,34 @@ groups:
         expr: max(weightcast_origin_fleet_max_lag_versions) > 1
         for: 1m
         annotations:
-          summary: "The slowest host is {{ $value }} versions behind"
+          summary: "The slowest worker is {{ $value }} versions behind"
       - alert: WeightcastHostsRefuse
-        expr: max by (code) (weightcast_origin_fleet_refusing_hosts) > 0
+        # Some host is always reloading in a large fleet; WeightcastEnginesFail covers failures.
+        expr: max by (code) (weightcast_origin_fleet_refusing_hosts{code!="workers_refuse"}) > 0
         for: 5m
         annotations:
           summary: "{{ $value }} hosts refuse new requests with {{ $labels.code }}"
+      - alert: WeightcastNoWorkerAdmits
+        expr: |
+          max(weightcast_origin_fleet_admitting_workers) == 0
+          and max(weightcast_origin_head_version) > 0
+        for: 2m
+        annotations:
+          summary: "No worker admits new requests; run `weightcast status`"
+      - alert: WeightcastEnginesFail
+        expr: max(weightcast_origin_fleet_failing_workers) > 0
+        for: 1m
+        annotations:
+          summary: "{{ $value }} workers cannot load a version or hang; `weightcast status` has the errors"
+      - alert: WeightcastUpdatesFail
+        expr: max(weightcast_origin_fleet_failing_hosts) > 0
+        for: 1m
+        annotations:
+          summary: "{{ $value }} agents cannot update; `weightcast status` has the errors"
+      - alert: WeightcastPublishWaits
+        expr: max(weightcast_origin_publish_waiting) == 1 # It ends within one lease period.
+        annotations:
+          summary: "A publish waits for a lease; `weightcast status` names the host"
       - alert: WeightcastRequestsAbort
         expr: |
           sum by (outcome) (rate(weightcast_gateway_requests_total{

@@ -163,10 +163,10 @@ async def test_session_is_never_reported_expired_without_a_majority(fleet):
 async def test_demand_that_has_ended_does_not_cause_a_refusal(fleet):
     await fleet.wait_for_settled_roster(0)
     for version in range(1, 5):  # These take every slot, and are never requested again.
-        assert await fleet.view.request_version(version)
+        assert await fleet.view.request_version(version) == ""
 
     async def request_until_held():
-        assert await fleet.view.request_version(5)
+        assert await fleet.view.request_version(5) == ""
         return fleet.count_holders(5)
 
     await wait_until_async(request_until_held)
@@ -179,8 +179,5 @@ async def test_planner_answers_that_no_host_can_hold_a_version(fleet):
     for agent in fleet.agents:
         agent.host.set_pin_count(min(agent.host.pin_counts), 1)
 
-    async def is_refused():
-        return not await fleet.view.request_version(5)
-
-    await wait_until_async(is_refused)
-    assert await fleet.view.request_version(4)
+    assert "no host has a slot" in await wait_until_async(lambda: fleet.view.request_version(5))
+    assert await fleet.view.request_version(4) == ""

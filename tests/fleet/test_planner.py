@@ -35,7 +35,7 @@ class PlannedHost:
                 WorkerState(
                     self.address,
                     is_draining=self.is_draining,
-                    serving_version=max(self.pin_counts),
+                    loaded_version=max(self.pin_counts),
                     is_single_version=self.is_single_version,
                 ),
             ),
@@ -158,11 +158,11 @@ def test_host_whose_engine_reloads_in_place_retains_nothing():
     fleet.converge([1])
     assert [host.plan.reload_versions for host in fleet.hosts] == [(), (1,)]
     fleet.hosts[1].is_single_version = True
-    assert fleet.converge([1]).unplaceable_versions == {1}
+    assert "no worker has it loaded" in fleet.converge([1]).unplaceable_versions[1]
 
 
 def test_version_that_an_in_place_engine_has_loaded_is_not_evicted_early():
-    worker = WorkerState("worker:1", serving_version=1, is_single_version=True)
+    worker = WorkerState("worker:1", loaded_version=1, is_single_version=True)
     versions = (ResidentVersion(1), ResidentVersion(2), ResidentVersion(3))
     state = HostState(3, max_resident_versions=3, versions=versions, workers=(worker,))
     assert select_early_evictions(state, RetentionPlan()) == [2]
@@ -194,7 +194,7 @@ def test_failed_reloads_move_to_other_hosts_and_then_give_up():
         (host,) = (host for host in fleet.hosts if host.plan.retained_versions == (2,))
         assert not host.failed_reload_versions
         host.failed_reload_versions = (2,)
-    assert fleet.converge([2]).unplaceable_versions == {2}
+    assert "failed to reload" in fleet.converge([2]).unplaceable_versions[2]
 
 
 @pytest.mark.parametrize("host_count", [1, 2, 3, 4])
@@ -209,7 +209,7 @@ def test_reload_is_given_up_when_pins_that_cannot_move_occupy_the_slot():
     fleet = Fleet({5: 3})
     fleet.converge([1])
     fleet.hosts[0].pin_counts[6] = 0  # Activated before the reload has started.
-    assert fleet.converge([1]).unplaceable_versions == {1}
+    assert fleet.converge([1]).unplaceable_versions.keys() == {1}
     assert fleet.get_retained() == [(5,)]
 
 
@@ -221,7 +221,7 @@ def test_restarted_planner_keeps_the_plan_while_its_roster_is_incomplete():
     absent_host = fleet.hosts.pop(1)
     result = fleet.converge([2], is_roster_complete=False)  # The session is not copied yet.
     fleet.hosts.insert(1, absent_host)
-    assert (fleet.get_retained(), result.unplaceable_versions) == (expected, set())
+    assert (fleet.get_retained(), result.unplaceable_versions) == (expected, {})
     fleet.converge([1])
     assert fleet.get_retained() == expected
 

@@ -106,7 +106,7 @@ async def test_outdated_plan_does_not_reload_a_version_that_the_host_has_evicted
     host.set_pin_count(2, 0)
     await wait_until_async(lambda: 2 in host.evicted_pin_counts)
     await asyncio.sleep(0.05)
-    assert (list(host.pin_counts), controller.reload_counts) == ([3], {})
+    assert (list(host.pin_counts), controller.reload_counts.total()) == ([3], 0)
 
 
 async def test_failed_reload_is_reported(start_controller):

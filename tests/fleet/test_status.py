@@ -36,7 +36,7 @@ def test_two_thousand_workers_fit_on_one_screen_with_the_lagging_host_first():
     assert len(text.splitlines()) < 30
     assert "maximum lag 5" in text
     assert "2,000 pin_timeout" in text
-    assert text.index("host999:7000 ([/red]?[2J)") < text.index("host0:7000")
+    assert text.index("host999:7000 ([/red]\\x1b[2J)") < text.index("host0:7000")
 
 
 async def test_status_and_metrics_describe_a_running_cluster(start_cluster):

@@ -8,7 +8,8 @@ from weightcast.versions.state import HostState, ResidentVersion, WorkerState
 
 
 def add_host(table, name, versions=(1,), evicting=(), retained=(), refusal_code="", **fields):
-    worker = WorkerState(name, **{"capacity": 1000, "serving_version": max(versions)} | fields)
+    fields = {"capacity": 1000, "serving_version": max(versions)} | fields
+    worker = WorkerState(name, loaded_version=fields["serving_version"], **fields)
     state = HostState(
         current_version=max(versions),
         is_admitting=not refusal_code,
@@ -100,8 +101,8 @@ def test_refusal_code_is_the_most_common_one():
 
 def test_single_version_worker_gets_only_requests_that_its_engine_can_run():
     table = WorkerTable(seed=1)
-    add_host(table, "holder", versions=(1, 4), serving_version=1, is_single_version=True)
-    add_host(table, "reloaded", versions=(1, 4), retained=(1,), is_single_version=True)
+    add_host(table, "holder", versions=(1, 5), serving_version=1, is_single_version=True)
+    add_host(table, "reloaded", versions=(1, 5), retained=(1,), is_single_version=True)
     assert assign_requests(table, 20, version=1) == {"holder": 20}
-    assert assign_requests(table, 20, version=4) == {"reloaded": 20}
+    assert assign_requests(table, 20, version=5) == {"reloaded": 20}
     assert assign_requests(table, 20) == {"reloaded": 20}

@@ -184,11 +184,14 @@ async def test_drain_hands_off_and_lets_direct_requests_finish(host, executor):
     )
 
 
-async def test_unusable_version_is_refused_with_its_cause(host, executor):
+async def test_previous_version_serves_while_the_current_one_is_unusable(host, executor):
+    await wait_until_async(lambda: [w for w in host.get_state().workers if w.loaded_version])
     await install_version(host, 2, {"config.json": b"{}"})
-    assert "no tensor bytes" in str(executor.get_refusal())
+    assert start_request(executor)[0].version == 1
+    assert "no tensor bytes" in executor.get_state().engine_error
     await install_version(host, 3)
     assert start_request(executor)[0].version == 3
+    assert executor.get_state().engine_error == ""
 
 
 @pytest.mark.parametrize("is_directory_lost", [False, True])

@@ -84,12 +84,11 @@ async def test_lease_covers_the_version_that_the_engine_serves(tmp_path, host):
     async with run_executor(tmp_path, engine) as executor:
         await wait_until_async(lambda: "loading version=1" in str(executor.get_refusal()))
         await serve_version(host, engine, executor, 1)
-        for version in (2, 3):
+        for version in (2, 3, 4):
             await install_version(host, version)
-            await wait_until_async(lambda: 2 in engine.models)
+            await wait_until_async(lambda: host.get_state().workers[0].loading_version == 2)
             assert (start_request(executor)[0].version, lease_versions) == (1, [1])
-        # A lease on version 1 would now block version 5, so the host stops covering it.
-        await install_version(host, 4)
+        host.observe_version(5)  # A lease on version 1 would block this publish.
         assert lease_versions == [1, 2]
         with pytest.raises(RequestRefusedError, match="loading version=4"):
             start_request(executor)

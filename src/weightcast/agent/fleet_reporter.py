@@ -124,7 +124,10 @@ class FleetReporter:
                 (v.version, v.is_evicting, v.version < state.current_version and v.pin_count > 0)
                 for v in state.versions
             ],
-            [(w.address, w.is_draining, w.serving_version) for w in state.workers],
+            [
+                (w.address, w.is_draining, w.serving_version, w.loaded_version, w.refusal_code)
+                for w in state.workers
+            ],
             report.plan.sequence,
         )
 

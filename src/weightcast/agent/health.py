@@ -8,5 +8,7 @@ def report_health(host: Host) -> HttpResponse:
     """An agent is healthy while its host admits requests, whether or not it has a worker."""
     state = host.get_state()
     status, code = (200, "ok") if state.is_admitting else (503, state.refusal_code)
-    text = f"{code} current_version={state.current_version}\n"
-    return HttpResponse(status, "text/plain", text.encode())
+    text = f"{code} current_version={state.current_version}"
+    if state.update_error:
+        text += f" update_error={state.update_error!r}"
+    return HttpResponse(status, "text/plain", f"{text}\n".encode())

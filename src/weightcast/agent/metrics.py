@@ -24,6 +24,7 @@ def report_metrics(
         Metric("head_version", "Newest known committed version.", get_version(follower.head)),
         Metric("current_version", "Version of new requests.", state.current_version),
         Metric("admitting", "1 if the host's lease admits requests.", int(state.is_admitting)),
+        Metric("update_failing", "1 while the host cannot update.", int(bool(state.update_error))),
         Metric("connected_origins", "Origins with an open connection.", connected_count),
         Metric("workers", "Connected workers.", len(state.workers)),
         Metric("resident_versions", "Committed versions in slots.", len(state.versions)),

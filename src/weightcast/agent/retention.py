@@ -41,8 +41,8 @@ class RetentionController:
     def __init__(
         self, host: EvictingHost, reload_version: Callable[[int], Awaitable[None]]
     ) -> None:
-        self.urgent_eviction_counts: Counter[str] = Counter()  # By EvictionCost.
-        self.reload_counts: Counter[str] = Counter()  # By outcome.
+        self.urgent_eviction_counts = Counter({cost.name.lower(): 0 for cost in EvictionCost})
+        self.reload_counts = Counter(succeeded=0, failed=0)
         self._host = host
         self._reload_version = reload_version
         self._plan = RetentionPlan()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import sys
 import time
 from collections import deque
@@ -15,6 +16,7 @@ from rich.table import Table
 from rich.text import Text
 
 from weightcast.config import ClusterConfig
+from weightcast.diagnostics import escape_unprintable
 from weightcast.errors import WeightcastError
 from weightcast.fleet.status import FleetStatus, HostStatus, read_fleet_status
 from weightcast.transport.persistent import OriginConnections
@@ -24,7 +26,7 @@ WATCH_INTERVAL_SECONDS = 1.0
 THROUGHPUT_SAMPLE_COUNT = 6
 MAX_ROW_COUNT = 10  # Of each table.
 MAX_LISTED_ADDRESS_COUNT = 3
-_ORIGIN_STYLES = {"starting": "yellow", "unreachable": "red"}
+MAX_FAILURE_ROW_COUNT = 3
 
 
 async def show_status(config: ClusterConfig, *, json_output: bool, watch: bool) -> None:
@@ -42,13 +44,13 @@ async def show_status(config: ClusterConfig, *, json_output: bool, watch: bool) 
                 if not samples:
                     raise
                 if live is not None:
-                    live.update(Text(str(error), style="red"), refresh=True)
+                    live.update(Text(escape_unprintable(str(error)), style="red"), refresh=True)
                 else:
-                    print(error, file=sys.stderr, flush=True)
+                    print(escape_unprintable(str(error)), file=sys.stderr, flush=True)
             else:
                 samples.append((time.monotonic(), status))
                 if json_output:
-                    print(msgspec.json.encode(status).decode(), flush=True)
+                    print(json.dumps(msgspec.to_builtins(status)), flush=True)
                 elif live is not None:
                     screen = render_screen(console, status, _compute_step_rate(samples))
                     live.update(screen, refresh=True)
@@ -82,7 +84,7 @@ def render_screen(
 def render_status(
     status: FleetStatus, steps_per_second: float | None = None, row_count: int = MAX_ROW_COUNT
 ) -> RenderableType:
-    parts: list[RenderableType] = [_render_summary(status, steps_per_second)]
+    parts: list[RenderableType] = [_render_summary(status, steps_per_second, row_count)]
     if status.versions:
         parts += ["", _render_versions(status, row_count)]
     if status.hosts:
@@ -90,13 +92,14 @@ def render_status(
     return Group(*parts)
 
 
-def _render_summary(status: FleetStatus, steps_per_second: float | None) -> Table:
+def _render_summary(status: FleetStatus, steps_per_second: float | None, row_count: int) -> Table:
     totals = status.totals
     grid = Table.grid(padding=(0, 2))
-    grid.add_column(style="bold")
+    grid.add_column(style="bold", no_wrap=True)
+    grid.add_column(overflow="fold")
 
     def add_row(label: str, value: str, style: str = "") -> None:
-        grid.add_row(label, Text(_make_printable(value), style=style))
+        grid.add_row(label, Text(escape_unprintable(value), style=style))
 
     if not status.is_initialized:
         add_row("Head", "the cluster is not initialized: run `weightcast init`", "yellow")
@@ -105,19 +108,35 @@ def _render_summary(status: FleetStatus, steps_per_second: float | None) -> Tabl
     else:
         style = "red" if totals.max_lag > status.max_version_lag else ""
         add_row("Head", f"version {status.head_version}, maximum lag {totals.max_lag}", style)
+    if lease_wait := next(
+        (origin.lease_wait for origin in status.origins if origin.lease_wait), ""
+    ):
+        add_row("Publish", lease_wait, "yellow")
+    failure_count = min(row_count, MAX_FAILURE_ROW_COUNT)
+    for failure in status.failures[:failure_count]:
+        other_count = len(failure.reporters) - 1
+        reporters = failure.reporters[0] + f" and {other_count:,} more" * bool(other_count)
+        add_row("Failing", f"{reporters}: {failure.error}", "red")
+    if (hidden_count := len(status.failures) - failure_count) > 0:
+        add_row("", f"{hidden_count:,} other errors are in --json", "red")
     unready_origins = [origin for origin in status.origins if origin.state != "ready"]
     ready_count = len(status.origins) - len(unready_origins)
     add_row("Origins", f"{ready_count} of {len(status.origins)} ready")
     for origin in unready_origins:
         description = f"{origin.address} {origin.state}" + f": {origin.error}" * bool(origin.error)
-        add_row("", description, _ORIGIN_STYLES[origin.state])
+        add_row("", description, "yellow" if origin.state == "starting" else "red")
     add_row("Hosts", f"{totals.host_count:,}, {totals.admitting_host_count:,} admitting")
     if totals.refusing_host_counts:
         add_row("Refusing", _format_counts(totals.refusing_host_counts), "yellow")
     if status.departed_hosts:
         latest = ", ".join(status.departed_hosts[-MAX_LISTED_ADDRESS_COUNT:])
         add_row("Departed", f"{len(status.departed_hosts):,}, latest {latest}", "yellow")
-    add_row("Workers", f"{totals.worker_count:,}, {totals.draining_worker_count:,} draining")
+    add_row(
+        "Workers",
+        f"{totals.worker_count:,}, {totals.admitting_worker_count:,} admitting, "
+        f"{totals.draining_worker_count:,} draining",
+        "" if totals.admitting_worker_count or not totals.worker_count else "red",
+    )
     add_row(
         "Requests",
         f"{totals.active_count:,} running of {totals.capacity:,}, "
@@ -152,7 +171,7 @@ def _render_versions(status: FleetStatus, row_count: int) -> Table:
 
 
 def _render_hosts(status: FleetStatus, row_count: int) -> Table:
-    table = _create_table(["Host", "Version", "Workers", "Version:pins", "State"])
+    table = _create_table(["Host", "Version", "Lag", "Workers", "Version:pins", "State"])
     for column in (table.columns[0], *table.columns[-2:]):
         column.justify = "left"
     table.columns[0].no_wrap = table.columns[-1].no_wrap = True
@@ -160,6 +179,7 @@ def _render_hosts(status: FleetStatus, row_count: int) -> Table:
         cells = (
             host.address + f" ({host.zone})" * bool(host.zone),
             str(host.current_version or "-"),
+            str(host.lag),
             str(len(host.workers)),
             " ".join(
                 f"{resident['version']}:{resident['pin_count']}" for resident in host.versions
@@ -167,7 +187,7 @@ def _render_hosts(status: FleetStatus, row_count: int) -> Table:
             "admitting" if host.is_admitting else host.refusal_code,
         )
         style = "" if host.is_admitting and not host.lag else "yellow"
-        table.add_row(*(Text(_make_printable(cell)) for cell in cells), style=style)
+        table.add_row(*(Text(escape_unprintable(cell)) for cell in cells), style=style)
     if (hidden_count := len(status.hosts) - row_count) > 0:
         table.caption = f"Refusing, lagging and busy hosts first; {hidden_count:,} more in --json"
     return table
@@ -186,8 +206,3 @@ def _create_table(headers: Iterable[str]) -> Table:
 
 def _format_counts(counts: Mapping[str, int]) -> str:
     return ", ".join(f"{count:,} {code}" for code, count in counts.items()) or "none"
-
-
-def _make_printable(text: str) -> str:
-    """Hosts choose their own zone names and codes, which must not control the terminal."""
-    return "".join(character if character.isprintable() else "?" for character in text)

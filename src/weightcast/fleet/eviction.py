@@ -4,6 +4,7 @@ from collections import deque
 from enum import IntEnum
 
 from weightcast.fleet.messages import RetentionPlan
+from weightcast.log.lease_table import exceeds_lag
 from weightcast.versions.state import HostState, ResidentVersion
 
 HANDOFF_SHARE_OF_INTERVAL = 0.5
@@ -18,14 +19,22 @@ class EvictionCost(IntEnum):
     RELOAD = 2  # It is retained for sessions or for other hosts' requests.
     ABORT = 3  # Its requests have no known retainer; they abort unless a host reloads it.
     RETAINED_ABORT = 4  # The same, and other hosts rely on this copy.
+    LOAD = 5  # An engine is loading it for new requests, and would start again.
+    SERVICE = 6  # New requests get it until an engine has loaded a newer version.
 
 
 def estimate_eviction_cost(
     resident: ResidentVersion, state: HostState, plan: RetentionPlan
 ) -> EvictionCost:
+    if not resident.is_evicting:
+        if resident.is_in_service:
+            return EvictionCost.SERVICE
+        is_loading = any(worker.loading_version == resident.version for worker in state.workers)
+        if is_loading and not exceeds_lag(resident.version, state.current_version):
+            return EvictionCost.LOAD
     # An engine that reloads in place uses its version between requests too, and moves on by itself.
     is_used = resident.pin_count > 0 or any(
-        worker.is_single_version and worker.serving_version == resident.version
+        worker.is_single_version and worker.loaded_version == resident.version
         for worker in state.workers
     )
     if resident.version in plan.retained_versions and not resident.is_evicting:

@@ -24,6 +24,12 @@ class HostReport(msgspec.Struct, frozen=True, array_like=True):
     plan: RetentionPlan = RetentionPlan()  # The plan that the host is applying.
     failed_reload_versions: tuple[int, ...] = ()
 
+    def list_failures(self) -> list[tuple[str, str]]:
+        """Return the name and the error of the agent and of each worker that reports one."""
+        failures = [(f"agent {self.address}", self.state.update_error)]
+        failures += [(f"worker {w.address}", w.engine_error) for w in self.state.workers]
+        return [(name, error) for name, error in failures if error]
+
 
 class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     """Sent to every origin, so that any of them can take over planning at once."""
@@ -49,6 +55,19 @@ class HostAssignment(msgspec.Struct, frozen=True, array_like=True):
 
 class ReadRosterSummary(msgspec.Struct, frozen=True):
     pass
+
+
+class ReadOriginHealth(msgspec.Struct, frozen=True):
+    pass
+
+
+class OriginHealth(msgspec.Struct, frozen=True):
+    """Each text is empty unless it applies."""
+
+    summary: RosterSummary
+    recovery_cause: str = ""  # What has yet to catch up.
+    storage_error: str = ""  # Why the origin could not store the last version.
+    lease_wait: str = ""  # Whose leases a publish waits for.
 
 
 class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):
@@ -81,7 +100,7 @@ class RequestVersion(msgspec.Struct, frozen=True):
 
 
 class VersionPlacement(msgspec.Struct, frozen=True):
-    is_placeable: bool
+    refusal: str = ""  # Why no host can hold the version; empty if one can.
 
 
 class SessionRecord(msgspec.Struct, frozen=True, array_like=True):

@@ -28,7 +28,7 @@ MAX_FAILED_RELOAD_COUNT = 3  # Hosts that may fail to reload a version before it
 
 class PlanningResult(NamedTuple):
     changed_addresses: list[str]
-    unplaceable_versions: frozenset[int]  # Requests need them, but no host has a slot for them.
+    unplaceable_versions: dict[int, str]  # Requests need them; the values say why none is held.
 
 
 class _Host:
@@ -157,7 +157,7 @@ class _PlanningRound:
             self._count_valid_assignments(host)
         self._quotas = self._compute_quotas()
 
-    def assign_retainers(self) -> frozenset[int]:
+    def assign_retainers(self) -> dict[int, str]:
         """Update each follower's `retained_versions`; return the unplaceable versions."""
         held_versions = sorted(version for version in self._demand if self._holders[version])
         lost_versions = sorted(
@@ -179,7 +179,7 @@ class _PlanningRound:
         for host in self._hosts:
             if host.is_follower and len(host.retained_versions) < host.slot_count:
                 self._fill_spare_slots(host)
-        return frozenset(filter(self._is_unplaceable, lost_versions))
+        return {v: cause for v in lost_versions if (cause := self._describe_unplaceable(v))}
 
     def _count_valid_assignments(self, host: _Host) -> None:
         for version in tuple(host.retained_versions):
@@ -284,14 +284,23 @@ class _PlanningRound:
     def _lacks_retainer(self, version: int) -> bool:
         return version in self._active_versions and not self._retainer_counts[version]
 
-    def _is_unplaceable(self, version: int) -> bool:
-        if not (self._lacks_retainer(version) and self._is_roster_complete):
-            return False
+    def _describe_unplaceable(self, version: int) -> str:
+        """Return why no host can hold `version`, or an empty string if one may yet."""
+        if not (self._lacks_retainer(version) and self._is_roster_complete and self._serving_count):
+            return ""
+        if not self._slot_count:
+            return (
+                "no worker has it loaded, and none can add it: every engine reloads in place or "
+                f"its host has max_resident_versions={RESERVED_SLOT_COUNT}"
+            )
+        if self._has_reload_failed(version):
+            return "the hosts failed to reload it from the archive, which may have dropped it"
         retained_count = sum(
             count > 0 and v < self._newest_version for v, count in self._retainer_counts.items()
         )
-        is_full = retained_count >= self._slot_count
-        return self._serving_count > 0 and (is_full or self._has_reload_failed(version))
+        if retained_count >= self._slot_count:
+            return f"no host has a slot for it: all {self._slot_count} hold other old versions"
+        return ""
 
     def _has_reload_failed(self, version: int) -> bool:
         return self._failure_counts[version] >= min(

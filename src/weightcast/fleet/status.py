@@ -9,9 +9,9 @@ from weightcast.config import MAX_VERSION_LAG
 from weightcast.errors import AuthenticationError, ConnectionFailedError, WeightcastError
 from weightcast.fleet.messages import (
     HostReport,
+    OriginHealth,
+    ReadOriginHealth,
     ReadRoster,
-    ReadRosterSummary,
-    RosterSummary,
     RosterUpdate,
 )
 from weightcast.fleet.origin_selection import select_origin
@@ -24,8 +24,14 @@ SNAPSHOT_TIMEOUT_SECONDS = 10.0
 
 class OriginStatus(msgspec.Struct):
     address: str
-    state: str  # "ready", "starting" or "unreachable".
+    state: str  # "ready", "starting", "out_of_space" or "unreachable".
     error: str | None = None
+    lease_wait: str = ""  # Whose leases a publish waits for.
+
+
+class FailureStatus(msgspec.Struct):
+    error: str
+    reporters: list[str]  # "agent ADDRESS" or "worker ADDRESS".
 
 
 class VersionStatus(msgspec.Struct):
@@ -45,6 +51,7 @@ class HostStatus(msgspec.Struct):
     lag: int
     is_admitting: bool
     refusal_code: str
+    update_error: str
     max_resident_versions: int
     resident_bytes: int
     pin_count: int
@@ -59,7 +66,10 @@ class FleetTotals(msgspec.Struct):
 
     host_count: int
     admitting_host_count: int
+    failing_host_count: int  # Their agents cannot update.
     worker_count: int
+    admitting_worker_count: int
+    failing_worker_count: int
     draining_worker_count: int
     max_lag: int
     active_count: int
@@ -78,6 +88,7 @@ class FleetStatus(msgspec.Struct):
     max_version_lag: int
     origins: list[OriginStatus]
     totals: FleetTotals
+    failures: list[FailureStatus]  # The most frequent first.
     versions: list[VersionStatus]  # Ascending.
     hosts: list[HostStatus]  # By address.
     departed_hosts: list[str]  # Disconnected or silent, the most recent last.
@@ -90,11 +101,14 @@ def summarize_totals(reports: list[HostReport], head_version: int) -> FleetTotal
     for worker in workers:
         if worker.abort_counts:
             abort_counts.update(worker.abort_counts)
-    refusing_counts = Counter(state.refusal_code for state in states if not state.is_admitting)
+    refusing_counts = Counter(filter(None, map(HostState.get_service_refusal_code, states)))
     return FleetTotals(
         host_count=len(states),
         admitting_host_count=len(states) - refusing_counts.total(),
+        failing_host_count=sum(bool(state.update_error) for state in states),
         worker_count=len(workers),
+        admitting_worker_count=sum(len(_list_admitting_versions(state)) for state in states),
+        failing_worker_count=sum(bool(worker.engine_error) for worker in workers),
         draining_worker_count=sum(worker.is_draining for worker in workers),
         max_lag=max([0, *(_compute_lag(state, head_version) for state in states)]),
         active_count=sum(worker.active_count for worker in workers),
@@ -113,7 +127,7 @@ def summarize_versions(
 ) -> list[VersionStatus]:
     rows = {v: VersionStatus(v, session_count=count) for v, count in session_counts.items()}
     for report in reports:
-        serving_versions = [worker.serving_version for worker in report.state.workers]
+        serving_versions = _list_admitting_versions(report.state)
         for resident in report.state.versions:
             row = rows.setdefault(resident.version, VersionStatus(resident.version))
             row.serving_worker_count += serving_versions.count(resident.version)
@@ -122,6 +136,14 @@ def summarize_versions(
             row.evicting_host_count += resident.is_evicting
             row.pin_count += resident.pin_count
     return [rows[version] for version in sorted(rows)]
+
+
+def summarize_failures(reports: list[HostReport]) -> list[FailureStatus]:
+    failures: dict[str, FailureStatus] = {}
+    for report in reports:
+        for name, error in report.list_failures():
+            failures.setdefault(error, FailureStatus(error, [])).reporters.append(name)
+    return sorted(failures.values(), key=lambda failure: -len(failure.reporters))
 
 
 def summarize_fleet(update: RosterUpdate, origins: list[OriginStatus]) -> FleetStatus:
@@ -134,42 +156,49 @@ def summarize_fleet(update: RosterUpdate, origins: list[OriginStatus]) -> FleetS
         max_version_lag=MAX_VERSION_LAG,
         origins=origins,
         totals=summarize_totals(reports, head_version),
+        failures=summarize_failures(reports),
         versions=summarize_versions(reports, update.session_counts),
         hosts=[_summarize_host(report, head_version) for report in reports],
         departed_hosts=update.removed_addresses,
     )
 
 
+def _list_admitting_versions(state: HostState) -> list[int]:
+    return [w.serving_version for w in state.workers if not state.get_worker_refusal_code(w)]
+
+
 def _compute_lag(state: HostState, head_version: int) -> int:
-    """A worker whose engine is still loading trails its host."""
-    serving_versions = [
-        worker.serving_version for worker in state.workers if worker.serving_version
-    ]
+    """A worker whose engine is loading or has failed trails its host."""
+    serving_versions = [w.serving_version for w in state.workers if not w.is_draining]
     return head_version - min([state.current_version, *serving_versions])
 
 
 def _summarize_host(report: HostReport, head_version: int) -> HostStatus:
-    state = report.state
+    state, refusal_code = report.state, report.state.get_service_refusal_code()
     return HostStatus(
         address=report.address,
         zone=report.zone,
         current_version=state.current_version,
         lag=_compute_lag(state, head_version),
-        is_admitting=state.is_admitting,
-        refusal_code=state.refusal_code,
+        is_admitting=not refusal_code,
+        refusal_code=refusal_code,
+        update_error=state.update_error,
         max_resident_versions=state.max_resident_versions,
         resident_bytes=state.resident_bytes,
         pin_count=sum(resident.pin_count for resident in state.versions),
         retained_versions=report.plan.retained_versions,
         versions=list(map(msgspec.structs.asdict, state.versions)),
-        workers=list(map(msgspec.structs.asdict, state.workers)),
+        workers=[
+            msgspec.structs.asdict(worker) | {"refusal_code": state.get_worker_refusal_code(worker)}
+            for worker in state.workers
+        ],
     )
 
 
 async def read_fleet_status(origins: OriginConnections) -> FleetStatus:
     """Read the roster of the origin that hosts follow. One reachable origin is enough."""
-    results = await asyncio.gather(*map(_read_summary, origins))
-    index = select_origin([r if isinstance(r, RosterSummary) else None for r in results])
+    results = await asyncio.gather(*map(_read_health, origins))
+    index = select_origin([r.summary if isinstance(r, OriginHealth) else None for r in results])
     if index is None:
         is_rejected = all(isinstance(result, AuthenticationError) for result in results)
         error_type = AuthenticationError if is_rejected else ConnectionFailedError
@@ -178,20 +207,27 @@ async def read_fleet_status(origins: OriginConnections) -> FleetStatus:
         ReadRoster(), RosterUpdate, timeout_seconds=SNAPSHOT_TIMEOUT_SECONDS
     )
     origin_statuses = [
-        OriginStatus(origin.address, "ready" if result.is_settled else "starting")
-        if isinstance(result, RosterSummary)
-        else OriginStatus(origin.address, "unreachable", str(result))
+        _summarize_origin(origin.address, result)
         for origin, result in zip(origins, results, strict=True)
     ]
     return summarize_fleet(update, origin_statuses)
 
 
-async def _read_summary(origin: PersistentConnection) -> RosterSummary | WeightcastError:
+def _summarize_origin(address: str, health: OriginHealth | WeightcastError) -> OriginStatus:
+    if isinstance(health, WeightcastError):
+        return OriginStatus(address, "unreachable", str(health))
+    if health.storage_error:
+        return OriginStatus(address, "out_of_space", health.storage_error, health.lease_wait)
+    state = "ready" if health.summary.is_settled and not health.recovery_cause else "starting"
+    return OriginStatus(address, state, health.recovery_cause or None, health.lease_wait)
+
+
+async def _read_health(origin: PersistentConnection) -> OriginHealth | WeightcastError:
     if origin.connection is None and origin.last_error is not None:
         return origin.last_error
     try:
         return await origin.call(
-            ReadRosterSummary(), RosterSummary, timeout_seconds=ORIGIN_REPLY_TIMEOUT_SECONDS
+            ReadOriginHealth(), OriginHealth, timeout_seconds=ORIGIN_REPLY_TIMEOUT_SECONDS
         )
     except WeightcastError as error:
         return error

@@ -41,6 +41,7 @@ class FleetView:
         self.head_version = 0
         self.settings: ClusterSettings | None = None
         self._origins = origins
+        self._update_seconds = time.monotonic()
         self._summaries: list[RosterSummary | None] = [None] * len(origins)
         self._selected_index: int | None = None
         self._selection_events = [asyncio.Event() for _ in origins]
@@ -49,6 +50,15 @@ class FleetView:
         self._unconfirmed_addresses: set[str] = set()
         self._confirmation_deadline = 0.0
         self._host_callbacks: list[Callable[[str, HostReport | None], object]] = []
+
+    @property
+    def age_seconds(self) -> float:
+        """The time since an origin last confirmed the view."""
+        return time.monotonic() - self._update_seconds
+
+    @property
+    def is_stale(self) -> bool:
+        return self.age_seconds > POLL_WAIT_SECONDS + ORIGIN_REPLY_TIMEOUT_SECONDS
 
     def add_host_callback(self, callback: Callable[[str, HostReport | None], object]) -> None:
         """Call `callback(address, report)` for each change; `report` is None if the host left."""
@@ -59,25 +69,25 @@ class FleetView:
             for index in range(len(self._origins)):
                 tasks.create_task(self._poll_origin(index))
 
-    async def request_version(self, version: int) -> bool:
+    async def request_version(self, version: int) -> str:
         """Ask for a holder of `version`; repeat about once a second while waiting for it.
 
-        Returns False only if the planner answers that no host can hold the version.
+        Returns the cause if the planner answers that no host can hold it, or an empty string.
         """
         message, selected_index = RequestVersion(version), self._selected_index
         for index, origin in enumerate(self._origins):
             if index != selected_index:
                 origin.send(message)
         if selected_index is None:
-            return True
+            return ""
         try:
             placement = await self._origins[selected_index].call(
                 message, VersionPlacement, timeout_seconds=ORIGIN_REPLY_TIMEOUT_SECONDS
             )
         except WeightcastError as error:
             logger.info("cannot reach the planner: version=%d error=%r", version, str(error))
-            return True
-        return placement.is_placeable
+            return ""
+        return placement.refusal
 
     async def _poll_origin(self, index: int) -> None:
         origin, selected = self._origins[index], self._selection_events[index]
@@ -120,7 +130,10 @@ class FleetView:
 
     def _apply_update(self, update: RosterUpdate) -> None:
         self._cursor = update.cursor
-        self.head_version = max(self.head_version, update.head_version)
+        self._update_seconds = time.monotonic()
+        # A recovering origin may be behind. A restore of the log can lower the head.
+        if update.summary.is_settled or update.head_version > self.head_version:
+            self.head_version = update.head_version
         self.settings = update.settings or self.settings
         if update.is_snapshot:
             self._unconfirmed_addresses = set(self.hosts)

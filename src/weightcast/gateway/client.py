@@ -1,6 +1,5 @@
 """The asynchronous Python client: a gateway's routing and resumption inside the caller."""
 
-import asyncio
 from collections.abc import AsyncIterator, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
@@ -12,9 +11,10 @@ from weightcast.api.resume_token import derive_signing_key, verify_resume_token
 from weightcast.api.server import TARGET_EVENT_TOKEN_COUNT
 from weightcast.api.trajectory import TokenBatch, Trajectory
 from weightcast.config import TlsConfig, load_config
-from weightcast.errors import ConfigurationError, GenerationError
+from weightcast.errors import ConfigurationError, GenerationError, RequestRefusedError
 from weightcast.gateway.dispatcher import Dispatcher, open_dispatcher
 from weightcast.gateway.limits import RoutingLimits
+from weightcast.tasks import cancel_tasks, create_logged_task
 
 Prompt = str | Sequence[int] | Sequence[dict[str, Any]]
 
@@ -76,6 +76,7 @@ class Client:
             resume_timeout_seconds,
         )
         self._dispatcher: Dispatcher | None = None
+        self._routing_error: Exception | None = None
         self._exit_stack = AsyncExitStack()
 
     async def __aenter__(self) -> Self:
@@ -84,7 +85,9 @@ class Client:
         self._dispatcher = await self._exit_stack.enter_async_context(
             open_dispatcher(self._config, self._limits)
         )
-        self._exit_stack.callback(asyncio.create_task(self._dispatcher.run()).cancel)
+        self._routing_error = None
+        task = create_logged_task(self._run_dispatcher(self._dispatcher))
+        self._exit_stack.push_async_callback(cancel_tasks, [task])
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
@@ -149,9 +152,21 @@ class Client:
         finally:
             cancel_generation()
 
+    async def _run_dispatcher(self, dispatcher: Dispatcher) -> None:
+        """Without it the roster freezes and no hung worker is detected, so every request ends."""
+        try:
+            await dispatcher.run()
+        except Exception as error:
+            self._routing_error = error
+            await dispatcher.close()
+            raise
+
     def _get_dispatcher(self) -> Dispatcher:
         if self._dispatcher is None:
             raise ConfigurationError("this Client is not open; use `async with Client() as client`")
+        if (error := self._routing_error) is not None:
+            message = f"the routing of this Client has failed; open a new one: {error!r}"
+            raise RequestRefusedError(message, "gateway_lost") from error
         return self._dispatcher
 
 

@@ -12,6 +12,7 @@ from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass
 
 from weightcast.api.requests import CompletionRequest
+from weightcast.api.responses import ABORT_CODES
 from weightcast.api.trajectory import Trajectory, TrajectoryPin
 from weightcast.config import ClusterConfig
 from weightcast.errors import (
@@ -29,7 +30,7 @@ from weightcast.gateway.limits import RoutingLimits
 from weightcast.gateway.worker_link import LinkPool
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 from weightcast.runtime import get_boot_seconds
-from weightcast.tasks import cancel_tasks
+from weightcast.tasks import cancel_tasks, create_logged_task
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
@@ -64,7 +65,7 @@ class Dispatcher:
         self.view = FleetView(origins)
         self.table = WorkerTable()
         self.links = LinkPool(config, self.table, limits.worker_timeout_seconds)
-        self.resume_counts: Counter[str] = Counter()  # By the code that ended the attempt.
+        self.resume_counts: Counter[str] = Counter(dict.fromkeys(ABORT_CODES, 0))  # By code.
         self.waiting_count = 0
         self.is_draining = False
         self._origins = origins
@@ -72,7 +73,7 @@ class Dispatcher:
         self._sessions = SessionClient(origins)
         self._tasks: dict[asyncio.Task[None], Trajectory] = {}
         self._placement_tasks: dict[int, asyncio.Task[None]] = {}
-        self._unplaceable_versions: set[int] = set()
+        self._unplaceable_causes: dict[int, str] = {}  # By version.
         self.view.add_host_callback(self.table.update_host)
 
     async def run(self) -> None:
@@ -102,9 +103,7 @@ class Dispatcher:
     async def create_session(self) -> SessionRecord:
         """Pin the version that a worker admits now, so a session obeys the admission rules."""
         self._check_admission()
-        probe = Trajectory(CompletionRequest(prompt="", max_tokens=1))
-        await self._run_attempts(probe, is_probe=True)
-        pin = probe.get_pin()
+        pin = await self._probe_admission()
         with _convert_session_errors():
             return await self._sessions.create_session(pin.version, pin.digest)
 
@@ -121,6 +120,17 @@ class Dispatcher:
         if not was_open:
             raise _create_session_expired_error(session_id)
 
+    async def get_refusal(self) -> GenerationError | None:
+        """Return why a new request would be refused, capacity aside, or None."""
+        if self.is_draining or not self.table.admitting_count:
+            return self.describe_refusal()
+        if self.view.is_stale:  # The workers' leases may have expired since, so ask one.
+            try:
+                await self._probe_admission()
+            except GenerationError as error:
+                return None if error.code == "overloaded" else error
+        return None
+
     def describe_refusal(self) -> RequestRefusedError:
         """Explain why no worker can be chosen for a new request."""
         if self.is_draining:
@@ -130,6 +140,10 @@ class Dispatcher:
         else:
             message = "no worker is registered"
         causes = [f"head_version={self.view.head_version}"]
+        if reported_cause := self.table.get_reported_cause():
+            causes.append(reported_cause)
+        if self.view.is_stale:
+            causes.append(f"no origin has sent the roster for {self.view.age_seconds:.0f} s")
         causes += [str(origin.last_error) for origin in self._origins if origin.last_error]
         if self.links.last_connection_error:
             causes.append(f"last link error: {self.links.last_connection_error}")
@@ -146,15 +160,21 @@ class Dispatcher:
                 code="overloaded",
             )
 
+    async def _probe_admission(self) -> TrajectoryPin:
+        probe = Trajectory(CompletionRequest(prompt="", max_tokens=1))
+        await self._run_attempts(probe, is_probe=True)
+        return probe.get_pin()
+
     async def _join_session(self, trajectory: Trajectory, session_id: str) -> None:
         session = await self.get_session(session_id)
         if trajectory.pin is None:
             created_seconds = get_boot_seconds() - session.age_seconds
             trajectory.pin = TrajectoryPin(session.version, session.digest, created_seconds)
-        elif trajectory.pin.version != session.version:
+        elif (trajectory.pin.version, trajectory.pin.digest) != (session.version, session.digest):
             raise InvalidRequestError(
-                f"resume.resume_token is for version {trajectory.pin.version}, "
-                f"but the session is pinned to version {session.version}",
+                f"resume.resume_token is for version {trajectory.pin.version} with "
+                f"digest={trajectory.pin.digest}, but the session is pinned to version "
+                f"{session.version} with digest={session.digest}",
                 code="invalid_resume_token",
             )
 
@@ -236,15 +256,17 @@ class Dispatcher:
     ) -> None:
         """Ask the planner for a holder of `version`, or raise if none will come."""
         timeout_seconds = self._limits.resume_timeout_seconds
-        if version in self._unplaceable_versions and last_error is None:
-            cause = "no host has a slot for it, or the archive has dropped it"
+        if version in self._unplaceable_causes and last_error is None:
+            cause = self._unplaceable_causes[version]
         elif elapsed_seconds >= timeout_seconds:
             cause = f"no worker accepted it within resume_timeout_seconds={timeout_seconds}"
         else:
             if version not in self._placement_tasks:
-                self._placement_tasks[version] = asyncio.create_task(self._request_holder(version))
+                self._placement_tasks[version] = create_logged_task(self._request_holder(version))
             return
         detail = f"; last error: {last_error}" if last_error else ""
+        if not last_error and (reported_cause := self.table.get_reported_cause()):
+            detail = f"; {reported_cause}"
         raise RequestAbortedError(
             f"the request cannot continue on version {version}: {cause}{detail}",
             code="version_unavailable",
@@ -253,11 +275,11 @@ class Dispatcher:
     async def _request_holder(self, version: int) -> None:
         """One call per interval serves every request that waits for `version`."""
         try:
-            if not await self.view.request_version(version):
-                self._unplaceable_versions.add(version)
+            if cause := await self.view.request_version(version):
+                self._unplaceable_causes[version] = cause
             await asyncio.sleep(PLACEMENT_INTERVAL_SECONDS)
         finally:
-            self._unplaceable_versions.discard(version)
+            self._unplaceable_causes.pop(version, None)
             del self._placement_tasks[version]
 
 

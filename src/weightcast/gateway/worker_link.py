@@ -22,7 +22,7 @@ from weightcast.errors import (
     RequestRefusedError,
 )
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
-from weightcast.tasks import cancel_tasks
+from weightcast.tasks import cancel_tasks, create_logged_task
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +59,7 @@ class WorkerLink:
         self._silent_seconds = 0.0
         self._unsent_seconds = 0.0
         self._is_answer_due = True
-        self.task = asyncio.create_task(self._run())
+        self.task = create_logged_task(self._run())
 
     async def run_attempt(self, trajectory: Trajectory, is_probe: bool) -> GenerationError | None:
         """Pin `trajectory` and add the worker's tokens to it; return why that ended early.
@@ -151,7 +151,7 @@ class WorkerLink:
             channel = await self._pool.credentials.authenticate(socket, is_worker=False)
             self._is_connected = True
             self._record_answer()
-            sender = asyncio.create_task(self._send_frames(channel))
+            sender = create_logged_task(self._send_frames(channel))
             await self._receive_frames(channel)
         finally:
             if sender is not None:

@@ -6,7 +6,6 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Literal
 
-from weightcast.config import MAX_VERSION_LAG
 from weightcast.fleet.messages import HostReport
 from weightcast.versions.state import WorkerState
 
@@ -47,14 +46,7 @@ class WorkerRecord:
         self.serving_version = state.serving_version
         if self.own_count == 0:  # Otherwise its link carries fresher counts.
             self.other_count = state.active_count
-        # The host's lease does not cover a slow engine that is further behind.
-        min_serving_version = max(1, report.state.current_version - (MAX_VERSION_LAG - 1))
-        if not report.state.is_admitting:
-            self.refusal_code = report.state.refusal_code or "not_ready"
-        elif state.is_draining or state.serving_version < min_serving_version:
-            self.refusal_code = "not_ready"
-        else:
-            self.refusal_code = ""
+        self.refusal_code = report.state.get_worker_refusal_code(state)
         keys: list[_IndexKey] = [] if self.refusal_code else [_ADMITTING]
         for resident in report.state.versions:
             if not resident.is_evicting and state.can_run_version(resident.version):
@@ -89,6 +81,7 @@ class WorkerTable:
         self._hosts: dict[str, dict[str, WorkerRecord]] = {}
         self._sets: dict[_IndexKey, _WorkerSet] = {}
         self._refusal_counts: Counter[str] = Counter()
+        self._causes: dict[str, str] = {}  # By the address of a host that reports a failure.
         self.worker_count = 0
 
     @property
@@ -101,12 +94,19 @@ class WorkerTable:
         codes = [code for code, count in self._refusal_counts.most_common() if code and count]
         return codes[0] if codes else "not_ready"
 
+    def get_reported_cause(self) -> str:
+        """Return the latest failure of a host's engine or update, or an empty string."""
+        return next(reversed(self._causes.values()), "")
+
     def update_host(self, host_address: str, report: HostReport | None) -> None:
         """Apply a host's report; None removes the host."""
         previous_workers = self._hosts.pop(host_address, {})
         self.worker_count -= len(previous_workers)
         self._refusal_counts.subtract(worker.refusal_code for worker in previous_workers.values())
+        self._causes.pop(host_address, None)
         if report is not None:
+            if failures := report.list_failures():
+                self._causes[host_address] = ": ".join(failures[0])
             workers = self._hosts[host_address] = {}
             for address, state in {state.address: state for state in report.state.workers}.items():
                 worker = previous_workers.pop(address, None) or WorkerRecord(address)

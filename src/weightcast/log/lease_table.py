@@ -12,6 +12,7 @@ from weightcast.log.messages import LeaseRecord
 
 MAX_LEASE_COUNT = 200_000
 MAX_HOLDER_ID_LENGTH = 64
+MAX_LISTED_HOLDER_COUNT = 3
 UNKNOWN_HOLDER_ID = ""  # Stands for every lease that a restart of the cluster may have erased.
 
 
@@ -58,20 +59,28 @@ class LeaseTable:
 
     def request_version(self, version: int) -> str | None:
         """Return why `version` cannot be accepted yet, and stop renewing the leases at fault."""
-        now_seconds = self._clock()
-        blocking = {
-            holder_id: lease
-            for holder_id, lease in self._leases.items()
-            if exceeds_lag(lease.version, version) and now_seconds < lease.deadline_seconds
-        }
+        blocking = self.describe_wait(version)
         if not blocking:
             return None
         self._requested_version = max(version, self.requested_version)
-        self._requested_until_seconds = now_seconds + self._lease_seconds
-        if UNKNOWN_HOLDER_ID in blocking:
+        self._requested_until_seconds = self._clock() + self._lease_seconds
+        return blocking
+
+    def describe_wait(self, version: int) -> str:
+        """Name the leases that forbid `version`; return an empty string if there are none."""
+        now_seconds = self._clock()
+        holder_ids = [
+            holder_id
+            for holder_id, lease in self._leases.items()
+            if exceeds_lag(lease.version, version) and now_seconds < lease.deadline_seconds
+        ]
+        if not holder_ids:
+            return ""
+        if UNKNOWN_HOLDER_ID in holder_ids:
             cause = "the leases granted before the origins restarted"
-        else:
-            cause = f"the leases of silent hosts (host_count={len(blocking)})"
+        else:  # An agent's holder ID is RANDOM@ADDRESS.
+            addresses = [item.rpartition("@")[2] for item in holder_ids[:MAX_LISTED_HOLDER_COUNT]]
+            cause = f"the leases of silent hosts (host_count={len(holder_ids)}, {addresses=})"
         return f"version {version} waits at most {self._lease_seconds:g} s for {cause} to expire"
 
     def merge(self, records: Iterable[LeaseRecord]) -> None:

@@ -75,7 +75,7 @@ class FleetService:
         data_directory: Path,
     ) -> None:
         self.roster = Roster()
-        self.departure_counts: Counter[str] = Counter()  # By reason.
+        self.departure_counts: Counter[str] = Counter(disconnected=0, silent=0)  # By reason.
         self._log = log_service
         self._other_origins = [peer for peer in peers if peer.address != address]
         self._topology = Topology(config.origins)
@@ -86,6 +86,7 @@ class FleetService:
         self._push_addresses: OrderedDict[str, None] = OrderedDict()  # A queue without repeats.
         self._request_deadlines: dict[int, float] = {}
         self._unplaceable_start_times: dict[int, float] = {}
+        self._unplaceable_causes: dict[int, str] = {}
         # Counts sweeps, so that hosts do not appear silent after this process was paused.
         self._clock_seconds = 0.0
         self._has_roster_settled = False
@@ -100,7 +101,7 @@ class FleetService:
             self._is_planning_due.set,
         )
         router.add(Heartbeat, self._handle_heartbeat)
-        router.add(ReadRosterSummary, lambda _connection, _message: self._get_summary())
+        router.add(ReadRosterSummary, lambda _connection, _message: self.get_summary())
         router.add(ReadRoster, self._read_roster)
         router.add(RequestVersion, self._request_version)
 
@@ -112,7 +113,7 @@ class FleetService:
             tasks.create_task(self._plan_forever())
             tasks.create_task(self._push_forever())
 
-    def _get_summary(self) -> RosterSummary:
+    def get_summary(self) -> RosterSummary:
         return RosterSummary(len(self._links), self._has_roster_settled and self._log.is_active)
 
     def _handle_heartbeat(self, connection: Connection, heartbeat: Heartbeat) -> RosterSummary:
@@ -127,7 +128,7 @@ class FleetService:
             )
             self._is_planning_due.set()
             self._roster_changed.set()
-        return self._get_summary()
+        return self.get_summary()
 
     def _link_host(self, report: HostReport, link: _HostLink, previous: HostReport | None) -> None:
         connection, address = link.connection, report.address
@@ -180,7 +181,7 @@ class FleetService:
         return RosterUpdate(
             self.roster.cursor,
             *self.roster.read_changes(message.cursor),
-            self._get_summary(),
+            self.get_summary(),
             get_version(self._log.head),
             self._log.settings,
             dict(self.sessions.get_open_counts()),
@@ -192,13 +193,13 @@ class FleetService:
         if is_new and len(self._request_deadlines) >= MAX_REQUESTED_VERSION_COUNT:
             raise LimitExceededError(f"{MAX_REQUESTED_VERSION_COUNT} versions are already awaited")
         if version < 1:
-            return VersionPlacement(is_placeable=False)
+            return VersionPlacement("versions count from 1")
         if self._should_refuse_version(version):
-            return VersionPlacement(is_placeable=False)  # Not renewed: its requests now abort.
+            return VersionPlacement(self._unplaceable_causes[version])  # Not renewed: it aborts.
         self._request_deadlines[version] = self._clock_seconds + VERSION_REQUEST_LIFETIME_SECONDS
         if is_new:
             self._is_planning_due.set()
-        return VersionPlacement(is_placeable=True)
+        return VersionPlacement()
 
     def _should_refuse_version(self, version: int) -> bool:
         """A refusal aborts requests, so it must not rest on demand that has already ended."""
@@ -251,6 +252,7 @@ class FleetService:
                     version: self._unplaceable_start_times.get(version, self._clock_seconds)
                     for version in result.unplaceable_versions
                 }
+                self._unplaceable_causes = result.unplaceable_versions
                 self._schedule_pushes(result.changed_addresses)
             else:
                 self._unplaceable_start_times.clear()

@@ -113,6 +113,12 @@ class LogService:
     def lease_count(self) -> int:
         return len(self._replica.leases)
 
+    def describe_lease_wait(self) -> str:
+        """Name the leases that a publish waits for; return an empty string if none does."""
+        leases = self._replica.leases
+        is_pending = leases.requested_version > self._replica.head_version
+        return leases.describe_wait(leases.requested_version) if is_pending else ""
+
     def get_update_id(self, version: int) -> str:
         """`version` must be between 1 and the head's."""
         return self._replica.get_update_id(version)

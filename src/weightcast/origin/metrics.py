@@ -12,11 +12,13 @@ from weightcast.transport.server import HttpResponse
 def report_metrics(log: LogService, content: ContentService, fleet: FleetService) -> HttpResponse:
     head_version, archive = get_version(log.head), content.get_state()
     totals = summarize_totals(list(fleet.roster.reports.values()), head_version)
+    is_publish_waiting = bool(log.describe_lease_wait())
     metrics = [
         Metric("active", "1 once the log replica has recovered.", int(log.is_active)),
         Metric("head_version", "Newest committed version.", head_version),
         Metric("publisher_epoch", "Epoch of the newest publisher.", log.highest_epoch),
         Metric("leases", "Lag leases granted to hosts.", log.lease_count),
+        Metric("publish_waiting", "1 while leases delay a publish.", int(is_publish_waiting)),
         Metric("archive_bytes", "Size of the archive.", archive.used_bytes),
         Metric("archive_limit_bytes", "Limit on the archive.", archive.limit_bytes),
         Metric("archive_first_version", "Oldest archived version.", archive.first_kept_version),
@@ -25,8 +27,11 @@ def report_metrics(log: LogService, content: ContentService, fleet: FleetService
         Metric("departures_total", "Hosts that left the roster.", fleet.departure_counts, "reason"),
         Metric("fleet_hosts", "Hosts in the roster.", totals.host_count),
         Metric("fleet_refusing_hosts", "Hosts that refuse.", totals.refusing_host_counts, "code"),
-        Metric("fleet_workers", "Workers on those hosts.", totals.worker_count),
-        Metric("fleet_max_lag_versions", "Lag of the slowest host.", totals.max_lag),
+        Metric("fleet_failing_hosts", "Hosts that cannot update.", totals.failing_host_count),
+        Metric("fleet_workers", "Workers in the roster.", totals.worker_count),
+        Metric("fleet_admitting_workers", "Workers that admit.", totals.admitting_worker_count),
+        Metric("fleet_failing_workers", "Workers that fail or hang.", totals.failing_worker_count),
+        Metric("fleet_max_lag_versions", "Lag of the slowest worker.", totals.max_lag),
         Metric("fleet_active_requests", "Generations in flight.", totals.active_count),
         Metric("fleet_resident_bytes", "Size of all hosts' slots.", totals.resident_bytes),
     ]

@@ -9,16 +9,16 @@ from pathlib import Path
 from weightcast.config import ClusterConfig, parse_address
 from weightcast.directories import lock_directory
 from weightcast.errors import ConfigurationError
-from weightcast.log.entry import get_version
+from weightcast.fleet.messages import ReadOriginHealth
 from weightcast.origin.content_service import ContentService
 from weightcast.origin.fleet_service import FleetService
+from weightcast.origin.health import get_health, report_health
 from weightcast.origin.log_service import LogService
 from weightcast.origin.metrics import report_metrics
-from weightcast.origin.session_service import CATCH_UP_REASON, SessionService
 from weightcast.runtime import run_until_stopped
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
-from weightcast.transport.server import HttpResponse, Server
+from weightcast.transport.server import Server
 
 logger = logging.getLogger(__name__)
 
@@ -32,21 +32,6 @@ def find_own_address(config: ClusterConfig, address: str) -> str:
         f"{address} is not in the origin list {','.join(config.origins)}; "
         "give this origin's entry as --listen or --advertise"
     )
-
-
-def report_health(
-    log_service: LogService, content_service: ContentService, sessions: SessionService
-) -> HttpResponse:
-    """An origin counts as failed until its log, its archive and its sessions have caught up."""
-    if not log_service.is_active:
-        status, text = 503, log_service.inactive_reason
-    elif missing_version_count := content_service.get_state().missing_version_count:
-        status, text = 503, f"the origin is refilling its archive: {missing_version_count=}"
-    elif not sessions.has_caught_up.is_set():
-        status, text = 503, CATCH_UP_REASON
-    else:
-        status, text = 200, f"ok head_version={get_version(log_service.head)}"
-    return HttpResponse(status, "text/plain", f"{text}\n".encode())
 
 
 async def serve_origin(
@@ -70,12 +55,10 @@ async def serve_origin(
             config, address, data_directory, server, peers, log_service, archive_limit_bytes
         )
         fleet_service = FleetService(config, address, router, peers, log_service, data_directory)
-        server.http_routes["/health"] = lambda: report_health(
-            log_service, content_service, fleet_service.sessions
-        )
-        server.http_routes["/metrics"] = lambda: report_metrics(
-            log_service, content_service, fleet_service
-        )
+        services = log_service, content_service, fleet_service
+        router.add(ReadOriginHealth, lambda _connection, _message: get_health(*services))
+        server.http_routes["/health"] = lambda: report_health(*services)
+        server.http_routes["/metrics"] = lambda: report_metrics(*services)
         await stack.enter_async_context(server)
         logger.info("origin started: address=%s data_directory=%s", address, data_directory)
         await run_until_stopped(stop, log_service.run(), content_service.run(), fleet_service.run())

@@ -2,6 +2,7 @@
 
 The agent sends its `agent_id` on connection and after each change to the shared files, which the
 worker then reads itself. A worker sends `WorkerReport`s. Each message replaces the previous one.
+A worker repeats an unchanged report every second, so that the agent notices when it hangs.
 """
 
 import asyncio
@@ -12,10 +13,12 @@ import select
 import socket
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from weightcast.config import KIB
 from weightcast.versions.layout import SOCKET_FILE
@@ -26,17 +29,23 @@ logger = logging.getLogger(__name__)
 MAX_MESSAGE_BYTES = 16 * KIB
 REPORT_INTERVAL_SECONDS = 0.25
 _RECONNECT_INTERVAL_SECONDS = 0.05
+_KEEPALIVE_SECONDS = 1.0
+MAX_MISSED_KEEPALIVE_COUNT = 5
 
 
 class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     pin_counts: dict[int, int] = {}  # By version.
-    # The version that a slow engine serves or loads, which the host's lease should cover; or 0.
+    # The version that a slow engine serves, which the host should keep resident and leased; or 0.
     lease_version: int = 0
     state: WorkerState | None = None  # None for a process that gateways cannot route to.
 
     def get_needed_versions(self) -> set[int]:
-        """Return the versions on which a slow engine admits now, or will once it has loaded."""
-        return {self.lease_version, self.state.loading_version if self.state else 0} - {0}
+        """Return the versions on which the process admits now, or will once it has loaded."""
+        versions = {self.lease_version}
+        if (state := self.state) is not None:
+            # Until a worker has opened the next version, it is not known that its engine can.
+            versions |= {state.loaded_version, state.loading_version}
+        return versions - {0}
 
 
 @contextlib.contextmanager
@@ -58,6 +67,8 @@ class LinkServer:
 
     def __init__(self, directory: Path, agent_id: str, on_report: Callable[[], None]) -> None:
         self.reports: dict[socket.socket, WorkerReport] = {}
+        # Counted per timer call, so that a pause of the agent is not blamed on its workers.
+        self._missed_keepalive_counts: Counter[socket.socket] = Counter()
         self._notice = agent_id.encode()
         self._on_report = on_report
         self._loop = asyncio.get_running_loop()
@@ -68,6 +79,7 @@ class LinkServer:
             self._listener.bind(path)
         self._listener.listen(socket.SOMAXCONN)
         self._loop.add_reader(self._listener, self._accept_worker)
+        self._timer = self._loop.call_later(_KEEPALIVE_SECONDS, self._mark_silent_workers)
 
     def get_process_ids(self) -> list[int]:
         """Return the workers' process IDs; 0 stands for one in another PID namespace."""
@@ -83,6 +95,7 @@ class LinkServer:
                 connection.send(self._notice, socket.MSG_NOSIGNAL)
 
     def close(self) -> None:
+        self._timer.cancel()
         for connection in (self._listener, *self.reports):
             self._loop.remove_reader(connection)
             connection.close()
@@ -97,7 +110,21 @@ class LinkServer:
             self._loop.add_reader(connection, self._receive_report, connection)
             connection.send(self._notice, socket.MSG_NOSIGNAL)
 
+    def _mark_silent_workers(self) -> None:
+        self._timer = self._loop.call_later(_KEEPALIVE_SECONDS, self._mark_silent_workers)
+        self._missed_keepalive_counts.update(self.reports.keys())
+        for connection, report in self.reports.items():
+            is_silent = self._missed_keepalive_counts[connection] > MAX_MISSED_KEEPALIVE_COUNT
+            if is_silent and report.state and report.state.refusal_code != "worker_lost":
+                seconds = MAX_MISSED_KEEPALIVE_COUNT * _KEEPALIVE_SECONDS
+                cause = f"the worker has not reported for {seconds:g} s: it is paused or hangs"
+                state = replace(report.state, refusal_code="worker_lost", engine_error=cause)
+                self.reports[connection] = replace(report, state=state)
+                self._on_report()
+
     def _receive_report(self, connection: socket.socket) -> None:
+        del self._missed_keepalive_counts[connection]
+        previous = self.reports[connection]
         try:
             message = connection.recv(MAX_MESSAGE_BYTES)
             self.reports[connection] = msgspec.msgpack.decode(message, type=WorkerReport)
@@ -107,7 +134,8 @@ class LinkServer:
             self._loop.remove_reader(connection)
             connection.close()
             del self.reports[connection]
-        self._on_report()
+        if self.reports.get(connection) != previous:
+            self._on_report()
 
 
 class LinkClient:
@@ -125,6 +153,7 @@ class LinkClient:
         self._create_report = create_report
         self._connection: socket.socket | None = None
         self._sent_report: WorkerReport | None = None
+        self._keepalive_seconds = 0.0  # When the next is due.
         self._lock = threading.RLock()
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._run, name="weightcast-link", daemon=True)
@@ -133,7 +162,14 @@ class LinkClient:
         self._thread.start()
 
     def send_report(self) -> None:
-        """Send the report if it has changed; never blocks. A failed send is retried later."""
+        """Send the report if it has changed or a keepalive is due. Never blocks."""
+        with self._lock:
+            if (now_seconds := time.monotonic()) >= self._keepalive_seconds:
+                self._keepalive_seconds, self._sent_report = now_seconds + _KEEPALIVE_SECONDS, None
+            self._send_changed_report()
+
+    def _send_changed_report(self) -> None:
+        """A failed send is retried later. The link's own thread sends no keepalive."""
         with self._lock, contextlib.suppress(OSError):
             if self._connection and (report := self._create_report()) != self._sent_report:
                 self._connection.send(msgspec.msgpack.encode(report), socket.MSG_NOSIGNAL)
@@ -175,4 +211,4 @@ class LinkClient:
                     logger.exception("version callback failed directory=%s", self._directory)
             if time.monotonic() >= report_seconds:
                 report_seconds = time.monotonic() + REPORT_INTERVAL_SECONDS / 2
-                self.send_report()
+                self._send_changed_report()

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from weightcast.log.lease_table import exceeds_lag
+
 MAX_CAUSE_LENGTH = 500  # Every origin and gateway holds the causes of the whole fleet.
 
 
@@ -25,8 +27,8 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     active_count: int = 0
     capacity: int = 0
     is_draining: bool = False
-    # The version that new requests get; 0 if none. It trails the host's `current_version` while
-    # a slow engine loads.
+    # The last version on which new requests were admitted; 0 before the first. It trails the
+    # host's `current_version` while a slow engine loads, and stays while the worker refuses.
     serving_version: int = 0
     # Counters since the worker started.
     step_count: int = 0
@@ -35,14 +37,15 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     abort_counts: dict[str, int] = {}  # By error code; hand-offs are not included.
     is_single_version: bool = False  # Its engine reloads in place.
     refusal_code: str = ""  # Why new requests are refused, capacity aside; empty if they are not.
-    # Why the engine failed on the host's current version; empty once that or a newer one serves.
+    # Why the engine is stalled, or failed on a version; empty once that or a newer one is loaded.
     engine_error: str = ""
     loading_version: int = 0  # Being loaded for new requests; 0 if none.
+    loaded_version: int = 0  # The newest that is loaded for new requests, admitted or not.
 
     def can_run_version(self, version: int) -> bool:
         """Return whether in-flight work on `version`, if that is resident, can continue here."""
         return not self.is_draining and (
-            not self.is_single_version or version == self.serving_version
+            not self.is_single_version or version == self.loaded_version
         )
 
 
@@ -55,3 +58,21 @@ class HostState(msgspec.Struct, frozen=True, array_like=True):
     versions: tuple[ResidentVersion, ...] = ()  # Ascending.
     workers: tuple[WorkerState, ...] = ()
     update_error: str = ""  # Why the agent's last attempt to update failed; empty after a success.
+    local_client_count: int = 0  # Other processes that use `LocalVersions`.
+
+    def get_service_refusal_code(self) -> str:
+        """Return why nothing on this host takes new requests, or an empty string."""
+        if not self.is_admitting:
+            return self.refusal_code or "not_ready"
+        if not self.workers:
+            return "" if self.local_client_count else "no_worker"
+        return "workers_refuse" if all(map(self.get_worker_refusal_code, self.workers)) else ""
+
+    def get_worker_refusal_code(self, worker: WorkerState) -> str:
+        """Return why `worker` refuses new requests, or an empty string if it admits them."""
+        if not self.is_admitting:
+            return self.refusal_code or "not_ready"
+        if worker.refusal_code or worker.is_draining or not worker.serving_version:
+            return worker.refusal_code or "not_ready"
+        is_behind = exceeds_lag(worker.serving_version, self.current_version)
+        return "version_lag_exceeded" if is_behind else ""  # Its report may be outdated.

@@ -5,8 +5,8 @@ import logging
 import math
 import random
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
 
 from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
 from weightcast.errors import (
@@ -15,25 +15,26 @@ from weightcast.errors import (
     RequestRefusedError,
     WeightcastError,
 )
+from weightcast.log.lease_table import exceeds_lag
 from weightcast.runtime import get_boot_seconds, wait_for_event
+from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.link import REPORT_INTERVAL_SECONDS
 from weightcast.versions.local import LocalVersions
-from weightcast.versions.state import WorkerState
+from weightcast.versions.state import WorkerState, truncate_cause
 from weightcast.worker.generation import Generation, GenerationCounters
+from weightcast.worker.load_failures import LoadFailure, LoadFailures
 from weightcast.worker.served_version import ServedVersion
 
 logger = logging.getLogger(__name__)
 
 DEFAULT_CAPACITY = 4096
-_MAX_RETRY_DELAY_SECONDS = 30.0
+# An engine that has requests but produces no token for this long gets no new ones until it does.
+STALL_TIMEOUT_SECONDS = 120.0
+# A retry that unloads the version in service waits until that has served for this multiple of
+# the time that the last attempt cost.
+_SERVICE_TO_RETRY_RATIO = 10
 _MAX_DRAIN_HANDOFF_SECONDS = 1.0
 _CLOSE_TIMEOUT_SECONDS = 10.0
-
-
-class _LoadFailure(NamedTuple):
-    message: str
-    retry_delay_seconds: float
-    retry_boot_seconds: float
 
 
 class Executor:
@@ -50,7 +51,12 @@ class Executor:
         self._capacity = capacity
         self._counters = GenerationCounters()
         self._served: list[ServedVersion] = []  # Includes those that are retiring.
-        self._failures: dict[int, _LoadFailure] = {}  # By version.
+        self._failures = LoadFailures()
+        # The last that new requests got. No other old version can return to service (P3).
+        self._admitted_version, self._admitted_digest = 0, ""
+        self._restored_failure: LoadFailure | None = None  # After which it was last loaded again.
+        self._progress_step_count, self._progress_boot_seconds = 0, get_boot_seconds()
+        self._stall_message = ""
         self._handoff_start_boot_seconds: float | None = None
         self._is_draining = False
         self._announced_admission: tuple[int, str] = (0, "")
@@ -79,6 +85,7 @@ class Executor:
             while True:
                 self._wakeup.clear()
                 self._update_served_versions()
+                self._detect_stall()
                 self._announce_state()
                 await wait_for_event(self._wakeup, REPORT_INTERVAL_SECONDS)
         finally:
@@ -127,18 +134,23 @@ class Executor:
         return None
 
     def get_state(self) -> WorkerState:
-        serving = self._get_serving_version()
+        refusal, serving = self.get_refusal(), self._get_serving_version()
+        loading = self._get_loading_version()
         return WorkerState(
             address=self._address,
             active_count=self.active_count,
             capacity=self._capacity,
             is_draining=self._is_draining,
-            serving_version=serving.version if serving else 0,
+            serving_version=self._admitted_version,
             step_count=self._counters.step_count,
             completed_count=self._counters.completed_count,
             handoff_count=self._counters.handoff_count,
             abort_counts=dict(self._counters.abort_counts),
             is_single_version=self._engine.max_loaded_versions == 1,
+            refusal_code=refusal.code if refusal else "",
+            engine_error=truncate_cause(self._stall_message or self._failures.unresolved_message),
+            loading_version=loading.version if loading else 0,
+            loaded_version=serving.version if serving else 0,
         )
 
     def _check_not_draining(self) -> None:
@@ -154,28 +166,38 @@ class Executor:
         ]
         return max(candidates, key=lambda served: served.version, default=None)
 
+    def _get_loading_version(self) -> ServedVersion | None:
+        loading = (s for s in self._served if s.was_current and not (s.is_loaded or s.is_retiring))
+        return next(loading, None)
+
     def _admit_new_request(self) -> ServedVersion:
         """The version is pinned before the admission record is checked."""
-        try:
-            return self._check_serving_version()
-        except RequestRefusedError:
-            self._update_served_versions()  # The notice of an activation may not have arrived yet.
-            return self._check_serving_version()
+        if self._stall_message:
+            raise RequestRefusedError(self._stall_message, "not_ready")
+        with suppress(RequestRefusedError):
+            serving = self._check_serving_version()
+            current_version = self._versions.get_current_version()
+            if serving.version == current_version or self._engine.has_slow_load:
+                return serving
+        self._update_served_versions()  # The notice of an activation may not have arrived yet.
+        return self._check_serving_version()
 
     def _check_serving_version(self) -> ServedVersion:
         serving = self._get_serving_version()
         if serving is not None and serving.pin.is_valid():
             try:
                 self._versions.check_admission(serving.version)
+                self._admitted_version, self._admitted_digest = serving.version, serving.pin.digest
                 return serving
             except RequestRefusedError:
                 pass
         version = self._versions.get_current_version()  # Raises the host's own refusal.
-        failure = self._failures.get(version)
-        message = failure.message if failure else f"the engine is loading {version=}"
         if serving is not None and not self._engine.is_reload_due(serving.version, version):
             message = f"the engine keeps version={serving.version} for in-flight requests only"
-        raise RequestRefusedError(message, "not_ready")
+            raise RequestRefusedError(message, "not_ready")
+        message = self._failures.unresolved_message or f"the engine is loading {version=}"
+        is_behind = serving is not None and exceeds_lag(serving.version, version)
+        raise RequestRefusedError(message, "version_lag_exceeded" if is_behind else "not_ready")
 
     def _select_pinned_version(self, version: int, digest: str | None) -> ServedVersion:
         self._retire_evicted_versions()
@@ -193,37 +215,23 @@ class Executor:
         return limit is None or len(self._served) < limit
 
     def _open_version(self, version: int, digest: str | None = None) -> ServedVersion:
-        failure = self._failures.get(version)
-        if failure and get_boot_seconds() < failure.retry_boot_seconds:
+        failure = self._failures.get_failure(version)
+        if failure and not self._failures.is_retry_due(version):
             raise RequestRefusedError(failure.message, "version_unavailable")
         pin = self._versions.pin_version(version, digest)
         try:
-            served = ServedVersion(self._engine, pin, self._wakeup.set)
+            served = ServedVersion(self._engine, pin, self._failures, self._wakeup.set)
         except (WeightcastError, OSError) as error:
             pin.release()
             message = f"the engine cannot open {version=}: {error}"
             logger.error("%s", message)
-            self._record_failure(version, message)
+            self._failures.record_failure(version, message)
             raise RequestRefusedError(message, "version_unavailable") from error
         self._served.append(served)
         return served
 
-    def _record_failure(self, version: int, message: str) -> None:
-        now = get_boot_seconds()
-        self._failures = {
-            failed_version: failure
-            for failed_version, failure in self._failures.items()
-            if now < failure.retry_boot_seconds + 2 * self._engine.load_timeout_seconds
-        }
-        previous = self._failures.get(version)
-        delay = min(2 * previous.retry_delay_seconds, _MAX_RETRY_DELAY_SECONDS) if previous else 0.5
-        self._failures[version] = _LoadFailure(message, delay, now + delay)
-
     def _update_served_versions(self) -> None:
-        for served in [served for served in self._served if served.task.done()]:
-            self._served.remove(served)
-            if served.failure:
-                self._record_failure(served.version, served.failure)
+        self._served = [served for served in self._served if not served.task.done()]
         self._retire_evicted_versions()
         record = self._versions.read_admission_record()
         if record.max_pin_seconds is not None and record.max_pin_seconds != self.max_pin_seconds:
@@ -232,7 +240,22 @@ class Executor:
                 for generation in served.generations:
                     generation.set_pin_timeout(record.max_pin_seconds)
         if record.current_version and not self._is_draining:
-            self._load_current_version(record.current_version, record.lease_version)
+            self._restore_admitted_version(record)
+            self._load_current_version(record)
+        if (serving := self._get_serving_version()) is not None:
+            self._failures.resolve_failures(serving.version, record.current_version)
+
+    def _detect_stall(self) -> None:
+        now, step_count = get_boot_seconds(), self._counters.step_count
+        running_count = sum(len(served.generations) for served in self._served if served.is_loaded)
+        if not running_count or step_count != self._progress_step_count:
+            self._progress_step_count, self._progress_boot_seconds = step_count, now
+            self._stall_message = ""
+        elif now - self._progress_boot_seconds > STALL_TIMEOUT_SECONDS:
+            self._stall_message = (
+                f"the engine has produced no token for {STALL_TIMEOUT_SECONDS:g} s: "
+                f"{running_count=}"
+            )
 
     def _retire_evicted_versions(self) -> None:
         for served in self._served:
@@ -243,50 +266,87 @@ class Executor:
                     "version_evicted", message, deadline, 0.0 if eviction.is_urgent else math.inf
                 )
 
-    def _load_current_version(self, version: int, lease_version: int) -> None:
-        served = self._find_version(version)
-        if served is None:
-            # A load is not abandoned for a newer version, so that frequent publishes cannot
-            # keep the engine from ever serving.
-            if any(s.was_current and not (s.is_loaded or s.is_retiring) for s in self._served):
-                return
-            if not self._has_engine_capacity():
-                self._unload_oldest_version(version, lease_version)
-                return
-            try:
-                served = self._open_version(version)
-            except RequestRefusedError:
-                return  # It is being evicted, or has failed and is retried later.
-        served.was_current = True
+    def _load_current_version(self, record: AdmissionRecord) -> None:
+        version = record.current_version
+        if (served := self._find_version(version)) is not None:
+            served.was_current = True
+        # A load is not abandoned for a newer version, so that frequent publishes cannot keep the
+        # engine from ever serving.
+        elif self._get_loading_version() is None and self._failures.is_retry_due(version):
+            if self._has_engine_capacity():
+                self._open_for_new_requests(version)
+            else:
+                self._unload_version(record)
 
-    def _unload_oldest_version(self, current_version: int, lease_version: int) -> None:
-        now = get_boot_seconds()
-        oldest = min(self._served, key=lambda served: served.version)
-        if not self._engine.is_reload_due(oldest.version, current_version):
+    def _restore_admitted_version(self, record: AdmissionRecord) -> None:
+        """Load the previous version again if the current one has failed and the lease covers it."""
+        version, failure = (
+            self._admitted_version,
+            self._failures.get_failure(record.current_version),
+        )
+        if failure is None or not max(record.lease_version, 1) <= version < record.current_version:
             return
-        if self._handoff_start_boot_seconds is None and not oldest.is_retiring:
+        if failure is self._restored_failure and self._failures.is_retry_due(
+            record.current_version
+        ):
+            return  # The two versions take turns.
+        has_replacement = any(
+            s.was_current and not s.is_retiring and s.version >= version for s in self._served
+        )
+        can_load = self._has_engine_capacity() and self._failures.is_retry_due(version)
+        if can_load and not has_replacement:
+            self._restored_failure = failure
+            self._open_for_new_requests(version, self._admitted_digest)
+
+    def _open_for_new_requests(self, version: int, digest: str | None = None) -> None:
+        # A version that is being evicted, or has failed, is tried again later.
+        with suppress(RequestRefusedError):
+            self._open_version(version, digest).was_current = True
+
+    def _unload_version(self, record: AdmissionRecord) -> None:
+        """Make room for the current version. The one in service goes last."""
+        now, serving = get_boot_seconds(), self._get_serving_version()
+        victim = min(self._served, key=lambda s: (s is serving, not s.is_retiring, s.version))
+        if not self._engine.is_reload_due(victim.version, record.current_version):
+            return
+        is_admissible = victim is serving and victim.version >= record.lease_version
+        if is_admissible and not self._is_worth_unloading(victim, record.current_version):
+            return
+        if self._handoff_start_boot_seconds is None and not victim.is_retiring:
             delay_seconds = random.uniform(0.0, self._engine.max_handoff_delay_seconds)
             self._handoff_start_boot_seconds = now + delay_seconds
-        is_admissible = oldest is self._get_serving_version() and oldest.version >= lease_version
         if not is_admissible or now >= (self._handoff_start_boot_seconds or 0.0):
             self._handoff_start_boot_seconds = None
             deadline = now + self._engine.handoff_window_seconds
-            message = f"the engine is replacing version={oldest.version}"
-            oldest.retire("version_evicted", message, deadline, deadline)
+            message = f"the engine is replacing version={victim.version}"
+            victim.retire("version_evicted", message, deadline, deadline)
+            if is_admissible:
+                self._failures.forget_failure(victim.version)
+
+    def _is_worth_unloading(self, serving: ServedVersion, current_version: int) -> bool:
+        failure = self._failures.get_failure(current_version)
+        # If the version in service has failed too, the cause was the engine and may have ended.
+        if failure is None or self._failures.get_failure(serving.version) is not None:
+            return True
+        cost_seconds = (
+            self._engine.handoff_window_seconds + failure.load_seconds + serving.load_seconds
+        )
+        service_seconds = get_boot_seconds() - serving.open_boot_seconds
+        return service_seconds >= _SERVICE_TO_RETRY_RATIO * cost_seconds
 
     def _announce_state(self) -> None:
-        refusal = self.get_refusal()
         state = self.get_state()
-        lease_version = 0
-        if self._engine.has_slow_load:
-            loading = (s.version for s in self._served if s.was_current and not s.is_retiring)
-            lease_version = state.serving_version or max(loading, default=0)
+        # A fast engine moves to the current version at once, so it reserves no slot.
+        is_trailing = (self._engine.has_slow_load or state.engine_error) and not self._is_draining
+        lease_version = (state.loaded_version or state.serving_version) if is_trailing else 0
         self._versions.report_state(state, lease_version)
-        admission = (state.serving_version, refusal.code if refusal else "")
+        admission = (state.serving_version, state.refusal_code)
         if admission != self._announced_admission:
             self._announced_admission = admission
             logger.info(
-                "admission changed: serving_version=%d refusal=%r", admission[0], str(refusal or "")
+                "admission changed: serving_version=%d refusal=%r",
+                state.serving_version,
+                str(self.get_refusal() or ""),
             )
             for callback in self._change_callbacks:
                 callback()

@@ -13,6 +13,7 @@ from weightcast.api import link
 from weightcast.config import ClusterConfig
 from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import ConnectionFailedError, GenerationError, InvalidRequestError
+from weightcast.tasks import create_logged_task
 from weightcast.worker.executor import Executor
 from weightcast.worker.generation import Generation
 
@@ -125,7 +126,7 @@ class _LinkSession:
         return not (self._attempts or self._outbox or self._is_sending)
 
     async def run(self) -> None:
-        sender = asyncio.create_task(self._send_frames())
+        sender = create_logged_task(self._send_frames())
         try:
             while True:
                 messages = await self._channel.receive_messages(link.gateway_frame_decoder)

@@ -8,6 +8,7 @@ from contextlib import suppress
 from aiohttp import web
 
 from weightcast.api.link import LINK_PATH
+from weightcast.api.responses import ABORT_CODES
 from weightcast.api.server import (
     MIN_VERSION_HEADER,
     SESSION_HEADER,
@@ -108,14 +109,17 @@ class _WorkerRoutes:
         with suppress(TimeoutError):
             async with asyncio.timeout(MIN_VERSION_TIMEOUT_SECONDS):
                 while not self._is_stopping:
-                    serving_version = self._executor.get_state().serving_version
-                    if serving_version >= min_version and self._executor.get_refusal() is None:
+                    state = self._executor.get_state()
+                    if state.serving_version >= min_version and not state.refusal_code:
                         return
                     self._changed.clear()
                     await self._changed.wait()
+        state = self._executor.get_state()
         raise self._executor.get_refusal() or RequestRefusedError(
-            f"this worker serves version {self._executor.get_state().serving_version}, "
-            f"below {MIN_VERSION_HEADER}={min_version}"
+            f"this worker serves version {state.serving_version}, below "
+            f"{MIN_VERSION_HEADER}={min_version}"
+            + f": {state.engine_error}"
+            * bool(state.engine_error)
         )
 
     async def _report_health(self, request: web.Request) -> web.Response:
@@ -124,6 +128,7 @@ class _WorkerRoutes:
             self._executor.get_refusal(),
             weight_version=state.serving_version,
             active_count=state.active_count,
+            engine_error=state.engine_error,
         )
 
     async def _report_statistics(self, request: web.Request) -> web.Response:
@@ -134,16 +139,18 @@ class _WorkerRoutes:
         return create_json_response(self._statistics.create_report(since_boot_seconds))
 
     async def _report_metrics(self, request: web.Request) -> web.Response:
-        state, is_admitting = self._executor.get_state(), self._executor.get_refusal() is None
+        state = self._executor.get_state()
+        abort_counts = dict.fromkeys(ABORT_CODES, 0) | state.abort_counts
         metrics = [
             Metric("requests_total", "Direct requests.", self.server.outcome_counts, "outcome"),
             Metric("steps_total", "Generation steps.", state.step_count),
             Metric("completed_total", "Finished generations.", state.completed_count),
             Metric("handoffs_total", "Generations handed off.", state.handoff_count),
-            Metric("aborts_total", "Aborted generations.", state.abort_counts, "code"),
+            Metric("aborts_total", "Aborted generations.", abort_counts, "code"),
             Metric("active_requests", "Generations in flight.", state.active_count),
             Metric("capacity", "Limit on generations in flight.", state.capacity),
-            Metric("serving_version", "Version of new requests.", state.serving_version),
-            Metric("admitting", "1 if new requests are admitted.", int(is_admitting)),
+            Metric("serving_version", "Last version of new requests.", state.serving_version),
+            Metric("admitting", "1 if new requests are admitted.", int(not state.refusal_code)),
+            Metric("engine_failing", "1 while the engine fails.", int(bool(state.engine_error))),
         ]
         return create_metrics_response("weightcast_worker", metrics)

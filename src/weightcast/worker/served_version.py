@@ -9,30 +9,37 @@ from collections.abc import Callable
 from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
 from weightcast.errors import GenerationError, OperationTimeoutError, WeightcastError
 from weightcast.runtime import get_boot_seconds, run_until_stopped
+from weightcast.tasks import create_logged_task
 from weightcast.versions.pin import VersionPin
 from weightcast.worker.generation import Generation, GenerationCounters
+from weightcast.worker.load_failures import LoadFailures
 
 logger = logging.getLogger(__name__)
 
 
 class ServedVersion:
-    """Owns `pin`. Calls `on_change` when it has loaded and when it has closed."""
+    """Owns `pin`. Calls `on_change` when it has loaded, failed or closed."""
 
-    def __init__(self, engine: Engine, pin: VersionPin, on_change: Callable[[], None]) -> None:
+    def __init__(
+        self, engine: Engine, pin: VersionPin, failures: LoadFailures, on_change: Callable[[], None]
+    ) -> None:
         self.pin = pin
         self.version = pin.version
         self.generations: set[Generation] = set()
         self.is_loaded = not engine.has_slow_load
         self.was_current = False  # Only such a version admits new requests.
-        self.failure: str | None = None
+        self.open_boot_seconds = get_boot_seconds()
+        self.load_seconds = 0.0  # Set when the load ends, also by a failure.
+        self._failures = failures
         self._engine = engine
+        pin.check_files()
         self._model = engine.open_model(pin)
         self._on_change = on_change
         self._handoff_deadline = self._abort_deadline = math.inf
         self._abort_timer: asyncio.TimerHandle | None = None
         self._is_drained = asyncio.Event()
         pin.request_count = 0
-        self.task = asyncio.create_task(self._run())
+        self.task = create_logged_task(self._run())
         self.task.add_done_callback(lambda _: on_change())
 
     @property
@@ -89,18 +96,21 @@ class ServedVersion:
             generation.hand_off(code, message)
 
     async def _run(self) -> None:
+        message = "the worker is stopping"
         try:
             await run_until_stopped(self._is_drained, self._load_and_monitor())
         except Exception as error:
-            self.failure = f"the engine failed on version={self.version}: {error}"
+            message = f"the engine failed on version={self.version}: {str(error) or repr(error)}"
+            self._failures.record_failure(self.version, message, self.load_seconds)
+            self._on_change()
             is_expected = isinstance(error, WeightcastError) or not self.pin.is_valid()
-            logger.error("%s", self.failure, exc_info=not is_expected)
+            logger.error("%s", message, exc_info=not is_expected)
         finally:
             self.is_loaded = False
             self._handoff_deadline = 0.0
             if self._abort_timer is not None:
                 self._abort_timer.cancel()
-            self._abort_generations("worker_lost", self.failure or "the worker is stopping")
+            self._abort_generations("worker_lost", message)
             try:
                 await self._model.close()
             except Exception:
@@ -115,18 +125,17 @@ class ServedVersion:
         raise WeightcastError("the model stopped")
 
     async def _load_model(self) -> None:
-        start_seconds = get_boot_seconds()
         load_timeout_seconds = self._engine.load_timeout_seconds
         try:
             async with asyncio.timeout(load_timeout_seconds):
                 await self._model.load()
         except TimeoutError as error:
             raise OperationTimeoutError(f"not loaded within {load_timeout_seconds=}") from error
-        self.pin.check()
+        finally:
+            self.load_seconds = get_boot_seconds() - self.open_boot_seconds
+        self.pin.check_files()
         self.is_loaded = True
-        logger.info(
-            "loaded version=%d seconds=%.3f", self.version, get_boot_seconds() - start_seconds
-        )
+        logger.info("loaded version=%d seconds=%.3f", self.version, self.load_seconds)
         for generation in list(self.generations):
             try:
                 generation.start_engine()

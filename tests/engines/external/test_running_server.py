@@ -61,7 +61,7 @@ async def wait_for_refusal(executor, cause: str) -> None:
     await wait_until_async(lambda: cause in str(executor.get_refusal()))
     with pytest.raises(RequestRefusedError):
         start_request(executor, PROMPT, 1)
-    assert executor.get_state().serving_version == 0
+    assert executor.get_state().loaded_version == 0
 
 
 async def test_b1_prefix_cache_is_used_within_a_version_and_never_across(

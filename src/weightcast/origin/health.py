@@ -1,0 +1,29 @@
+"""An origin's health, for `/health` and `weightcast status`."""
+
+from weightcast.fleet.messages import OriginHealth
+from weightcast.log.entry import get_version
+from weightcast.origin.content_service import ContentService
+from weightcast.origin.fleet_service import FleetService
+from weightcast.origin.log_service import LogService
+from weightcast.origin.session_service import CATCH_UP_REASON
+from weightcast.transport.server import HttpResponse
+
+
+def get_health(log: LogService, content: ContentService, fleet: FleetService) -> OriginHealth:
+    recovery_cause = ""
+    if not log.is_active:
+        recovery_cause = log.inactive_reason
+    elif missing_version_count := content.get_state().missing_version_count:
+        recovery_cause = f"the origin is refilling its archive: {missing_version_count=}"
+    elif not fleet.sessions.has_caught_up.is_set():
+        recovery_cause = CATCH_UP_REASON
+    return OriginHealth(fleet.get_summary(), recovery_cause, "", log.describe_lease_wait())
+
+
+def report_health(log: LogService, content: ContentService, fleet: FleetService) -> HttpResponse:
+    """An origin counts as failed until its log, its archive and its sessions have caught up."""
+    health = get_health(log, content, fleet)
+    text = health.recovery_cause or f"ok head_version={get_version(log.head)}"
+    if health.storage_error:
+        text += f" storage_error={health.storage_error!r}"
+    return HttpResponse(503 if health.recovery_cause else 200, "text/plain", f"{text}\n".encode())

@@ -1,0 +1,51 @@
+"""The versions on which a worker's engine has failed, and when to retry each. No I/O."""
+
+from typing import NamedTuple
+
+from weightcast.runtime import get_boot_seconds
+
+MIN_RETRY_DELAY_SECONDS = 0.5
+MAX_RETRY_DELAY_SECONDS = 30.0
+MAX_FAILURE_COUNT = 64
+
+
+class LoadFailure(NamedTuple):
+    message: str
+    load_seconds: float
+    retry_delay_seconds: float
+    retry_boot_seconds: float
+
+
+class LoadFailures:
+    def __init__(self) -> None:
+        self.unresolved_message = ""  # Of the newest failed version, until that or a newer serves.
+        self._unresolved_version = 0
+        self._failures: dict[int, LoadFailure] = {}  # By version, the latest last.
+
+    def get_failure(self, version: int) -> LoadFailure | None:
+        return self._failures.get(version)
+
+    def is_retry_due(self, version: int) -> bool:
+        failure = self._failures.get(version)
+        return failure is None or get_boot_seconds() >= failure.retry_boot_seconds
+
+    def record_failure(self, version: int, message: str, load_seconds: float = 0.0) -> None:
+        delay_seconds = MIN_RETRY_DELAY_SECONDS
+        if (previous := self._failures.pop(version, None)) is not None:
+            delay_seconds = min(2 * previous.retry_delay_seconds, MAX_RETRY_DELAY_SECONDS)
+        retry_boot_seconds = get_boot_seconds() + delay_seconds
+        self._failures[version] = LoadFailure(
+            message, load_seconds, delay_seconds, retry_boot_seconds
+        )
+        if len(self._failures) > MAX_FAILURE_COUNT:
+            del self._failures[next(iter(self._failures))]
+        if version >= self._unresolved_version:
+            self._unresolved_version, self.unresolved_message = version, message
+
+    def forget_failure(self, version: int) -> None:
+        self._failures.pop(version, None)
+
+    def resolve_failures(self, loaded_version: int, current_version: int) -> None:
+        # After a restore of the log, `current_version` can be below a version that failed.
+        if loaded_version >= self._unresolved_version or loaded_version == current_version:
+            self._unresolved_version, self.unresolved_message = 0, ""
