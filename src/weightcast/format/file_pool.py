@@ -30,6 +30,12 @@ class FilePool:
     def has_free_files(self) -> bool:
         return bool(self._free_versions)
 
+    @property
+    def reusable_bytes(self) -> int:
+        """The size of the files that the next `acquire` either reuses or closes."""
+        with self._lock:
+            return sum(file.size for file in self._free_versions[-1]) if self._free_versions else 0
+
     def acquire(self, manifest: Manifest) -> VersionData:
         """Return files of the manifest's sizes, with arbitrary content and empty digests."""
         with self._lock:

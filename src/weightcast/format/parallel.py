@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from functools import cache
 from typing import TypeVar
 
+from weightcast.format.control_group import get_core_count
 from weightcast.format.digest import hash_chunk
 from weightcast.format.version_data import VersionData
 
@@ -20,7 +21,7 @@ ItemT = TypeVar("ItemT")
 
 
 def get_thread_count() -> int:
-    return min(MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))
+    return min(MAX_THREAD_COUNT, get_core_count())
 
 
 @cache

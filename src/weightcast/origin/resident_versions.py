@@ -12,7 +12,7 @@ from weightcast.format.available_memory import read_available_memory_bytes
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
-from weightcast.tasks import run_in_thread
+from weightcast.tasks import create_logged_task, run_in_thread
 
 SERVED_VERSION_COUNT = 2  # The head, and its predecessor for agents that are still receiving it.
 SPARE_MEMORY_RATIO = 2
@@ -74,7 +74,7 @@ class ResidentVersions:
         if self.versions.get(update_id) is resident:
             del self.versions[update_id]
             resident.settled.set()
-            self._releases[update_id] = asyncio.create_task(self._release(resident))
+            self._releases[update_id] = create_logged_task(self._release(resident))
 
     async def prepare_spare(self, manifest: Manifest) -> None:
         """Fault in the memory of the next upload, which then fills about ten times faster."""
@@ -84,8 +84,8 @@ class ResidentVersions:
     def _acquire_files(self, manifest: Manifest) -> VersionData:
         # The kernel would not refuse the allocation; it would kill the process.
         required_bytes = manifest.total_size
-        if not self._pool.has_free_files:
-            available_bytes = read_available_memory_bytes()
+        if required_bytes > (reusable_bytes := self._pool.reusable_bytes):
+            available_bytes = reusable_bytes + read_available_memory_bytes()
             if required_bytes > available_bytes:
                 raise InsufficientSpaceError(
                     f"the origin has too little memory for this version: {required_bytes=}, "

@@ -1,0 +1,73 @@
+"""The limits of this process's control groups, version 1 or 2, such as Slurm's or a container's."""
+
+import contextlib
+import math
+import os
+from collections.abc import Iterator
+from functools import cache
+from pathlib import Path
+
+PROCESS_DIRECTORY = Path("/proc/self")
+# The files of the limit and the usage, and the keys in memory.stat of what the kernel can reclaim.
+# Shared memory, which holds versions, is not among those.
+_MEMORY_NAMES = (
+    ("memory.max", "memory.current", ("active_file", "inactive_file", "slab_reclaimable")),
+    (
+        "memory.limit_in_bytes",
+        "memory.usage_in_bytes",
+        ("total_active_file", "total_inactive_file"),
+    ),
+)
+_QUOTA_FILE_NAMES = (("cpu.max",), ("cpu.cfs_quota_us", "cpu.cfs_period_us"))
+
+
+def read_memory_headrooms() -> Iterator[int]:
+    """Yield, for each group with a memory limit, the bytes that it can still allocate."""
+    for directory in _find_directories("memory"):
+        for limit_name, usage_name, reclaimable_keys in _MEMORY_NAMES:
+            with contextlib.suppress(OSError, ValueError):  # A file is missing, or says "max".
+                limit = int((directory / limit_name).read_text())
+                usage = int((directory / usage_name).read_text())
+                words = (directory / "memory.stat").read_text().split()
+                counters = dict(zip(words[::2], words[1::2], strict=True))
+                reclaimable = sum(int(counters.get(key, 0)) for key in reclaimable_keys)
+                yield max(0, limit - usage + reclaimable)
+
+
+def get_core_count() -> int:
+    """Return the number of cores that this process may use, by its affinity and its CPU quota."""
+    return min([len(os.sched_getaffinity(0)), *_read_core_quotas()])
+
+
+@cache
+def _read_core_quotas() -> list[int]:
+    core_counts = []
+    for directory in _find_directories("cpu"):
+        for names in _QUOTA_FILE_NAMES:
+            with contextlib.suppress(OSError, ValueError):  # A file is missing, or says "max".
+                text = " ".join((directory / name).read_text() for name in names)
+                quota, period = map(int, text.split())
+                if quota > 0:
+                    core_counts.append(math.ceil(quota / period))
+    return core_counts
+
+
+def _find_directories(controller: str) -> Iterator[Path]:
+    """Yield the directories of this process's group and of its ancestors, whose limits apply."""
+    try:
+        memberships = (PROCESS_DIRECTORY / "cgroup").read_text(errors="replace").splitlines()
+        mounts = (PROCESS_DIRECTORY / "mountinfo").read_text(errors="replace").splitlines()
+    except OSError:
+        return
+    groups = {  # The key of version 2 is empty.
+        name: Path(group)
+        for _, names, group in (line.split(":", 2) for line in memberships)
+        for name in names.split(",")
+    }
+    for fields in map(str.split, mounts):
+        root, mount_point, file_system, options = fields[3], fields[4], fields[-3], fields[-1]
+        is_version_1 = file_system == "cgroup" and controller in options.split(",")
+        group = groups.get(controller if is_version_1 else "")
+        if group is not None and (is_version_1 or file_system == "cgroup2"):
+            path = group.relative_to(root) if group.is_relative_to(root) else Path()
+            yield from (mount_point / ancestor for ancestor in (path, *path.parents))
