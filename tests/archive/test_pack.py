@@ -1,15 +1,19 @@
 """The stored format, the store's byte limit and the retention rule, without a cluster."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import random
 import shutil
+import threading
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from tests.support.log_scenarios import create_log
 from tests.support.weights import create_version_data
 from weightcast.archive import direct_file, pack
 from weightcast.archive.pack import ArchivedChunk, PackFile
@@ -27,6 +31,7 @@ from weightcast.format.codec import decode_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.parallel import hash_all_chunks
 from weightcast.format.version_data import VersionData
+from weightcast.log.entry import ClusterSettings
 from weightcast.origin import resident_versions
 from weightcast.origin.archive_retention import ArchiveRetention
 
@@ -121,14 +126,35 @@ async def test_scrub_marks_a_corrupt_pack_whose_other_chunks_stay_readable(tmp_p
     assert await read_chunks(store, data.update_id, [43, 45]) == get_raw_chunks(data, [43, 45])
 
 
-async def test_partial_and_truncated_packs_are_removed_at_start(tmp_path):
+async def test_only_partial_and_truncated_packs_are_removed_at_start(tmp_path):
     store = open_store(tmp_path)
     await write_full_copy(store, create_random_version(MIB))
     os.truncate(next(store.directory.glob("*.pack")), MIB // 2)
-    (store.directory / "upload.partial").write_bytes(b"interrupted")
+    foreign_names = {"download.partial", "results.pack", f"pack-{'a' * 40}.pack"}
+    for name in (f"{'a' * 32}.0123abcd.partial", f"{'b' * 32}.partial", *foreign_names):
+        (store.directory / name).write_bytes(b"content")
 
     assert open_store(tmp_path).packs == {}
-    assert list(store.directory.iterdir()) == []
+    assert {path.name for path in store.directory.iterdir()} == foreign_names
+
+
+async def test_removal_neither_blocks_the_loop_nor_removes_a_newer_pack(tmp_path, monkeypatch):
+    def unlink_when_permitted(path, **options):
+        assert may_unlink.wait(30)
+        unlink(path, **options)
+
+    store, data = open_store(tmp_path), create_random_version(MIB)
+    await write_full_copy(store, data)
+    may_unlink, unlink = threading.Event(), Path.unlink
+    monkeypatch.setattr(Path, "unlink", unlink_when_permitted)
+    removal = asyncio.create_task(store.remove_packs([data.update_id]))
+    rewrite = asyncio.create_task(write_full_copy(store, data))
+    await asyncio.wait([rewrite], timeout=0.5)
+    assert len(list(store.directory.glob("*.pack"))) == 1 and not rewrite.done()
+    may_unlink.set()
+    await asyncio.gather(removal, rewrite)
+
+    assert open_store(tmp_path).packs.keys() == {data.update_id}
 
 
 async def test_pack_of_a_later_format_is_refused_and_kept(tmp_path, monkeypatch):
@@ -162,12 +188,54 @@ async def test_default_limit_grows_when_a_full_disk_is_freed(tmp_path, monkeypat
     assert store.available_bytes == 80 * MIB
 
 
+async def test_archives_with_the_default_limit_leave_a_shared_disk_free_space(
+    tmp_path, monkeypatch
+):
+    def get_disk_usage(path):
+        used_bytes = other_bytes + sum(file.stat().st_size for file in tmp_path.glob("*/*.pack"))
+        return 64 * MIB, used_bytes, 64 * MIB - used_bytes
+
+    other_bytes = 0
+    monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+    stores = [ArchiveStore(tmp_path / name, None, lambda: None) for name in "abc"]
+    for store in stores * 25:
+        await store.measure_capacity()
+        with contextlib.suppress(InsufficientSpaceError):
+            await write_full_copy(store, create_random_version(MIB))
+    assert 14 * MIB < get_disk_usage(tmp_path)[2] < 20 * MIB
+
+    other_bytes = 10 * MIB
+    await stores[0].measure_capacity()
+    assert stores[0].available_bytes == 0  # No stored version has to be dropped.
+
+
+@pytest.mark.parametrize("first_protected_version", ["", "x", "8", "7"])
+async def test_damaged_retention_marks_are_ignored(tmp_path, first_protected_version):
+    settings = ClusterSettings("cluster", lease_seconds=1, max_pin_seconds=900)
+    head = create_log(10)[-1]
+    log = Mock(settings=settings, head=head, get_undecided_entries=list)
+    retention = ArchiveRetention(log, open_store(tmp_path), get_resident_ids=list)
+    (tmp_path / "archive" / "retention.json").write_text(
+        first_protected_version
+        and '{"cluster_id": "cluster", "first_kept_version": 1, '
+        f'"first_protected_version": {first_protected_version}}}'
+    )
+
+    await retention.run_periodic_work()
+
+    expected_version = 7 if first_protected_version == "7" else 1
+    assert retention.horizon.first_protected_version == expected_version
+
+
 async def test_version_larger_than_the_available_memory_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr(resident_versions, "read_available_memory_bytes", lambda: MIB - 1)
     residents = resident_versions.ResidentVersions(None, open_store(tmp_path).executor)
 
     with pytest.raises(InsufficientSpaceError, match="required_bytes=1048576"):
         await residents.allocate(create_random_version(MIB).manifest)
+    await residents.prepare_spare(create_random_version(1000).manifest)
+    with pytest.raises(InsufficientSpaceError, match="required_bytes=2097152"):
+        await residents.allocate(create_random_version(2 * MIB).manifest)
 
 
 async def test_failed_fsync_leaves_no_pack(tmp_path, monkeypatch):

@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import sqlite3
 
+import msgspec
 import pytest
 
 from tests.support.cluster import wait_until_async
@@ -23,6 +24,7 @@ from weightcast.log import messages
 from weightcast.log.client import LogClient
 from weightcast.log.entry import MAX_METADATA_BYTES
 from weightcast.transport.connection import Empty
+from weightcast.transport.framing import MAX_FRAME_SIZE
 from weightcast.transport.router import Role
 
 
@@ -107,9 +109,10 @@ async def test_append_without_a_majority_names_the_unreachable_origins(origins):
 
 async def test_long_log_with_the_largest_metadata_is_recovered_and_read_in_pages(origins):
     appender = await Appender(origins).take_over()
-    metadata = {"text": "x" * (MAX_METADATA_BYTES - 20)}
+    metadata = {"rewards": [0.0] * (MAX_METADATA_BYTES // 4 - 4)}  # The largest in MessagePack.
     entry_count = messages.MAX_PAGE_ENTRY_COUNT + 3
     entries = [await appender.append(f"r{index}", metadata) for index in range(entry_count)]
+    assert len(msgspec.msgpack.encode(entries[:-3])) < MAX_FRAME_SIZE // 2
     await origins.stop_origin(0, erase_data=True)
     service = await origins.start_origin(0)
     await wait_until_async(lambda: service.is_active)

@@ -9,7 +9,7 @@ from itertools import pairwise
 import msgspec
 
 from weightcast.archive.chunk_stream import receive_stream
-from weightcast.archive.messages import PackSummary, StreamChunks
+from weightcast.archive.messages import PackChain, PackSummary, ReadChain, StreamChunks
 from weightcast.archive.pack import ArchivedChunk
 from weightcast.config import MIB
 from weightcast.errors import (
@@ -103,6 +103,22 @@ class ArchiveClient:
         if all(isinstance(error, AuthenticationError) for error in errors.values()):
             raise AuthenticationError(_describe_errors(errors))
         raise ConnectionFailedError(f"cannot read the archive: {_describe_errors(errors)}")
+
+    async def read_chain(
+        self, update_id: str, timeout_seconds: float, excluded_addresses: Collection[str]
+    ) -> tuple[list[PackSummary], str]:
+        """Return a self-contained pack and the deltas up to `update_id`, and the last's origin."""
+        packs: list[PackSummary] = []
+        addresses = []
+        next_update_id: str | None = update_id
+        while next_update_id is not None:
+            page, address = await self.call_any(
+                ReadChain(next_update_id), PackChain, timeout_seconds, excluded_addresses
+            )
+            packs[:0] = page.packs
+            addresses.append(address)
+            next_update_id = packs[0].base_update_id
+        return packs, addresses[0]
 
     async def stream_pack(
         self, pack: PackSummary, consume: Callable[[ArchivedChunk], None]

@@ -1,8 +1,15 @@
 """Messages that upload a version's bytes to the origins and read them back."""
 
-from msgspec import Struct
+from collections.abc import Sequence
+from itertools import accumulate, takewhile
+from typing import Self
 
+from msgspec import Struct, msgpack
+
+from weightcast.config import MIB
 from weightcast.format.manifest import Manifest
+
+MAX_PAGE_BYTES = 8 * MIB  # Of a reply whose whole content could exceed a frame.
 
 
 class BeginUpload(Struct, frozen=True):
@@ -64,10 +71,14 @@ class ReadSchema(Struct, frozen=True):
     """Answered from memory, so only for the head and its predecessor."""
 
     update_id: str
+    offset: int
 
 
-class SchemaTable(Struct, frozen=True):
-    tensors: dict[str, tuple[str, tuple[int, ...]]]  # Name to dtype and shape.
+class SchemaPage(Struct, frozen=True):
+    """A range of the MessagePack map from tensor name to dtype and shape."""
+
+    content: bytes
+    total_size: int
 
 
 class PackSummary(Struct, frozen=True):
@@ -88,9 +99,15 @@ class ReadChain(Struct, frozen=True):
 
 
 class PackChain(Struct, frozen=True):
-    """The packs that rebuild an upload: a self-contained one, then each delta in order."""
+    """The last packs that rebuild an upload, oldest first. If that one has a base, ask for it."""
 
     packs: tuple[PackSummary, ...]
+
+    @classmethod
+    def create_last_page(cls, chain: Sequence[PackSummary]) -> Self:
+        sizes = accumulate(len(msgpack.encode(pack)) for pack in reversed(chain))
+        pack_count = sum(1 for _ in takewhile(lambda size: size <= MAX_PAGE_BYTES, sizes))
+        return cls(tuple(chain[-max(pack_count, 1) :]))
 
 
 class StreamChunks(Struct, frozen=True):

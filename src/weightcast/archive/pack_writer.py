@@ -26,6 +26,7 @@ from weightcast.tasks import wait_uninterrupted
 PARTIAL_SUFFIX = ".partial"
 MAX_QUEUED_BYTES = 256 * MIB
 MIN_WRITE_BYTES = 1 * MIB
+REMOVAL_TIMEOUT_SECONDS = 60.0
 
 
 class _AbortedError(WeightcastError):
@@ -44,7 +45,7 @@ class PackWriter:
 
     The owner must await `seal` or `abort`. `reserve_bytes(count)` runs before each write and
     raises InsufficientSpaceError at the archive's limit; `on_finish` runs once, on the event loop,
-    with the sealed pack's summary or None.
+    with the sealed pack's summary or None. `removal` is a pending removal of `path`.
     """
 
     def __init__(
@@ -53,6 +54,7 @@ class PackWriter:
         manifest: Manifest,
         reserve_bytes: Callable[[int], None],
         on_finish: Callable[["PackWriter", PackSummary | None], None],
+        removal: Future[None] | None,
     ) -> None:
         self.size = 0  # Reserved so far.
         self._path = path
@@ -60,6 +62,7 @@ class PackWriter:
         self._manifest = manifest
         self._reserve_bytes = reserve_bytes
         self._on_finish = on_finish
+        self._removal = removal
         self._records: dict[int, ChunkRecord] = {}
         self._condition = threading.Condition()  # Guards the next four fields.
         self._queue: deque[_QueuedChunk] = deque()
@@ -124,6 +127,8 @@ class PackWriter:
                 os.fsync(descriptor)
             finally:
                 os.close(descriptor)
+            if self._removal is not None:
+                self._removal.result(REMOVAL_TIMEOUT_SECONDS)
             os.rename(self._partial_path, self._path)
             sync_directory(self._path.parent)  # Must precede the acknowledgement of the upload.
             return summary
@@ -134,9 +139,10 @@ class PackWriter:
                 self._partial_path.unlink()
             if not isinstance(error, OSError):
                 return error
+            cause = error.strerror or repr(error)
             is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
             return (InsufficientSpaceError if is_full else WeightcastError)(
-                f"cannot write to the archive in {self._path.parent}: {error.strerror} "
+                f"cannot write to the archive in {self._path.parent}: {cause} "
                 f"(written_bytes={self.size}, version_bytes={self._manifest.total_size})"
             )
 

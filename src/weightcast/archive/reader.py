@@ -5,15 +5,15 @@ import logging
 import time
 from pathlib import Path
 
+import msgspec
+
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import (
     ChunkDigestTable,
-    PackChain,
-    ReadChain,
     ReadChunkDigests,
     ReadManifest,
     ReadSchema,
-    SchemaTable,
+    SchemaPage,
 )
 from weightcast.archive.rebuild import ProgressCallback, rebuild_chain
 from weightcast.errors import (
@@ -23,6 +23,7 @@ from weightcast.errors import (
     VersionUnavailableError,
 )
 from weightcast.format.manifest import Manifest, validate_manifest
+from weightcast.format.safetensors import Schema
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
 from weightcast.transport.persistent import OriginConnections
@@ -56,20 +57,22 @@ class ArchiveReader:
         table, _ = await self._client.call_any(request, ChunkDigestTable, self._timeout_seconds)
         return table.chunk_digests
 
-    async def read_schema(
-        self, update_id: str, timeout_seconds: float = 60.0
-    ) -> dict[str, tuple[str, tuple[int, ...]]]:
+    async def read_schema(self, update_id: str, timeout_seconds: float = 60.0) -> Schema:
         """Return the head's tensor names, dtypes and shapes. Waits while the origins load it."""
         deadline = time.monotonic() + timeout_seconds
-        request = ReadSchema(update_id)
+        content = bytearray()
         while True:
+            request = ReadSchema(update_id, len(content))
             try:
-                table, _ = await self._client.call_any(request, SchemaTable, self._timeout_seconds)
-                return table.tensors
+                page, _ = await self._client.call_any(request, SchemaPage, self._timeout_seconds)
             except ConnectionFailedError as error:
                 if isinstance(error, AuthenticationError) or time.monotonic() >= deadline:
                     raise
-            await asyncio.sleep(SCHEMA_RETRY_DELAY_SECONDS)
+                await asyncio.sleep(SCHEMA_RETRY_DELAY_SECONDS)
+                continue
+            content += page.content
+            if len(content) >= page.total_size:
+                return msgspec.msgpack.decode(content, type=Schema)
 
     async def read_version(
         self,
@@ -91,16 +94,14 @@ class ArchiveReader:
         failure: ChecksumMismatchError | None = None
         while True:
             try:
-                chain, address = await self._client.call_any(
-                    ReadChain(entry.update_id), PackChain, self._timeout_seconds, failed_addresses
+                packs, address = await self._client.read_chain(
+                    entry.update_id, self._timeout_seconds, failed_addresses
                 )
             except VersionUnavailableError as error:
                 cause = f"is corrupt ({failure})" if failure else f"is no longer archived ({error})"
                 raise VersionUnavailableError(f"version {entry.version} {cause}") from error
             try:
-                await rebuild_chain(
-                    self._client, chain.packs, data, base, scratch_directory, on_progress
-                )
+                await rebuild_chain(self._client, packs, data, base, scratch_directory, on_progress)
                 if (actual_digest := data.compute_digest()) == entry.digest:
                     return
                 raise ChecksumMismatchError(f"{actual_digest=}, expected_digest={entry.digest!r}")

@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import errno
 import logging
+import re
 import shutil
 import threading
 from collections.abc import Callable, Coroutine, Iterable
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -25,13 +26,15 @@ from weightcast.errors import (
     NotReadyError,
     VersionUnavailableError,
 )
-from weightcast.format.manifest import Manifest
+from weightcast.format.manifest import UPDATE_ID_LENGTH, Manifest
 from weightcast.runtime import get_boot_seconds
-from weightcast.tasks import run_in_thread
+from weightcast.tasks import run_in_thread, wait_uninterrupted
 
 logger = logging.getLogger(__name__)
 
 PACK_SUFFIX = ".pack"
+# The origin neither reads nor removes a file with any other name.
+_OWN_STEM = re.compile(rf"[0-9a-f]{{{UPDATE_ID_LENGTH}}}(\.[0-9a-f]{{8}})?")
 DISK_THREAD_COUNT = 8
 FREE_SPACE_TIMEOUT_SECONDS = 60.0
 MAX_FREE_SPACE_RESERVE_BYTES = 256 * MIB  # Left for the manifest log, which shares the disk.
@@ -57,11 +60,13 @@ class ArchiveStore:
         """Read the catalog; blocks. The default limit is half of the space available to it."""
         self.directory = directory
         self.packs: dict[str, StoredPack] = {}
+        self.storage_error = ""  # Why storing a version failed, until the next one is stored.
         self.executor = ThreadPoolExecutor(DISK_THREAD_COUNT, thread_name_prefix="archive")
         # Drops packs until that many bytes fit, if it may. A write that does not fit waits for it.
         self.free_space: Callable[[int], Coroutine[Any, Any, None]] | None = None
         self._on_corruption = on_corruption
         self._removed_pack_count = 0
+        self._removals: dict[str, Future[None]] = {}  # By update ID, while they are in progress.
         self._writers: dict[PackWriter, Manifest] = {}
         self._space_lock = threading.Lock()
         directory.mkdir(mode=0o700, exist_ok=True)
@@ -70,7 +75,8 @@ class ArchiveStore:
         sync_directory(directory.parent)
         self.used_bytes = sum(pack.size for pack in self.packs.values())  # Includes partial packs.
         self._has_default_limit = limit_bytes is None
-        self.limit_bytes = limit_bytes or self.used_bytes
+        self.limit_bytes = limit_bytes or 0
+        self._peak_bytes = 0
         self._update_capacity(*shutil.disk_usage(directory))
 
     @property
@@ -85,8 +91,11 @@ class ArchiveStore:
     def _update_capacity(self, total_bytes: int, _used_bytes: int, free_bytes: int) -> None:
         reserve_bytes = min(MAX_FREE_SPACE_RESERVE_BYTES, total_bytes // 16)
         self._capacity_bytes = self.used_bytes + free_bytes - reserve_bytes
-        if self._has_default_limit:  # It only grows: the disk may be full for a short time.
-            self.limit_bytes = max(self.limit_bytes, (self.used_bytes + free_bytes) // 2)
+        if self._has_default_limit:
+            # The archive grows only while it is smaller than the free space, so origins that share
+            # a file system cannot fill it. What other programs write later does not shrink it.
+            self._peak_bytes = max(self._peak_bytes, self.used_bytes)
+            self.limit_bytes = max(self._peak_bytes, (self.used_bytes + free_bytes) // 2)
 
     def get_chain(self, update_id: str) -> list[StoredPack] | None:
         """Return the packs that rebuild `update_id`, oldest first, or None if one is missing."""
@@ -125,7 +134,8 @@ class ArchiveStore:
         assert not self.is_writing(manifest.update_id), f"{manifest.update_id=} has a writer"
         path = self._get_path(manifest.update_id)
         take_space = partial(self._take_space, asyncio.get_running_loop())
-        writer = PackWriter(path, manifest, take_space, self._finish_writer)
+        removal = self._removals.get(manifest.update_id)
+        writer = PackWriter(path, manifest, take_space, self._finish_writer, removal)
         self._writers[writer] = manifest
         return writer
 
@@ -134,16 +144,14 @@ class ArchiveStore:
         removed = {update_id: self.packs.pop(update_id) for update_id in update_ids}
         self._release_space(sum(pack.size for pack in removed.values()))
         self._removed_pack_count += len(removed)
-        # Renamed at once, so that a new writer of the same upload cannot lose its file below.
-        trash_paths = []
-        for update_id in removed:
-            path = self._get_path(update_id)
-            try:
-                trash_paths.append(path.rename(path.with_suffix(PARTIAL_SUFFIX)))
-            except OSError as error:
-                logger.warning("cannot remove pack: path=%s error=%r", path, error.strerror)
-        for path in trash_paths:
-            await run_in_thread(self.executor, partial(path.unlink, missing_ok=True))
+        if not removed:
+            return
+        removal = self.executor.submit(_remove_files, list(map(self._get_path, removed)))
+        self._removals.update(dict.fromkeys(removed, removal))
+        try:
+            await wait_uninterrupted([asyncio.wrap_future(removal)])
+        finally:
+            self._removals = {key: item for key, item in self._removals.items() if not item.done()}
 
     async def read_chunk_digests(self, update_id: str) -> bytes:
         return await self._read_pack(update_id, PackFile.read_chunk_digests, self.executor, None)
@@ -207,10 +215,15 @@ class ArchiveStore:
     def _get_path(self, update_id: str) -> Path:
         return self.directory / f"{update_id}{PACK_SUFFIX}"
 
+    def _list_own_files(self, suffix: str) -> list[Path]:
+        return [
+            path for path in self.directory.glob(f"*{suffix}") if _OWN_STEM.fullmatch(path.stem)
+        ]
+
     def _load_catalog(self) -> None:
-        for path in self.directory.glob(f"*{PARTIAL_SUFFIX}"):
+        for path in self._list_own_files(PARTIAL_SUFFIX):
             path.unlink()
-        for path in self.directory.glob(f"*{PACK_SUFFIX}"):
+        for path in self._list_own_files(PACK_SUFFIX):
             try:
                 with PackFile(path) as file:
                     if file.summary.update_id == path.stem:
@@ -256,6 +269,15 @@ class ArchiveStore:
         if summary is None:
             self._release_space(writer.size)
             return
+        self.storage_error = ""
         if (replaced := self.packs.get(summary.update_id)) is not None:
             self._release_space(replaced.size)
         self.packs[summary.update_id] = StoredPack(summary, writer.size, get_boot_seconds())
+
+
+def _remove_files(paths: Iterable[Path]) -> None:
+    for path in paths:
+        try:
+            path.unlink(missing_ok=True)
+        except OSError as error:
+            logger.warning("cannot remove pack: path=%s error=%r", path, error.strerror)

@@ -1,5 +1,6 @@
 """Opens an origin's SQLite files: durable commits, and a format version that is stored twice."""
 
+import contextlib
 import sqlite3
 from pathlib import Path
 
@@ -8,6 +9,7 @@ from weightcast.errors import ChecksumMismatchError, ConfigurationError
 
 def open_database(path: Path, format_version: int, schema: str) -> sqlite3.Connection:
     """Open or create `path`. Raises ChecksumMismatchError if the two stored versions disagree."""
+    _make_private(path)
     database = sqlite3.connect(path, check_same_thread=False)
     try:
         database.execute("PRAGMA locking_mode = EXCLUSIVE")  # WAL without a mapped index.
@@ -30,3 +32,11 @@ def open_database(path: Path, format_version: int, schema: str) -> sqlite3.Conne
         database.close()
         raise
     return database
+
+
+def _make_private(path: Path) -> None:
+    """SQLite would let every user read a new file. A new write-ahead log copies the file's mode."""
+    with contextlib.suppress(OSError):  # There is no such log, or SQLite reports the cause.
+        path.touch(mode=0o600)
+        path.chmod(0o600)
+        path.with_name(f"{path.name}-wal").chmod(0o600)

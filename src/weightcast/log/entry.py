@@ -12,6 +12,8 @@ from weightcast.errors import InvalidMetadataError, LimitExceededError
 MAX_METADATA_BYTES = 64 * KIB
 MAX_METADATA_DEPTH = 32
 MAX_REQUEST_ID_LENGTH = 256
+# In MessagePack. Floats grow most: the 4 bytes of "0.0," in JSON become 9.
+MAX_ENTRY_BYTES = MAX_METADATA_BYTES * 9 // 4 + 2 * KIB
 
 
 class LogEntry(msgspec.Struct, frozen=True):

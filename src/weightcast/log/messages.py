@@ -4,9 +4,11 @@ from enum import Enum
 
 import msgspec
 
-from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.config import MIB
+from weightcast.log.entry import MAX_ENTRY_BYTES, ClusterSettings, LogEntry
 
-MAX_PAGE_ENTRY_COUNT = 256  # A page of entries with the largest metadata fits in one frame.
+MAX_PAGE_BYTES = 8 * MIB  # A quarter of a frame.
+MAX_PAGE_ENTRY_COUNT = MAX_PAGE_BYTES // MAX_ENTRY_BYTES
 
 
 class Ballot(msgspec.Struct, frozen=True, order=True, array_like=True):

@@ -6,7 +6,7 @@ from collections.abc import Container, Iterator
 from typing import NamedTuple
 
 from weightcast.archive.client import ArchiveClient
-from weightcast.archive.messages import ArchiveState, PackChain, ReadArchiveState, ReadChain
+from weightcast.archive.messages import ArchiveState, ReadArchiveState
 from weightcast.archive.repair import PEER_TIMEOUT_SECONDS, copy_pack
 from weightcast.archive.store import ArchiveStore
 from weightcast.errors import (
@@ -137,6 +137,9 @@ class ArchiveRefill:
             logger.warning("cannot refill: version=%d error=%r", entry.version, str(error))
             if isinstance(error, VersionUnavailableError):
                 self._unavailable_update_ids.add(entry.update_id)
+            is_required = entry.version >= self._retention.horizon.first_protected_version
+            if is_required and isinstance(error, InsufficientSpaceError):
+                self._store.storage_error = str(error)
         if self._store.is_rebuildable(entry.update_id):
             logger.info("refilled version: version=%d", entry.version)
             self._retries.pop(entry.update_id, None)
@@ -148,16 +151,16 @@ class ArchiveRefill:
         self._retries[entry.update_id] = (get_boot_seconds() + delay_seconds, delay_seconds)
 
     async def _refill(self, entry: _MissingEntry) -> None:
-        chain, address = await self._client.call_any(
-            ReadChain(entry.update_id), PackChain, PEER_TIMEOUT_SECONDS, [self._address]
+        chain, address = await self._client.read_chain(
+            entry.update_id, PEER_TIMEOUT_SECONDS, [self._address]
         )
         expected_digest = entry.digest or (await self._log.read_entry(entry.version)).digest
-        if (digest := chain.packs[-1].digest) != expected_digest:
+        if (digest := chain[-1].digest) != expected_digest:
             raise ChecksumMismatchError(f"{address} has {digest=}, {expected_digest=}")
-        packs = list(chain.packs)
-        for index, pack in enumerate(chain.packs):
+        packs = chain
+        for index, pack in enumerate(chain):
             if self._store.is_rebuildable(pack.update_id):
-                packs = list(chain.packs[index + 1 :])
+                packs = chain[index + 1 :]
         required_bytes = sum(
             pack.payload_bytes for pack in packs if pack.update_id not in self._store.packs
         )
@@ -167,7 +170,10 @@ class ArchiveRefill:
             self._retention.first_kept_version = entry.version + 1  # Kept only for audits.
             raise InsufficientSpaceError(f"{required_bytes=} exceed the archive's free space")
         if (available_bytes := self._store.available_bytes) < required_bytes:
-            raise InsufficientSpaceError(f"{required_bytes=}, {available_bytes=}")
+            raise InsufficientSpaceError(
+                f"no space in the archive {self._store.directory}: "
+                f"{required_bytes=}, {available_bytes=}"
+            )
         for pack in packs:
             if not self._store.is_rebuildable(pack.update_id):
                 await copy_pack(self._store, self._client, pack)

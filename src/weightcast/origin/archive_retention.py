@@ -2,13 +2,13 @@
 
 import logging
 from collections.abc import Callable, Collection, Sequence
-from functools import partial
 
 import msgspec
 
 from weightcast.archive.retention import PinHorizon, select_packs_to_drop
 from weightcast.archive.store import ArchiveStore
-from weightcast.log.entry import LogEntry
+from weightcast.config import MAX_VERSION_LAG
+from weightcast.log.entry import LogEntry, get_version
 from weightcast.origin.log_service import LogService
 from weightcast.runtime import get_boot_seconds
 from weightcast.tasks import run_in_thread
@@ -154,10 +154,13 @@ class ArchiveRetention:
         try:
             content = await run_in_thread(self._store.executor, self._marks_path.read_bytes)
             marks = msgspec.json.decode(content, type=RetentionMarks)
-        except (OSError, ValueError):
+        except (OSError, ValueError, msgspec.DecodeError):
             marks = RetentionMarks(cluster_id, 1, 1)
         self._saved_marks = marks
-        if marks.cluster_id == cluster_id:
+        # Higher marks are damaged or newer than a restored log, and would let the head be dropped.
+        max_mark = get_version(self._log.head) - MAX_VERSION_LAG
+        is_plausible = max(marks.first_kept_version, marks.first_protected_version) <= max_mark
+        if marks.cluster_id == cluster_id and is_plausible:
             self.first_kept_version = max(self.first_kept_version, marks.first_kept_version)
             self.horizon.raise_to(marks.first_protected_version)
 
@@ -167,9 +170,13 @@ class ArchiveRetention:
         )
         if marks == self._saved_marks:
             return
-        write = partial(self._marks_path.write_bytes, msgspec.json.encode(marks))
+
+        def write_marks() -> None:
+            self._marks_path.touch(mode=0o600)
+            self._marks_path.write_bytes(msgspec.json.encode(marks))
+
         try:
-            await run_in_thread(self._store.executor, write)
+            await run_in_thread(self._store.executor, write_marks)
         except OSError as error:
             logger.warning("cannot save marks: path=%s error=%r", self._marks_path, error.strerror)
         self._saved_marks = marks

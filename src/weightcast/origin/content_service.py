@@ -6,6 +6,8 @@ import logging
 from functools import partial
 from pathlib import Path
 
+import msgspec
+
 from weightcast.archive import messages
 from weightcast.archive.chunk_stream import ChunkStreamServer
 from weightcast.archive.reader import ArchiveReader
@@ -98,6 +100,11 @@ class ContentService:
             )
         finally:
             await self._store.close()
+
+    @property
+    def storage_error(self) -> str:
+        """Why this origin last failed to store a version; empty once it has stored one."""
+        return self._store.storage_error
 
     def get_state(self) -> messages.ArchiveState:
         return messages.ArchiveState(
@@ -228,13 +235,15 @@ class ContentService:
 
     async def _read_schema(
         self, connection: Connection, message: messages.ReadSchema
-    ) -> messages.SchemaTable:
+    ) -> messages.SchemaPage:
         if (resident := self._residents.get_complete(message.update_id)) is None:
             self._store.get_pack(message.update_id)
             raise NotReadyError(f"update_id={message.update_id} is not loaded")
         with resident.hold() as data:
             schema = await run_in_thread(self._store.executor, partial(read_schema, data))
-        return messages.SchemaTable(schema)
+        content = msgspec.msgpack.encode(schema)
+        end = message.offset + messages.MAX_PAGE_BYTES
+        return messages.SchemaPage(content[message.offset : end], len(content))
 
     def _read_chain(
         self, connection: Connection, message: messages.ReadChain
@@ -242,4 +251,4 @@ class ContentService:
         self._store.get_pack(message.update_id)
         if (chain := self._store.get_chain(message.update_id)) is None:
             raise VersionUnavailableError(f"a base of update_id={message.update_id} is missing")
-        return messages.PackChain(tuple(pack.summary for pack in chain))
+        return messages.PackChain.create_last_page([pack.summary for pack in chain])

@@ -18,6 +18,7 @@ from weightcast.archive.store import ArchiveStore
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.errors import (
     ChecksumMismatchError,
+    InsufficientSpaceError,
     NotReadyError,
     PublisherFencedError,
     VersionUnavailableError,
@@ -34,7 +35,7 @@ from weightcast.origin.resident_versions import (
     ResidentVersions,
 )
 from weightcast.runtime import get_boot_seconds, wait_for_event
-from weightcast.tasks import run_in_thread
+from weightcast.tasks import create_logged_task, run_in_thread
 from weightcast.transport.connection import Connection
 from weightcast.transport.router import Role, Router
 
@@ -146,11 +147,15 @@ class UploadReceiver:
         if (base_upload := self.uploads.get(manifest.base_update_id or "")) is not None:
             await asyncio.wait([base_upload.task], timeout=BASE_TIMEOUT_SECONDS)
         await self._retention.free_space(manifest.total_size)
-        resident = await self._residents.allocate(manifest)
+        try:
+            resident = await self._residents.allocate(manifest)
+        except InsufficientSpaceError as error:
+            self._store.storage_error = str(error)
+            raise
         if resident is None:
             return
         upload = self.uploads[manifest.update_id] = Upload(resident, {connection})
-        upload.task = asyncio.create_task(self._receive(upload))
+        upload.task = create_logged_task(self._receive(upload))
         await asyncio.sleep(0)  # Starts the download before any agent asks for its chunks.
         if upload.error is not None:
             raise upload.error
@@ -165,10 +170,11 @@ class UploadReceiver:
             self._residents.remove(upload.resident)
             return
         with upload.resident.hold() as data:
-            base = self._residents.get_complete(data.manifest.base_update_id)
-            stores_deltas = base is not None and self._store.is_rebuildable(base.data.update_id)
-            writer = self._store.create_writer(data.manifest)
+            writer = None
             try:
+                base = self._residents.get_complete(data.manifest.base_update_id)
+                stores_deltas = base is not None and self._store.is_rebuildable(base.data.update_id)
+                writer = self._store.create_writer(data.manifest)
                 on_chunk = partial(_store_chunk, upload, writer, stores_deltas)
                 download = self._node.start_download(data, base.data if base else None, on_chunk)
                 await download.wait_complete()
@@ -186,14 +192,20 @@ class UploadReceiver:
                     data.manifest.total_size,
                     get_boot_seconds() - complete_seconds,
                 )
-            except WeightcastError as error:
+            except Exception as error:
                 # After a write error the version is still served from memory.
-                logger.error("upload failed: update_id=%s error=%r", data.update_id, str(error))
-                upload.error = error
+                if isinstance(error, WeightcastError):
+                    logger.error("upload failed: update_id=%s error=%r", update_id, str(error))
+                    upload.error = error
+                else:
+                    logger.exception("upload failed: update_id=%s", update_id)
+                    upload.error = WeightcastError(f"cannot receive {update_id=}: {error!r}")
+                self._store.storage_error = str(upload.error)
                 if upload.resident.digest is None:
                     self._residents.remove(upload.resident)
             finally:
-                await writer.abort()
+                if writer is not None:
+                    await writer.abort()
 
     async def _finish_upload(self, connection: Connection, message: FinishUpload) -> None:
         async with self._begin_lock:  # The caller need not wait for the reply to BeginUpload.
