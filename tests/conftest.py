@@ -1,10 +1,33 @@
 import contextlib
+import os
 from collections.abc import Iterator
 
 import pytest
 
 from tests.support.cluster import StartCluster
 from weightcast.cluster.local import ClusterSpec, LocalCluster
+
+
+def fail_if_skipped_in_ci(report: pytest.TestReport | pytest.CollectReport) -> None:
+    if report.skipped and os.environ.get("CI"):
+        reason = vars(report).pop("wasxfail", None) or report.longrepr
+        report.outcome = "failed"
+        report.longrepr = f"in CI, only a test that is marked `gpu` may be skipped: {reason}"
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item):
+    report = yield
+    if item.get_closest_marker("gpu") is None:
+        fail_if_skipped_in_ci(report)
+    return report
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report():
+    report = yield
+    fail_if_skipped_in_ci(report)
+    return report
 
 
 @pytest.fixture
