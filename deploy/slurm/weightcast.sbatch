@@ -14,7 +14,7 @@ set -euo pipefail
 : "${1:?usage: sbatch weightcast.sbatch LEARNER_COMMAND [ARGUMENT...]}"
 run_directory=${RUN_DIRECTORY:-$PWD/weightcast-$SLURM_JOB_ID} # On a shared file system.
 origin_directory=${ORIGIN_DIRECTORY:-$run_directory}          # Better: a node-local disk.
-agent_directory=/dev/shm/weightcast-$SLURM_JOB_ID
+agent_directory=/dev/shm/weightcast-job-$SLURM_JOB_ID
 read -ra worker_arguments <<<"${WORKER_ARGUMENTS:---engine standin}"
 mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 origin_nodes=("${nodes[@]:0:3}")
@@ -25,27 +25,48 @@ for name in FLEET_TOKEN PUBLISH_TOKEN API_KEY; do
     export "WEIGHTCAST_$name=$(openssl rand -hex 16)"
 done
 mkdir -p "$run_directory"
+if [[ ! -v ORIGIN_DIRECTORY ]] && ! flock --nonblock "$run_directory/flock.test" true; then
+    origin_directory=/var/tmp/weightcast-$SLURM_JOB_ID
+    echo "$run_directory does not support flock, so the origins store in $origin_directory" >&2
+fi
+rm -f "$run_directory"/{flock.test,cluster.env} # An existing file would keep its mode.
 # For `source cluster.env; weightcast status`, and for an audit after the job.
 (umask 077 && export -p | grep '^declare -x WEIGHTCAST_' >"$run_directory/cluster.env")
+
+# usage: run_server AGENT_DIRECTORY ROLE PORT [ARGUMENT...]
+# Slurm does not restart a task, so this restarts the server until the task gets SIGTERM.
+run_server() {
+    local agent_directory=$1 role=$2 port=$3 is_stopping='' directory
+    shift 3
+    trap 'is_stopping=1' TERM
+    if [[ $role == agent ]]; then
+        # After `scancel` or the time limit, Slurm starts no further step, and SIGKILL follows
+        # SIGTERM at once. So remove the slots on SIGTERM, and any that an earlier job left.
+        trap 'is_stopping=1; rm -rf "$agent_directory"' TERM
+        trap 'rm -rf "$agent_directory"' EXIT
+        for directory in "${agent_directory%-*}"-*; do
+            [[ -O $directory ]] && flock --nonblock "$directory/process.lock" rm -rf "$directory"
+        done
+    fi
+    until [[ $is_stopping ]]; do
+        weightcast "$role" "$@" --listen "0.0.0.0:$port" --advertise "$SLURMD_NODENAME:$port" &
+        wait || wait # A trap interrupts the first.
+        [[ $is_stopping ]] || sleep 1
+    done
+}
 
 # usage: start_servers NODE_LIST ROLE PORT [ARGUMENT...]
 start_servers() {
     local node_list=$1 role=$2 port=$3
-    shift 3
-    # Slurm does not restart a task, so each restarts its server until that exits cleanly.
-    # shellcheck disable=SC2016
     srun --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --job-name="$role" \
         --nodelist="$node_list" --nodes="$(scontrol show hostnames "$node_list" | wc -l)" \
         --ntasks-per-node=1 --output="$run_directory/%N-$role-$port.log" \
-        bash -c 'trap "is_stopping=1" TERM
-            until weightcast "${@:2}" --listen "0.0.0.0:$1" --advertise "$SLURMD_NODENAME:$1" ||
-                [[ -v is_stopping ]]; do sleep 1; done' - "$port" "$role" "$@" &
+        bash -c "$(declare -f run_server)"'; run_server "$@"' - "$agent_directory" "${@:2}" &
 }
 
 stop_servers() {
-    scancel --signal=TERM "$SLURM_JOB_ID"
+    scancel --signal=TERM "$SLURM_JOB_ID" || true # Refused if the job is already ending.
     wait
-    srun --overlap --ntasks-per-node=1 rm -rf "$agent_directory"
 }
 trap stop_servers EXIT
 
