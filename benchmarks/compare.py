@@ -12,16 +12,15 @@ import os
 import statistics
 import subprocess
 import sys
-import tempfile
 from collections import defaultdict
 from pathlib import Path
 
 from weightcast.bench.report import create_console, create_table
 from weightcast.cluster.local import SHARED_MEMORY_DIRECTORY, WEIGHTCAST_COMMAND
 from weightcast.cluster.network import NamespaceNetwork
-from weightcast.cluster.reaper import Reaper
 from weightcast.config import MIB
 from weightcast.errors import WeightcastError
+from weightcast.reaper import Reaper
 
 RUN_TIMEOUT_SECONDS = 1800
 
@@ -30,8 +29,7 @@ Timings = dict[str, list[float]]
 
 def time_peers(options: argparse.Namespace) -> Timings:
     with contextlib.closing(Reaper()) as reaper:
-        directory = tempfile.mkdtemp(prefix="weightcast-", dir=SHARED_MEMORY_DIRECTORY)
-        reaper.register_resource("directory", directory)
+        directory = str(reaper.create_directory(SHARED_MEMORY_DIRECTORY))
         network = NamespaceNetwork(reaper, options.link_mbit)
         hosts = [network.add_host() for _ in range(options.host_count + 1)]  # One is the source.
         command = [sys.executable, str(Path(__file__).with_name("peers.py"))]

@@ -38,14 +38,20 @@ def raise_descriptor_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
+def get_stop_signals() -> list[signal.Signals]:
+    """Return the signals that ask for a clean exit. Under `nohup`, SIGHUP stays ignored."""
+    is_hangup_ignored = signal.getsignal(signal.SIGHUP) is signal.SIG_IGN
+    return [signal.SIGTERM, signal.SIGINT, *([] if is_hangup_ignored else [signal.SIGHUP])]
+
+
 def run_service(serve: Callable[[asyncio.Event], Coroutine[Any, Any, ResultT]]) -> ResultT:
-    """Run `serve(stop)` on a new event loop. SIGTERM and SIGINT set `stop`."""
+    """Run `serve(stop)` on a new event loop. Each of `get_stop_signals` sets `stop`."""
     configure_logging()
     raise_descriptor_limit()
 
     async def run_with_signals() -> ResultT:
         stop = asyncio.Event()
-        for signal_number in (signal.SIGTERM, signal.SIGINT):
+        for signal_number in get_stop_signals():
             asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
         return await serve(stop)
 

@@ -4,6 +4,7 @@ import copy
 import gzip
 import hashlib
 import json
+import signal
 import subprocess
 import sys
 import urllib.request
@@ -23,6 +24,7 @@ from weightcast.format.manifest import MIN_CHUNK_SIZE
 
 FIXTURE_PATH = Path(__file__).parent / "fixtures" / "records-format-1.jsonl"
 STEP_READ_BYTES = 65536
+ABORT = {"error": {"code": "worker_lost", "message": ""}}
 Record = dict[str, Any]
 
 
@@ -123,7 +125,7 @@ async def test_every_form_of_true_record_is_verified(recorded, tmp_path):
         {"request": resumed_request, "response": post(recorded.cluster, resumed_request)},
         {"request": recorded.streams[2]["request"], "response": [first_event]},
         {name: json.dumps(body) for name, body in recorded.records[1].items()},
-        {"request": chat_request, "response": {"error": {"code": "overloaded", "message": ""}}},
+        {"request": recorded.streams[2]["request"], "response": [first_event, ABORT]},
     ]
     progress = []
 
@@ -132,7 +134,7 @@ async def test_every_form_of_true_record_is_verified(recorded, tmp_path):
     )
 
     assert report.findings == []
-    assert (report.verified_count, report.skipped_count, report.version_count) == (7, 1, 2)
+    assert (report.verified_count, report.skipped_count, report.version_count) == (8, 0, 2)
     assert report.exit_status == 0
     assert progress[-1][0] == progress[-1][1]
 
@@ -163,7 +165,9 @@ async def test_output_computed_with_one_stale_chunk_is_a_mismatch(recorded, tmp_
     assert (report.mismatched_count, report.exit_status) == (1, 1)
 
 
-async def test_false_claims_are_mismatches(recorded, tmp_path):
+async def test_false_claims_are_mismatches(recorded, tmp_path, monkeypatch):
+    monkeypatch.setattr("weightcast.audit.report.MAX_REPORTED_FINDING_COUNT", 100)
+
     def change_response(**fields: Any) -> Record:
         record = recorded.copy_record(1)
         record["response"] |= fields
@@ -175,7 +179,32 @@ async def test_false_claims_are_mismatches(recorded, tmp_path):
     resumed["request"]["resume"] = {"resume_token": "", "token_ids": [token_ids[0] ^ 1]}
     mixed_events = recorded.streams[1]["response"][:1] + recorded.streams[2]["response"][-1:]
     digest = recorded.records[2]["response"]["weight_digest"]
+    event = recorded.streams[1]["response"][0]
+    wrong_event = event | {"choices": [choice | {"token_ids": [1, 2], "finish_reason": None}]}
+    prefix = choice | {"token_ids": token_ids[:2], "finish_reason": None}
+    suffix = choice | {"token_ids": token_ids[38:], "text": choice["text"][:18]}
+    resumed_elsewhere = recorded.copy_record(1)
+    resumed_elsewhere["request"]["resume"] = resumed["request"]["resume"]
+
+    def change_events(*events: Record) -> Record:
+        return recorded.streams[1] | {"response": list(events)}
+
+    def change_choice(**fields: Any) -> Record:
+        return change_response(choices=[choice | fields])
+
     cases = [
+        (change_events(wrong_event, ABORT), "token_index=0"),
+        (change_events(wrong_event | ABORT), "token_index=0"),
+        (change_response(choices=[prefix]), "text"),
+        (change_response(choices=[prefix | {"text": ""}]), "text"),
+        (change_response(choices=[suffix], first_token_index=38), "text"),
+        (change_response(choices=[choice | {"token_ids": []}], first_token_index=40), "text"),
+        (change_choice(text=None, delta={"content": "other"}), "text"),
+        (change_choice(logprobs={"token_logprobs": [0.0]}), "1 logprobs for 40 tokens"),
+        (change_choice(logprobs={"token_logprobs": [-1.0] * 40}), "logprob"),
+        (change_choice(logprobs={"tokens": ["token_id:1"] * 40}), "differ from `token_ids`"),
+        (change_response(seed=8), "seed=8, expected 7"),
+        (resumed_elsewhere, "token_index=0"),
         (change_response(weight_version=2, weight_digest=digest), "token_index=0"),
         (change_response(weight_digest=digest), "weight_digest="),
         (change_response(weight_version=3), "never published"),
@@ -200,6 +229,7 @@ async def test_malformed_lines_are_reported_and_the_rest_are_audited(recorded, t
     line = json.dumps(recorded.records[1]).encode()
     lines = [
         b"{}",
+        line.replace(b'"logprobs": null', b'"logprobs": {"top_logprobs": [{"a": -1}]}'),
         line.replace(b'"standin"', b'"unknown"'),
         line.replace(b"65536", b'"many"'),
         line.replace(b"weight_version", b"version"),
@@ -215,7 +245,7 @@ async def test_malformed_lines_are_reported_and_the_rest_are_audited(recorded, t
     report = await audit_file(path, recorded.cluster.config)
 
     assert (report.verified_count, report.exit_status) == (1, 2)
-    assert [finding.line_number for finding in report.findings] == [1, 2, 3, 4, 5, 6, 7, 9]
+    assert [finding.line_number for finding in report.findings] == [*range(1, 9), 10]
     assert {finding.outcome for finding in report.findings} == {Outcome.INVALID}
 
 
@@ -230,6 +260,63 @@ async def test_encodings_blank_lines_and_crlf_are_accepted(recorded, tmp_path, e
     report = await audit_file(path, recorded.cluster.config)
 
     assert (report.verified_count, report.exit_status) == (2, 0)
+
+
+async def test_seed_comes_from_the_response_and_is_0_in_format_1(recorded, tmp_path):
+    unseeded = {"prompt": "a", "max_tokens": 4}
+    seeded_response = post(recorded.cluster, unseeded | {"seed": 5}) | {"seed": 5}
+    old_response = post(recorded.cluster, unseeded | {"seed": 0})
+    old_response.pop("seed", None)
+    old_request = unseeded | {"temperature": 0.7, "logprobs": 1, "stop": "x", "unknown_field": 1}
+    records = [
+        {"request": unseeded, "response": seeded_response},
+        {"request": old_request, "response": old_response},
+    ]
+
+    report = await audit_records(recorded, tmp_path, records)
+
+    assert (report.verified_count, report.findings) == (2, [])
+
+
+@pytest.mark.parametrize(("verified_count", "expected_status"), [(0, 2), (1, 4)])
+async def test_records_without_tokens_do_not_pass(
+    recorded, tmp_path, verified_count, expected_status
+):
+    record = recorded.records[1]
+    final_event = replace_tokens(recorded.copy_record(1), [])["response"]
+    responses = [ABORT, [ABORT], final_event | {"first_token_index": 40}]
+    records = [record | {"response": response} for response in responses]
+
+    report = await audit_records(recorded, tmp_path, records + [record] * verified_count)
+
+    assert (report.skipped_count, report.exit_status) == (3, expected_status)
+    assert [finding.line_number for finding in report.findings] == [1, 2, 3]
+
+
+def test_gzip_on_standard_input_is_accepted(recorded):
+    command = [sys.executable, "-m", "weightcast", "audit", "-"]
+    content = gzip.compress(json.dumps(recorded.records[1]).encode())
+    environment = recorded.cluster.environment
+    output = subprocess.check_output(command, input=content, env=environment, timeout=120)
+    assert output.startswith(b"1 verified")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])
+def test_signal_leaves_no_copy_of_the_version(recorded, tmp_path, signal_number):
+    record = recorded.copy_record(1)
+    record["request"]["max_tokens"] = 20_000  # The audit is still recomputing at the signal.
+    path = write_records(tmp_path, [record] * 100)
+    (scratch_directory := tmp_path / "scratch").mkdir()
+    command = ["env", "--default-signal=HUP", sys.executable, "-m", "weightcast", "audit", path]
+    command += ["--process-count=1", f"--scratch-directory={scratch_directory}"]
+    with subprocess.Popen(command, env=recorded.cluster.environment) as process:
+        try:
+            wait_until(lambda: any(scratch_directory.glob("*/*.safetensors")))
+        finally:
+            process.send_signal(signal_number)
+
+    assert process.returncode in (-signal.SIGKILL, 128 + signal.SIGHUP)
+    wait_until(lambda: not any(scratch_directory.iterdir()))
 
 
 def test_records_of_format_1_stay_verifiable(recorded):

@@ -118,3 +118,23 @@ def test_idle_agent_and_worker_take_under_100_mib_besides_weights(start_cluster)
     # The agent keeps compressed chunks for its peers until its links have been idle for a while.
     pids = [cluster.agents[0].pid, cluster.workers[0].pid]
     wait_until(lambda: 0 < measure_pss_bytes(pids) < 100 * MIB)
+
+
+def test_networks_on_one_ip_address_allocate_different_ports():
+    first = LoopbackNetwork()
+    second = LoopbackNetwork(first.local_host.ip_address)
+    networks = [first, second] * 150  # No server listens yet, as while two clusters start.
+    assert len({network.allocate_address(network.local_host) for network in networks}) == 300
+
+
+def test_sighup_stops_a_server_cleanly_unless_it_runs_under_nohup(start_cluster):
+    cluster = start_cluster(origin_count=1, agent_count=0, gateway_count=2)
+    default, detached = cluster.gateways
+    default.command[:0] = ["env", "--default-signal=HUP"]
+    detached.command[:0] = ["nohup"]
+    for gateway in (detached, default):
+        gateway.restart()
+        cluster.wait_until_listening([gateway])
+        gateway.send_signal(signal.SIGHUP)
+    assert default.wait_for_exit() == 0
+    assert detached.is_running

@@ -1,7 +1,7 @@
 """Writes an archived version to a directory."""
 
 import contextlib
-import tempfile
+import stat
 from functools import partial
 from pathlib import Path
 
@@ -15,11 +15,13 @@ from weightcast.format.parallel import get_thread_pool
 from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
+from weightcast.reaper import create_temporary_directory
 from weightcast.tasks import run_in_thread
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
 STAGING_PREFIX = ".weightcast-partial-"
+WEIGHT_FILE_PATTERNS = ("*.safetensors", "*.safetensors.index.json")
 
 
 def map_directory(manifest: Manifest, directory: Path) -> VersionData:
@@ -56,6 +58,38 @@ def _check_output_directory(directory: Path, overwrite: bool) -> None:
             )
 
 
+def _check_destinations(directory: Path, manifest: Manifest) -> None:
+    """Refuse to write outside `directory`, or beside weights that a loader could take instead."""
+    names = {Path(file.name) for file in manifest.files}
+    parents = {parent for name in names for parent in name.parents}
+    conflicts = {name: "is a directory" for name in names if (directory / name).is_dir()}
+    for parent in parents:
+        path = directory / parent
+        if parent.name and (path.is_symlink() or path.is_file()):
+            conflicts[parent] = "is a symbolic link or a file, not a directory"
+        for pattern in WEIGHT_FILE_PATTERNS:
+            for name in {parent / match.name for match in path.glob(pattern)} - names:
+                conflicts[name] = "is not part of the version, and could be loaded with it"
+    if conflicts:
+        name, cause = min(conflicts.items())
+        raise ConfigurationError(
+            f"{str(directory / name)!r} {cause}: remove it, or choose another output_directory"
+        )
+
+
+def _move_file(source: Path, destination: Path) -> None:
+    """Replace `destination`, without permitting an access that it did not permit."""
+    destination.parent.mkdir(parents=True, exist_ok=True)
+    with contextlib.suppress(FileNotFoundError):
+        old, new = destination.stat(), source.stat()
+        mode = stat.S_IMODE(old.st_mode & new.st_mode)
+        if old.st_gid != new.st_gid:  # The members of the new group were "others" before.
+            mode &= ~stat.S_IRWXG | (mode & stat.S_IRWXO) << 3
+        if mode != stat.S_IMODE(new.st_mode):  # Some file systems refuse every chmod.
+            source.chmod(mode)
+    source.replace(destination)
+
+
 async def fetch_version(
     config: ClusterConfig,
     version: int | None,
@@ -72,11 +106,11 @@ async def fetch_version(
         if entry is None:
             raise VersionUnavailableError("no version is published yet")
         manifest = await read_entry_manifest(reader, entry)
+        _check_destinations(output_directory, manifest)
         is_created = not output_directory.exists()
         output_directory.mkdir(parents=True, exist_ok=True)
         try:
-            with tempfile.TemporaryDirectory(prefix=STAGING_PREFIX, dir=output_directory) as name:
-                staging_directory = Path(name)
+            with create_temporary_directory(output_directory, STAGING_PREFIX) as staging_directory:
                 create_files = partial(map_directory, manifest, staging_directory)
                 data = await run_in_thread(get_thread_pool(), create_files)
                 try:
@@ -85,9 +119,11 @@ async def fetch_version(
                     )
                 finally:
                     close_files(data.files)
+                # Another program may have written to the directory during the download.
+                _check_output_directory(output_directory, overwrite)
+                _check_destinations(output_directory, manifest)
                 for file in manifest.files:
-                    (output_directory / file.name).parent.mkdir(parents=True, exist_ok=True)
-                    (staging_directory / file.name).replace(output_directory / file.name)
+                    _move_file(staging_directory / file.name, output_directory / file.name)
         except BaseException:
             if is_created:
                 with contextlib.suppress(OSError):

@@ -25,17 +25,18 @@ from weightcast.audit.records import (
 from weightcast.audit.report import AuditReport, Finding, Outcome
 from weightcast.config import MIB
 
+GZIP_FIRST_BYTE = b"\x1f"  # No JSON text starts with it.
 MAX_LINE_LENGTH = 256 * MIB
 MAX_BATCH_CLAIM_COUNT = 256
 
 
 def read_lines(path: Path) -> Iterator[str]:
-    """Yield the lines of `path`, which may be `-` for standard input or end in `.gz`."""
+    """Yield the lines of `path`, which may be `-` for standard input, and may hold gzip."""
     with ExitStack() as stack:
         file = sys.stdin.buffer if str(path) == "-" else stack.enter_context(path.open("rb"))
-        if path.suffix == ".gz":
-            file = cast(BinaryIO, stack.enter_context(gzip.GzipFile(fileobj=file)))
         try:
+            if cast(io.BufferedReader, file).peek(1).startswith(GZIP_FIRST_BYTE):
+                file = cast(BinaryIO, stack.enter_context(gzip.GzipFile(fileobj=file)))
             encoding = json.detect_encoding(cast(io.BufferedReader, file).peek(4)[:4])
             # An undecodable byte becomes a surrogate, which invalidates its own line only.
             text = io.TextIOWrapper(file, encoding, errors="surrogateescape")
@@ -73,7 +74,8 @@ class ClaimSpool:
         except InvalidRecordError as error:
             return report.add_finding(Finding(line_number, None, Outcome.INVALID, str(error)))
         if claim is None:
-            return report.add_finding(Finding(line_number, None, Outcome.SKIPPED))
+            message = "the response has no tokens to check"
+            return report.add_finding(Finding(line_number, None, Outcome.SKIPPED, message))
         size = self._file.write(msgspec.json.encode(claim))
         self._ranges[claim.version].extend((self._size, size))
         self._size += size

@@ -5,7 +5,7 @@ from typing import Annotated, Any
 
 import msgspec
 
-from weightcast.api.requests import TokenId, parse_completion_request
+from weightcast.api.requests import CompletionRequest, TokenId, parse_completion_request
 from weightcast.api.responses import assemble_stream
 from weightcast.engines.interface import GenerationRequest, Output
 from weightcast.errors import InvalidRequestError, WeightcastError
@@ -27,11 +27,12 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     digest: str | None
     engine_parameters: dict[str, Any]
     request: GenerationRequest
+    resumed_token_ids: list[int]  # The start of the output, according to the request.
     first_token_index: int
     token_ids: list[int]
-    text: str | None  # None unless it is the text of the whole output.
-    logprobs: list[float] | None  # Of the last tokens of `token_ids`.
-    finish_reason: str | None  # None for a stream that the caller stopped reading.
+    text: str | None  # Of `token_ids`, like `logprobs`. None if the record has none.
+    logprobs: list[float]  # Empty if the record has none.
+    finish_reason: str | None  # None for a stream that was aborted or not read to its end.
 
 
 _Logprob = Annotated[float, msgspec.Meta(ge=-1e308, le=1e308)]
@@ -39,15 +40,22 @@ _Logprob = Annotated[float, msgspec.Meta(ge=-1e308, le=1e308)]
 
 class _TokenLogprob(msgspec.Struct):
     logprob: _Logprob
+    token: str | None = None
+    top_logprobs: Any = None
 
 
 class _Logprobs(msgspec.Struct):
+    """A completion has the first three fields, and a chat completion the last."""
+
+    tokens: list[str] | None = None
     token_logprobs: list[_Logprob] | None = None
+    top_logprobs: list[Any] | None = None
     content: list[_TokenLogprob] | None = None
 
 
 class _Message(msgspec.Struct):
     content: str | None = None
+    tool_calls: Any = None
 
 
 class _Choice(msgspec.Struct):
@@ -55,6 +63,7 @@ class _Choice(msgspec.Struct):
     finish_reason: str | None
     text: str | None = None
     message: _Message | None = None
+    delta: _Message | None = None
     logprobs: _Logprobs | None = None
 
 
@@ -63,6 +72,7 @@ class _Response(msgspec.Struct):
     engine_parameters: dict[str, Any]
     choices: Annotated[list[_Choice], msgspec.Meta(min_length=1, max_length=1)]
     weight_digest: str | None = None
+    seed: int | None = None
     first_token_index: Annotated[int, msgspec.Meta(ge=0, le=1 << 32)] | None = None
 
 
@@ -75,19 +85,70 @@ def _decode_object(value: dict[str, Any] | str) -> dict[str, Any]:
     return msgspec.json.decode(value, type=dict[str, Any]) if isinstance(value, str) else value
 
 
+def _has_only_error(body: dict[str, Any]) -> bool:
+    return body.get("error") is not None and not body.get("choices")
+
+
 def _join_events(events: list[dict[str, Any]]) -> dict[str, Any]:
+    """Ignore errors: the tokens before an abort are an output too."""
     if not events:
         raise InvalidRecordError("`response` is an empty list of events")
+    output_events = [
+        {name: value for name, value in event.items() if name != "error"}
+        for event in events
+        if not _has_only_error(event)
+    ]
     try:
-        return assemble_stream(events)
+        return assemble_stream(output_events) if output_events else events[-1]
     except InvalidRequestError as error:
         raise InconsistentRecordError(str(error)) from error
     except (KeyError, TypeError, AttributeError) as error:
         raise InvalidRecordError(f"an event lacks a field or has a wrong type: {error}") from error
 
 
+def _parse_request(body: dict[str, Any], response_seed: int | None) -> CompletionRequest:
+    if body.get("seed") is None:
+        body = body | {"seed": response_seed or 0}  # Records of format 1 have no seed for 0.
+    request = parse_completion_request(body)
+    if response_seed is not None and (request.seed - response_seed) % (1 << 64):
+        raise InconsistentRecordError(f"seed={response_seed}, expected {request.seed} as requested")
+    return request
+
+
+def _extract_text(choice: _Choice) -> str | None:
+    messages = [message for message in (choice.message, choice.delta) if message is not None]
+    if any(message.tool_calls for message in messages):
+        raise InvalidRecordError("the audit cannot check `tool_calls`")
+    texts = {choice.text, *(message.content for message in messages)} - {None}
+    if len(texts) > 1:
+        raise InconsistentRecordError("`text`, `message` and `delta` have different texts")
+    return next(iter(texts), None)
+
+
+def _extract_logprobs(choice: _Choice) -> list[float]:
+    logprobs = choice.logprobs or _Logprobs()
+    items = logprobs.content or []
+    if any(logprobs.top_logprobs or ()) or any(item.top_logprobs for item in items):
+        raise InvalidRecordError("the audit cannot check `top_logprobs`")
+    values = [*(logprobs.token_logprobs or ()), *(item.logprob for item in items)]
+    tokens = [*(logprobs.tokens or ()), *(item.token for item in items if item.token is not None)]
+    if values and len(values) != len(choice.token_ids):
+        raise InconsistentRecordError(f"{len(values)} logprobs for {len(choice.token_ids)} tokens")
+    if tokens and tokens != [f"token_id:{token_id}" for token_id in choice.token_ids]:
+        raise InconsistentRecordError("the tokens in `logprobs` differ from `token_ids`")
+    return values
+
+
+def _limit_generation(request: GenerationRequest, token_count: int) -> GenerationRequest:
+    """Return a shorter request with the same first `token_count` tokens and texts."""
+    min_tokens = request.parameters.get("min_tokens")
+    # One more token, because the last one's text includes what the engine had held back.
+    max_tokens = max(token_count + 1, min_tokens if isinstance(min_tokens, int) else 0)
+    return msgspec.structs.replace(request, max_tokens=min(request.max_tokens, max_tokens))
+
+
 def parse_record(line: str, line_number: int) -> Claim | None:
-    """Return None for a refusal, an abort, or a stream that was stopped before its first token."""
+    """Return None if the record has no token: a refusal, an abort or an empty part of a stream."""
     try:
         # Unlike msgspec, `json` reads the NaN that Python writes for a field such as a reward.
         record = msgspec.convert(json.loads(line), _Record)
@@ -95,45 +156,41 @@ def parse_record(line: str, line_number: int) -> Claim | None:
             body = _join_events(record.response)
         else:
             body = _decode_object(record.response)
-        if body.get("error") is not None and not body.get("choices"):
+        if _has_only_error(body):
             return None
         response = msgspec.convert(body, _Response)
-        request_body = _decode_object(record.request)
-        if request_body.get("seed") is None:  # Release 0.1 returned no seed, and used 0.
-            request_body = request_body | {"seed": body.get("seed") or 0}
-        request = parse_completion_request(request_body)
+        request = _parse_request(_decode_object(record.request), response.seed)
         msgspec.json.encode(response)  # Raises for a string that is not valid Unicode.
     except (ValueError, InvalidRequestError, RecursionError) as error:
         raise InvalidRecordError(
             f'{error}; expected {{"request": BODY, "response": BODY}} on one line'
         ) from error
     choice = response.choices[0]
-    if not choice.token_ids and choice.finish_reason is None:
-        return None
+    text, logprobs = _extract_text(choice), _extract_logprobs(choice)
     resumed_token_ids = request.resume.token_ids if request.resume else []
-    first_token_index, token_ids = response.first_token_index, choice.token_ids
-    text = choice.message.content if choice.message else choice.text
+    first_token_index = response.first_token_index
     if first_token_index is None:
         first_token_index = len(resumed_token_ids)
-    if first_token_index or choice.finish_reason is None:
-        text = None
-    if first_token_index == len(resumed_token_ids):
-        first_token_index, token_ids = 0, resumed_token_ids + token_ids
+    if not choice.token_ids:
+        if text:
+            raise InconsistentRecordError("the response has text but no token IDs")
+        if not resumed_token_ids and (first_token_index or choice.finish_reason is None):
+            return None
     generation = request.create_generation_request()
     if choice.finish_reason is None:
-        max_tokens = min(request.max_tokens, first_token_index + len(token_ids))
-        generation = msgspec.structs.replace(generation, max_tokens=max_tokens)
-    logprobs = choice.logprobs or _Logprobs()
+        token_count = max(len(resumed_token_ids), first_token_index + len(choice.token_ids))
+        generation = _limit_generation(generation, token_count)
     return Claim(
         line_number=line_number,
         version=response.weight_version,
         digest=response.weight_digest,
         engine_parameters=response.engine_parameters,
         request=generation,
+        resumed_token_ids=resumed_token_ids,
         first_token_index=first_token_index,
-        token_ids=token_ids,
+        token_ids=choice.token_ids,
         text=text,
-        logprobs=logprobs.token_logprobs or [item.logprob for item in logprobs.content or ()],
+        logprobs=logprobs,
         finish_reason=choice.finish_reason,
     )
 
@@ -141,23 +198,23 @@ def parse_record(line: str, line_number: int) -> Claim | None:
 def find_difference(claim: Claim, output: Output, logprob_tolerance: float) -> str | None:
     """Describe the first way in which `claim` differs from the recomputed `output`."""
     start = claim.first_token_index
-    expected_token_ids = output.token_ids[start:]
-    pairs = zip(claim.token_ids, expected_token_ids, strict=False)
-    for token_index, (actual, expected) in enumerate(pairs, start):
-        if actual != expected:
-            return f"token_index={token_index} is {actual}, expected {expected}"
-    if (token_count := start + len(claim.token_ids)) != len(output.token_ids):
+    end = start + len(claim.token_ids)
+    for first_index, token_ids in ((0, claim.resumed_token_ids), (start, claim.token_ids)):
+        pairs = zip(token_ids, output.token_ids[first_index:], strict=False)
+        for token_index, (actual, expected) in enumerate(pairs, first_index):
+            if actual != expected:
+                return f"{token_index=} is {actual}, expected {expected}"
+    if (token_count := max(end, len(claim.resumed_token_ids))) > len(output.token_ids):
         return f"{token_count=}, expected {len(output.token_ids)}"
+    if claim.finish_reason is not None and end != len(output.token_ids):
+        return f"token_count={end}, expected {len(output.token_ids)}"
     if claim.finish_reason not in (None, output.finish_reason):
         return f"finish_reason={claim.finish_reason!r}, expected {output.finish_reason!r}"
-    if claim.text not in (None, "".join(output.token_texts)):
+    if claim.text not in (None, "".join(output.token_texts[start:end])):
         return "the text does not match the token IDs"
-    if not claim.logprobs:
-        return None
-    if output.logprobs is None or len(claim.logprobs) > len(output.logprobs):
-        return "the response has logprobs that the engine does not produce"
-    first_index = len(output.logprobs) - len(claim.logprobs)
-    for token_index, logprob in enumerate(claim.logprobs, first_index):
+    for token_index, logprob in enumerate(claim.logprobs, start):
+        if output.logprobs is None:
+            return "the response has logprobs that the engine does not produce"
         if not abs(logprob - output.logprobs[token_index]) <= logprob_tolerance:
             return f"{token_index=} has {logprob=}, expected {output.logprobs[token_index]}"
     return None

@@ -9,6 +9,7 @@ MAX_REPORTED_FINDING_COUNT = 20  # Of each outcome; the counts cover all.
 MISMATCH_EXIT_STATUS = 1
 INVALID_EXIT_STATUS = 2
 UNAVAILABLE_EXIT_STATUS = 3
+SKIPPED_EXIT_STATUS = 4
 
 
 class Outcome(StrEnum):
@@ -43,12 +44,16 @@ class AuditReport(msgspec.Struct):
             return MISMATCH_EXIT_STATUS
         if self.invalid_count:
             return INVALID_EXIT_STATUS
-        return UNAVAILABLE_EXIT_STATUS if self.unavailable_count else 0
+        if self.unavailable_count:
+            return UNAVAILABLE_EXIT_STATUS
+        if not self.verified_count:
+            return INVALID_EXIT_STATUS
+        return SKIPPED_EXIT_STATUS if self.skipped_count else 0
 
     def add_finding(self, finding: Finding) -> None:
         count = getattr(self, f"{finding.outcome}_count") + 1
         setattr(self, f"{finding.outcome}_count", count)
-        is_problem = finding.outcome in (Outcome.MISMATCHED, Outcome.INVALID)
+        is_problem = finding.outcome in (Outcome.MISMATCHED, Outcome.INVALID, Outcome.SKIPPED)
         if is_problem and count <= MAX_REPORTED_FINDING_COUNT:
             self.findings.append(finding)
 

@@ -1,7 +1,6 @@
 """A temporary directory that holds one archived version after another."""
 
 import shutil
-import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -11,6 +10,7 @@ from weightcast.archive.rebuild import close_files
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
+from weightcast.reaper import create_temporary_directory
 
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 MIN_SHARED_MEMORY_RATIO = 4  # Free space over version size: an agent may need the same tmpfs.
@@ -49,8 +49,8 @@ class VersionDirectory:
             free_bytes = shutil.disk_usage(SHARED_MEMORY_DIRECTORY).free
             if free_bytes >= MIN_SHARED_MEMORY_RATIO * manifest.total_size:
                 parent = SHARED_MEMORY_DIRECTORY
-        temporary = tempfile.TemporaryDirectory(prefix="weightcast-audit-", dir=parent)
-        directory = Path(self._cleanup.enter_context(temporary))
+        temporary = create_temporary_directory(parent, "weightcast-audit-")
+        directory = self._cleanup.enter_context(temporary)
         data = map_directory(manifest, directory)
         self._cleanup.callback(close_files, data.files)
         return directory, data

@@ -5,11 +5,11 @@ import contextlib
 import math
 import shutil
 import subprocess
-import tempfile
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from weightcast.audit.report import SKIPPED_EXIT_STATUS
 from weightcast.bench.activation import LEARNER_TIMEOUT_SECONDS, ActivationTimer
 from weightcast.bench.child_process import ChildProcess
 from weightcast.bench.faults import RelayFaults
@@ -35,8 +35,8 @@ from weightcast.bench.throughput import (
 from weightcast.bench.workload import PlannedUpdate, UpdateKind, Workload
 from weightcast.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.cluster.network import NetworkHost
-from weightcast.cluster.reaper import Reaper
 from weightcast.errors import ConnectionFailedError, OperationTimeoutError, WeightcastError
+from weightcast.reaper import Reaper
 
 HTTP_TIMEOUT_SECONDS = 10.0
 COLLECTION_INTERVAL_SECONDS = 240.0
@@ -64,8 +64,7 @@ class BenchDriver:
     async def run(self) -> BenchResult:
         async with contextlib.AsyncExitStack() as self._stack:
             self._reaper = self._stack.enter_context(contextlib.closing(Reaper()))
-            self._directory = Path(tempfile.mkdtemp(prefix="weightcast-")).absolute()
-            self._reaper.register_resource("directory", str(self._directory))
+            self._directory = self._reaper.create_directory()
             self._session = await self._stack.enter_async_context(
                 create_session(self._target.config, HTTP_TIMEOUT_SECONDS)
             )
@@ -283,4 +282,4 @@ class BenchDriver:
             output, _ = await asyncio.to_thread(process.communicate, timeout=AUDIT_TIMEOUT_SECONDS)
         except subprocess.TimeoutExpired:
             return f"the audit did not finish in {AUDIT_TIMEOUT_SECONDS} s", False
-        return output.strip(), process.returncode == 0
+        return output.strip(), process.returncode in (0, SKIPPED_EXIT_STATUS)

@@ -126,7 +126,9 @@ class LoadGenerator:
             error_code=response["error"]["code"] if "error" in response else None,
         )
         self._outcomes.append(outcome)
-        record = {"request": request, "response": response}
+        # The events of an aborted stream hold tokens that its error body does not.
+        has_prefix = outcome.error_code is not None and outcome.token_count > 0
+        record = {"request": request, "response": bodies if has_prefix else response}
         self._records_file.write(msgspec.json.encode(record) + b"\n")
         return outcome
 

@@ -8,13 +8,15 @@ import typer
 
 from weightcast.cli.options import JsonOption, OriginsOption
 from weightcast.cli.progress import run_with_progress
-from weightcast.errors import WeightcastError
+from weightcast.diagnostics import escape_unprintable
 
 
 def run_audit(
     file: Annotated[
         Path,
-        typer.Argument(help='JSON Lines of {"request": ..., "response": ...}; .gz or - for stdin.'),
+        typer.Argument(
+            help='JSON Lines of {"request": ..., "response": ...}; may be gzip; - is stdin.'
+        ),
     ],
     process_count: Annotated[
         int | None, typer.Option(min=1, max=1024, help="Default: up to one per core.")
@@ -35,8 +37,9 @@ def run_audit(
 ) -> None:
     """Recompute recorded outputs from the archived weights of the versions that they claim.
 
-    Exit status: 1 if an output differs, else 2 if a record or the cluster cannot be read, else 3
-    if some version's weights are no longer archived.
+    Exit status: 0 if every record is verified. Otherwise 1 if an output differs, 2 if a record
+    cannot be checked or none has an output, 3 if some version's weights are no longer archived,
+    and 4 if the only unverified records are refusals and aborts without tokens.
     """
     import msgspec
 
@@ -57,13 +60,14 @@ def run_audit(
                 on_progress=on_progress,
             ),
         )
-    except (WeightcastError, OSError) as error:  # Status 1 would report a wrong output.
+    except Exception as error:  # Status 1 would report a wrong output.
         print(f"weightcast audit: error: {describe_error(error)}", file=sys.stderr)
         raise typer.Exit(INVALID_EXIT_STATUS) from error
     for finding in report.findings:
         version = "" if finding.version is None else f" (version {finding.version})"
         location = f"{file}:{finding.line_number}"
-        print(f"{location}: {finding.outcome}{version}: {finding.message}", file=sys.stderr)
+        line = f"{location}: {finding.outcome}{version}: {finding.message}"
+        print(escape_unprintable(line), file=sys.stderr)
     if report.unavailable_versions:
         versions = ", ".join(map(str, report.unavailable_versions))
         print(f"the weights of these versions are no longer archived: {versions}", file=sys.stderr)

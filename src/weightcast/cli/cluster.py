@@ -58,6 +58,7 @@ def start_cluster(
     import json
 
     from weightcast.cluster.local import ClusterSpec, LocalCluster, describe_exit
+    from weightcast.runtime import get_stop_signals
 
     if environment_file is not None:
         check_replaceable(environment_file)
@@ -80,7 +81,7 @@ def start_cluster(
         ip_address=ip_address,
         log_directory=log_directory,
     )
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
+    for signal_number in get_stop_signals():
         signal.signal(signal_number, lambda *_: sys.exit(0))
     with LocalCluster(spec) as cluster:
         variables = cluster.variables | {"WEIGHTCAST_GATEWAY_URL": cluster.gateway_url}

@@ -1,7 +1,6 @@
 """Support for commands that run for a while: a progress bar, and clean-up on a signal."""
 
 import contextlib
-import signal
 import sys
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any, TypeVar
@@ -33,14 +32,15 @@ def show_progress(description: str, get_fraction: Callable[[], float]) -> Iterat
 def run_with_progress(
     description: str, run: Callable[[Callable[[int, int], None]], Coroutine[Any, Any, ResultT]]
 ) -> ResultT:
-    """Run `run(on_progress)`. SIGTERM cancels it as Ctrl-C does, so that it removes its files."""
+    """Run `run(on_progress)`. A stop signal cancels it, so that it removes its files."""
     import asyncio
 
     import uvloop
 
-    from weightcast.runtime import raise_descriptor_limit
+    from weightcast.runtime import get_stop_signals, raise_descriptor_limit
 
     fraction = 0.0
+    received_signals: list[int] = []
 
     def set_progress(completed_count: int, total_count: int) -> None:
         nonlocal fraction
@@ -48,7 +48,13 @@ def run_with_progress(
 
     async def run_until_signal() -> ResultT:
         task = asyncio.create_task(run(set_progress))
-        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+
+        def cancel_task(signal_number: int) -> None:
+            received_signals.append(signal_number)
+            task.cancel()
+
+        for signal_number in get_stop_signals():
+            asyncio.get_running_loop().add_signal_handler(signal_number, cancel_task, signal_number)
         return await task
 
     raise_descriptor_limit()
@@ -56,4 +62,4 @@ def run_with_progress(
         try:
             return uvloop.run(run_until_signal())
         except asyncio.CancelledError:
-            sys.exit(128 + signal.SIGTERM)
+            sys.exit(128 + received_signals[0])

@@ -17,9 +17,9 @@ from typing import Self
 
 from weightcast.cluster.network import LoopbackNetwork, NamespaceNetwork, NetworkHost
 from weightcast.cluster.process import ServerProcess
-from weightcast.cluster.reaper import Reaper
 from weightcast.config import ClusterConfig, TlsConfig, parse_address
 from weightcast.errors import ConfigurationError, OperationTimeoutError
+from weightcast.reaper import Reaper
 
 WEIGHTCAST_COMMAND = (sys.executable, "-m", "weightcast")
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
@@ -170,8 +170,8 @@ class LocalCluster:
 
     def _start(self) -> None:
         spec = self.spec
-        self.disk_directory = self._create_directory(spec.disk_directory)
-        self.memory_directory = self._create_directory(get_memory_parent(spec))
+        self.disk_directory = self.reaper.create_directory(spec.disk_directory)
+        self.memory_directory = self.reaper.create_directory(get_memory_parent(spec))
         self.log_directory = spec.log_directory or self.disk_directory / "logs"
         self.log_directory.mkdir(parents=True, exist_ok=True)
         self.network = (
@@ -209,11 +209,6 @@ class LocalCluster:
             if result.returncode:
                 raise ConfigurationError(f"`weightcast init` failed: {result.stderr.strip()}")
         self.wait_until_listening(self.processes)
-
-    def _create_directory(self, parent: Path | None) -> Path:
-        directory = os.path.abspath(tempfile.mkdtemp(prefix="weightcast-", dir=parent))
-        self.reaper.register_resource("directory", directory)
-        return Path(directory)
 
     def _select_host_cores(self, agent_index: int) -> list[int]:
         cores = self.spec.host_cores

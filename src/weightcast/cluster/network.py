@@ -1,5 +1,6 @@
 """Where a local cluster's hosts live: on loopback, or in rate-capped network namespaces."""
 
+import contextlib
 import ipaddress
 import json
 import os
@@ -7,17 +8,19 @@ import secrets
 import shutil
 import socket
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from weightcast.cluster.reaper import Reaper
 from weightcast.errors import ConfigurationError
+from weightcast.reaper import Reaper
 
 # RFC 2544 reserves this range for benchmarks. Each network takes one /22 of it.
 SUBNETS = list(ipaddress.IPv4Network("198.18.0.0/15").subnets(new_prefix=22))
 MAX_NAMESPACE_COUNT = 1000
 MTU = 9000
-FIRST_PORT = 17400  # Below the ephemeral range, so that no outgoing connection takes a port.
+FIRST_PORT = 17400
+END_PORT = 32700  # Below the ephemeral range, so that no outgoing connection takes a port.
+PORT_BLOCK_SIZE = 100
 COMMAND_TIMEOUT_SECONDS = 60
 
 
@@ -32,25 +35,44 @@ class NetworkHost:
         return [*prefix, *command]
 
 
+def reserve_ports(ip_address: str) -> Iterator[int]:
+    """Yield ports that no other process gets from this function while the iterator exists.
+
+    A port stays free until its server has started, so a test bind alone does not claim it. The
+    lock on a block of ports is an abstract socket, which the kernel releases with its process.
+    """
+    with contextlib.ExitStack() as locks:
+        for first_port in range(FIRST_PORT, END_PORT, PORT_BLOCK_SIZE):
+            lock = socket.socket(socket.AF_UNIX)
+            try:
+                lock.bind(f"\0weightcast-ports-{first_port}-{ip_address:.64}")
+            except OSError:
+                lock.close()
+                continue
+            locks.enter_context(lock)
+            yield from range(first_port, first_port + PORT_BLOCK_SIZE)
+
+
 class LoopbackNetwork:
     """Every host shares one address. A random one in 127/8 keeps parallel clusters apart."""
 
     def __init__(self, ip_address: str | None = None) -> None:
         octets = ".".join(str(2 + secrets.randbelow(250)) for _ in range(3))
         self.local_host = NetworkHost(ip_address or f"127.{octets}")
-        self._next_port = FIRST_PORT
+        self._ports = reserve_ports(self.local_host.ip_address)
 
     def add_host(self, zone_index: int = 0) -> NetworkHost:
         return self.local_host
 
     def allocate_address(self, host: NetworkHost) -> str:
-        for port in range(self._next_port, 32768):
+        """Return a free address that no other network on this machine will allocate."""
+        last_error: OSError | str = f"every port from {FIRST_PORT} to {END_PORT - 1} is reserved"
+        for port in self._ports:
             try:
                 socket.create_server((self.local_host.ip_address, port)).close()
             except OSError as error:
                 last_error = error
                 continue
-            self._next_port = port + 1
             return f"{host.ip_address}:{port}"
         raise ConfigurationError(f"cannot listen on {self.local_host.ip_address}: {last_error}")
 

@@ -1,17 +1,21 @@
-"""Removes a local cluster when its launcher exits for any reason, SIGKILL included.
+"""Removes a command's processes and files when it exits for any reason, SIGKILL included.
 
-The reaper leads the process group that the cluster's processes join. It reads the resources to
+The reaper leads a process group that the command's children may join. It reads the resources to
 remove from standard input, one JSON array `[kind, name]` per line, and acts at end of file.
 This module runs as a script and imports the standard library only.
 """
 
+import contextlib
 import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import time
+from collections.abc import Iterator
+from pathlib import Path
 from typing import Literal
 
 EXIT_TIMEOUT_SECONDS = 60
@@ -33,10 +37,23 @@ class Reaper:
         self._process.stdin.write(json.dumps([kind, name]).encode() + b"\n")
         self._process.stdin.flush()
 
+    def create_directory(self, parent: Path | None = None, prefix: str = "weightcast-") -> Path:
+        """Create a private temporary directory, by default in $TMPDIR, and register it."""
+        directory = os.path.abspath(tempfile.mkdtemp(prefix=prefix, dir=parent))
+        self.register_resource("directory", directory)
+        return Path(directory)
+
     def close(self) -> None:
         """Kill the process group and remove every registered resource."""
         if self._process.returncode is None:
             self._process.communicate(timeout=EXIT_TIMEOUT_SECONDS)  # Waits for the forked child.
+
+
+@contextlib.contextmanager
+def create_temporary_directory(parent: Path | None, prefix: str) -> Iterator[Path]:
+    """Like `tempfile.TemporaryDirectory`, but also removed if a signal ends this process."""
+    with contextlib.closing(Reaper()) as reaper:
+        yield reaper.create_directory(parent, prefix)
 
 
 def remove_directory(path: str) -> None:

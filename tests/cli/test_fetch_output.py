@@ -1,0 +1,88 @@
+"""`fetch` changes only the files of the version, and leaves nothing else behind."""
+
+import signal
+import subprocess
+from collections.abc import Iterator
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from tests.support.cluster import wait_until
+from weightcast.archive.fetch import fetch_version
+from weightcast.cluster.local import WEIGHTCAST_COMMAND, ClusterSpec, LocalCluster
+from weightcast.errors import ConfigurationError
+
+# Stops the command in mid-download, when its staging directory holds the version's files.
+PAUSED_FETCH_PROGRAM = """
+import asyncio, pathlib, sys, time
+from weightcast.archive.fetch import fetch_version
+from weightcast.config import load_config
+pause = lambda *_: time.sleep(120)
+asyncio.run(fetch_version(load_config(), 1, pathlib.Path(sys.argv[1]), on_progress=pause))
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory) -> Iterator[LocalCluster]:
+    source = tmp_path_factory.mktemp("source")
+    safetensors.numpy.save_file({"weight": np.ones(8)}, source / "model.safetensors")
+    (source / "nested").mkdir()
+    (source / "nested" / "config.json").write_text("{}")
+    with LocalCluster(ClusterSpec(origin_count=1, agent_count=0, gateway_count=0)) as cluster:
+        cluster.run_command("publish", source).check_returncode()
+        yield cluster
+
+
+async def test_overwrite_keeps_other_files_and_a_restricted_mode(cluster, tmp_path):
+    (tmp_path / "model.safetensors").touch(0o600)
+    (tmp_path / "notes.txt").write_text("kept")
+
+    await fetch_version(cluster.config, 1, tmp_path, overwrite=True)
+
+    assert safetensors.numpy.load_file(tmp_path / "model.safetensors").keys() == {"weight"}
+    assert (tmp_path / "model.safetensors").stat().st_mode & 0o777 == 0o600
+    assert (tmp_path / "notes.txt").read_text() == "kept"
+
+
+@pytest.mark.parametrize(
+    ("name", "create_entry"),
+    [
+        ("nested", lambda path: path.symlink_to(path.parents[1])),
+        ("nested", lambda path: path.touch()),
+        ("model.safetensors", lambda path: path.mkdir()),
+        ("model-00001-of-00002.safetensors", lambda path: path.touch()),
+        ("model.safetensors.index.json", lambda path: path.touch()),
+    ],
+)
+async def test_overwrite_refuses_a_conflict_before_any_change(
+    cluster, tmp_path, name, create_entry
+):
+    (output_directory := tmp_path / "output").mkdir()
+    create_entry(output_directory / name)
+
+    with pytest.raises(ConfigurationError, match=name):
+        await fetch_version(cluster.config, 1, output_directory, overwrite=True)
+
+    assert list(tmp_path.iterdir()) == [output_directory]
+    assert list(output_directory.iterdir()) == [output_directory / name]
+
+
+async def test_file_that_appears_during_the_download_is_kept(cluster, tmp_path):
+    path = tmp_path / "model.safetensors"
+
+    with pytest.raises(ConfigurationError, match="is not empty"):
+        await fetch_version(cluster.config, 1, tmp_path, on_progress=lambda *_: path.touch())
+
+    assert path.read_bytes() == b""
+
+
+def test_sigkill_leaves_no_partial_copy(cluster, tmp_path):
+    command = [WEIGHTCAST_COMMAND[0], "-c", PAUSED_FETCH_PROGRAM, tmp_path]
+    with subprocess.Popen(command, env=cluster.environment) as process:
+        try:
+            wait_until(lambda: any(tmp_path.glob(".*/model.safetensors")))
+        finally:
+            process.send_signal(signal.SIGKILL)
+
+    wait_until(lambda: not any(tmp_path.iterdir()))
