@@ -6,15 +6,18 @@ import subprocess
 import urllib.error
 import urllib.request
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import trustme
+from typer.testing import CliRunner
 
 import weightcast
 from tests.support.cluster import find_marked_processes, list_cluster_directories, wait_until
 from weightcast.bench.synthetic_model import SyntheticModel
 from weightcast.bench.workload import ModelSpec, UpdateKind
+from weightcast.cli.main import create_app
 from weightcast.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.cluster.network import LoopbackNetwork
 from weightcast.config import KIB, MIB
@@ -83,6 +86,22 @@ def test_tls_variables_apply_to_the_cluster(tmp_path):
             launcher.terminate()
     assert variables["WEIGHTCAST_GATEWAY_URL"].startswith("https://")
     assert json.loads(output) == []
+
+
+def test_origins_together_may_use_half_of_the_free_space(tmp_path, monkeypatch):
+    specs = []
+
+    def record_spec(spec):
+        specs.append(spec)
+        raise SystemExit
+
+    monkeypatch.setattr("weightcast.cluster.local.LocalCluster", record_spec)
+    monkeypatch.setattr("weightcast.runtime.get_stop_signals", list)
+    monkeypatch.setattr("shutil.disk_usage", lambda path: SimpleNamespace(free=1000 * MIB))
+
+    CliRunner().invoke(create_app(["cluster"]), ["cluster", "up", "--origin-count=5"])
+
+    assert specs[0].origin_arguments == ("--archive-limit-bytes", str(100 * MIB))
 
 
 def test_environment_file_that_is_not_a_regular_file_is_refused_and_kept(tmp_path):

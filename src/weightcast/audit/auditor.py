@@ -1,7 +1,6 @@
 """Checks recorded outputs against the archived weights of the versions that they claim."""
 
 import asyncio
-import os
 from collections.abc import Callable, Iterator
 from contextlib import AsyncExitStack
 from pathlib import Path
@@ -14,6 +13,7 @@ from weightcast.audit.report import AuditReport, Finding, Outcome
 from weightcast.audit.version_directory import VersionDirectory
 from weightcast.config import ClusterConfig, load_config
 from weightcast.errors import VersionUnavailableError
+from weightcast.format.control_group import get_core_count
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.tasks import run_all
@@ -98,7 +98,7 @@ class _Audit:
 
 
 def _choose_process_count(spool: ClaimSpool) -> int:
-    core_count = len(os.sched_getaffinity(0))
+    core_count = get_core_count()
     if spool.engine_names == {"standin"}:
         return min(core_count, 1 + spool.token_counts.total() // STANDIN_TOKENS_PER_PROCESS)
     return min(core_count, MAX_DEFAULT_MODEL_PROCESS_COUNT)

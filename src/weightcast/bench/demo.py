@@ -24,6 +24,7 @@ from weightcast.cluster.local import ClusterSpec, LocalCluster
 from weightcast.cluster.resources import find_resource_shortage
 from weightcast.config import MIB
 from weightcast.errors import InsufficientSpaceError
+from weightcast.tasks import create_logged_task
 
 UPDATES = (
     PlannedUpdate(UpdateKind.DENSE),
@@ -124,7 +125,7 @@ async def drive_demo(cluster: LocalCluster, model_bytes: int, console: Console) 
     faults = RelayFaults(cluster, share=0.5 / len(cluster.agents), seed=0)  # One relay.
     driver = BenchDriver(describe_local_cluster(cluster), workload, display.report_progress, faults)
     async with create_session(cluster.config, HTTP_TIMEOUT_SECONDS) as session:
-        display_task = asyncio.create_task(display.run(session))
+        display_task = create_logged_task(display.run(session))
         try:
             return await driver.run()
         finally:

@@ -14,6 +14,7 @@ from weightcast.errors import ConfigurationError
 from weightcast.fleet.view import FleetView
 from weightcast.log.client import LogClient
 from weightcast.log.entry import get_version
+from weightcast.tasks import create_logged_task
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
@@ -92,7 +93,7 @@ async def describe_running_cluster(
 async def discover_workers(origins: OriginConnections) -> list[str]:
     """Return the roster's workers once no new one has appeared for a while."""
     view = FleetView(origins)
-    task = asyncio.create_task(view.run())
+    task = create_logged_task(view.run())
     workers: set[str] = set()
     deadline = time.monotonic() + READ_TIMEOUT_SECONDS
     try:

@@ -2,6 +2,7 @@
 
 import os
 import shlex
+import shutil
 import signal
 import sys
 import tempfile
@@ -40,6 +41,14 @@ def start_cluster(
     origin_count: Annotated[int, typer.Option(min=1)] = 3,
     gateway_count: Annotated[int, typer.Option(min=1)] = 1,
     max_resident_versions: Annotated[int, typer.Option(help="Slots per host.")] = 3,
+    archive_limit_bytes: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            help="Of each origin.",
+            show_default="together, half of the free space in $TMPDIR",
+        ),
+    ] = None,
     engine: Annotated[str, typer.Option(help="The workers' engine.")] = "standin",
     step_interval_seconds: Annotated[float, typer.Option(min=0)] = 0.0,
     lease_seconds: Annotated[float, typer.Option(min=0)] = 60.0,
@@ -66,12 +75,16 @@ def start_cluster(
         extra_arguments = shlex.split(worker_arguments)
     except ValueError as error:
         raise ConfigurationError(f"cannot parse {worker_arguments=}: {error}") from error
+    if archive_limit_bytes is None:
+        free_bytes = shutil.disk_usage(tempfile.gettempdir()).free
+        archive_limit_bytes = max(1, free_bytes // (2 * origin_count))
     spec = ClusterSpec(
         origin_count=origin_count,
         agent_count=agent_count,
         workers_per_agent=workers_per_agent,
         gateway_count=gateway_count,
         init_arguments=("--lease-seconds", str(lease_seconds)),
+        origin_arguments=("--archive-limit-bytes", str(archive_limit_bytes)),
         agent_arguments=("--max-resident-versions", str(max_resident_versions)),
         worker_arguments=(
             *("--engine", engine, "--step-interval-seconds", str(step_interval_seconds)),
