@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
+import torch
 
 from tests.support.cluster import wait_until_async
 from tests.support.host import (
@@ -17,13 +18,11 @@ from tests.support.host import (
     wait_for_serving_version,
 )
 from tests.support.tiny_model import CONTEXT_LENGTH, read_files, write_tiny_model
+from weightcast.engines import transformers_decoder, transformers_engine
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.registry import EngineOptions, create_engine, open_recomputer
-
-torch = pytest.importorskip("torch")
-transformers = pytest.importorskip("transformers")
-
-from weightcast.engines import transformers_decoder, transformers_engine  # noqa: E402
+from weightcast.engines.transformers_loader import ModelLoader
+from weightcast.errors import InvalidRequestError
 
 SAMPLING = {"logprobs": 0, "ignore_eos": True}
 
@@ -44,7 +43,7 @@ def recomputers(model_directories):
 
 @pytest.fixture(scope="module")
 def model(model_directories):
-    return transformers_engine.ModelLoader().load_model(model_directories[1])
+    return ModelLoader().load_model(model_directories[1])
 
 
 @pytest.fixture
@@ -104,7 +103,7 @@ def test_parameters_share_the_version_files_memory(model, model_directories):
 )
 def test_sampling_follows_the_distribution(fields, expected):
     logits = torch.tensor([0.1, 0.5, 0.0, 0.4]).log()
-    options = transformers_decoder._parse_options(fields)
+    options = transformers_decoder._SamplingOptions(**fields)
     token_ids = [transformers_decoder._sample_token(logits, options, i / 500) for i in range(500)]
     assert [token_ids.count(i) / 500 for i in range(4)] == pytest.approx(expected, abs=0.005)
 
@@ -133,10 +132,11 @@ def test_end_of_sequence_token_stops_the_output(model):
     assert [(step.token_id, step.finish_reason) for step in steps] == [(7, None), (0, "stop")]
 
 
-def test_chat_requests_use_the_versions_template(model):
-    request = GenerationRequest("", 5, parameters={"messages": [{"role": "u", "content": "hi"}]})
-    prompt_ids = transformers_decoder.encode_prompt(model, request)
-    assert model.tokenizer.decode(prompt_ids) == "<u>hi<eos><assistant>"
+def test_stop_token_ids_end_the_output_although_the_end_token_is_ignored(model):
+    parameters = {"stop_token_ids": [9], "ignore_eos": True}
+    request = GenerationRequest([5], 10, parameters=parameters, token_ids=(0, 9))
+    steps = list(transformers_decoder.generate_steps(model, request, [5]))
+    assert [step.finish_reason for step in steps] == [None, "stop"]
 
 
 async def test_b1_versions_run_side_by_side_and_share_no_state(
@@ -176,19 +176,40 @@ async def test_invalid_requests_are_rejected(executor):
         GenerationRequest([999], 5),
         GenerationRequest("a", CONTEXT_LENGTH),
         GenerationRequest("a", 5, parameters={"temperature": "hot"}),
-        GenerationRequest("a", 5, parameters={"frequency_penalty": 1}),
-        GenerationRequest("a", 5, parameters={"messages": 3}),
     ]
     for request in requests:
         assert await start_request(executor, request).wait_for_outcome() == "invalid_request"
+
+
+async def test_fields_that_are_not_applied_are_refused_by_name(executor):
+    for name, value in {
+        "allowed_token_ids": [1],
+        "chat_template_kwargs": {"enable_thinking": False},  # A completion has no template.
+        "frequency_penalty": 1,
+        "tool_choice": "required",
+        "top_logprobs": 2,
+    }.items():
+        with pytest.raises(InvalidRequestError, match=name):
+            start_request(executor, GenerationRequest("a", 5, parameters={name: value}))
 
 
 async def test_b4_version_with_a_missing_tensor_is_never_served(host, executor, model_directories):
     files = read_files(model_directories[2])
     config = json.loads(files["config.json"]) | {"num_hidden_layers": 3}
     await install_version(host, 2, files | {"config.json": json.dumps(config).encode()})
-    await wait_until_async(lambda: 2 in executor._failures)
-    assert "lacks 9 tensors" in executor._failures[2].message
+    assert "9 missing" in await wait_until_async(lambda: executor.get_state().engine_error)
+    assert executor.get_state().serving_version == 1
+
+
+async def test_version_that_cannot_generate_is_never_served(
+    host, executor, model, tmp_path_factory
+):
+    directory = tmp_path_factory.mktemp("diverged")
+    state = {name: tensor * torch.nan for name, tensor in model.network.named_parameters()}
+    model.network.save_pretrained(directory, state_dict=state)
+    model.tokenizer.save_pretrained(directory)
+    await install_version(host, 2, read_files(directory))
+    assert "not finite" in await wait_until_async(lambda: executor.get_state().engine_error)
     assert executor.get_state().serving_version == 1
 
 

@@ -7,38 +7,24 @@ repeat those passes, which makes them bit-identical on the same kernels.
 
 import hashlib
 import inspect
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
 import torch
 
+from weightcast.engines.fields import parse_options
 from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.transformers_loader import LoadedModel
+from weightcast.engines.transformers_text import Detokenizer, PromptOptions, tokenize_prompt
 from weightcast.errors import InvalidRequestError, InvalidWeightsError
 
 _MAX_STOP_COUNT = 16
 _MAX_CHARACTERS_PER_TOKEN = 256  # Rejects an oversized prompt before it is tokenized.
-_DETOKENIZER_CONTEXT_COUNT = 5
-# Fields that would change the output but are not implemented, with the values that change nothing.
-_UNSUPPORTED_FIELDS: dict[str, tuple[object, ...]] = {
-    "best_of": (1,),
-    "echo": (False,),
-    "frequency_penalty": (0,),
-    "logit_bias": ({},),
-    "min_p": (0,),
-    "min_tokens": (0,),
-    "presence_penalty": (0,),
-    "repetition_penalty": (1,),
-    "response_format": ({"type": "text"},),
-    "suffix": ("",),
-}
+# Architectures and releases of transformers differ in the name of the state between passes.
+_CACHE_NAMES = ("cache", "past_key_values", "cache_params", "state")
 
 _StopText = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
-
-
-class LoadedModel(NamedTuple):
-    network: Any
-    tokenizer: Any
 
 
 class Step(NamedTuple):
@@ -53,18 +39,12 @@ class _SamplingOptions(msgspec.Struct, frozen=True):
     top_p: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
     top_k: Annotated[int, msgspec.Meta(ge=-1)] = 0  # 0 and -1 keep every token.
     stop: _StopText | Annotated[list[_StopText], msgspec.Meta(max_length=_MAX_STOP_COUNT)] = []
+    stop_token_ids: list[int] = []
     ignore_eos: bool = False
-    logprobs: bool | int = False  # Any integer asks for the sampled tokens' logprobs.
+    logprobs: bool | int = False  # Like true, 0 asks for the sampled tokens' logprobs.
 
 
-def _parse_options(parameters: dict[str, Any]) -> _SamplingOptions:
-    for name, neutral_values in _UNSUPPORTED_FIELDS.items():
-        if name in parameters and parameters[name] not in neutral_values:
-            raise InvalidRequestError(f"the transformers engine does not support `{name}`")
-    try:
-        return msgspec.convert(parameters, _SamplingOptions)
-    except msgspec.ValidationError as error:
-        raise InvalidRequestError(f"invalid sampling parameter: {error}") from error
+APPLIED_FIELDS = frozenset(_SamplingOptions.__struct_fields__ + PromptOptions.__struct_fields__)
 
 
 def _sample_token(logits: torch.Tensor, options: _SamplingOptions, uniform: float) -> int:
@@ -86,43 +66,37 @@ def _sample_token(logits: torch.Tensor, options: _SamplingOptions, uniform: floa
     return index if token_ids is None else int(token_ids[index])
 
 
-class _Detokenizer:
-    """Turns tokens into text, holding back incomplete characters and possible stop strings."""
+class _SequenceState:
+    """Computes each next token's logits, with whichever cache the architecture returns."""
 
-    def __init__(self, tokenizer: Any, prompt_ids: list[int], stop_texts: Sequence[str]) -> None:
-        self._tokenizer = tokenizer
-        self._stop_texts = stop_texts
-        # A token's text can depend on its predecessors, so some are decoded again with it.
-        self._context_ids = prompt_ids[-_DETOKENIZER_CONTEXT_COUNT:]
-        self._pending_ids: list[int] = []
-        self._held_text = ""
+    def __init__(self, network: Any) -> None:
+        self._network = network
+        arguments = inspect.signature(network.forward).parameters
+        self._cache_name = next((name for name in _CACHE_NAMES if name in arguments), None)
+        # Bamba would restart at position 0 in each pass. Learned positions may have an offset.
+        is_rotary = getattr(network.config, "rope_parameters", None) is not None
+        self._needs_positions = is_rotary and "position_ids" in arguments
+        self._cache: Any = None
+        self._token_ids: list[int] = []
 
-    def add_token(self, token_id: int, is_last: bool) -> tuple[str, bool]:
-        """Return the text that is now final, and whether a stop string has ended the output."""
-        self._pending_ids.append(token_id)
-        full_text = self._decode(self._context_ids + self._pending_ids)
-        if full_text.endswith("\ufffd") and not is_last:
-            return "", False
-        text = self._held_text + full_text[len(self._decode(self._context_ids)) :]
-        self._context_ids = (self._context_ids + self._pending_ids)[-_DETOKENIZER_CONTEXT_COUNT:]
-        self._pending_ids = []
-        if stop_indexes := [text.index(stop) for stop in self._stop_texts if stop in text]:
-            return text[: min(stop_indexes)], True
-        held_indexes = (
-            index
-            for index in range(0 if is_last else len(text))
-            if any(stop.startswith(text[index:]) for stop in self._stop_texts)
+    def compute_logits(self, new_token_ids: list[int]) -> torch.Tensor:
+        self._token_ids += new_token_ids
+        # Without a cache that this object holds, only a pass over the whole sequence is correct.
+        input_ids = self._token_ids if self._cache is None else new_token_ids
+        options = {self._cache_name: self._cache} if self._cache_name else {}
+        if self._needs_positions:
+            end = len(self._token_ids)
+            options["position_ids"] = torch.arange(end - len(input_ids), end)[None]
+        output = self._network(
+            torch.tensor([input_ids]),
+            use_cache=self._cache_name is not None,
+            logits_to_keep=1,
+            return_dict=True,
+            **options,
         )
-        held_index = next(held_indexes, len(text))
-        self._held_text = text[held_index:]
-        return text[:held_index], False
-
-    def _decode(self, token_ids: list[int]) -> str:
-        return str(
-            self._tokenizer.decode(
-                token_ids, skip_special_tokens=True, clean_up_tokenization_spaces=False
-            )
-        )
+        self._cache = output.get(self._cache_name)
+        logits: torch.Tensor = output.logits[0, -1].float()
+        return logits
 
 
 def encode_prompt(model: LoadedModel, request: GenerationRequest) -> list[int]:
@@ -131,22 +105,7 @@ def encode_prompt(model: LoadedModel, request: GenerationRequest) -> list[int]:
     max_length = getattr(config, "max_position_embeddings", None) or 1 << 20
     if len(request.prompt) > max_length * _MAX_CHARACTERS_PER_TOKEN:
         raise InvalidRequestError(f"the prompt exceeds the context length of {max_length} tokens")
-    prompt_ids: list[int]
-    if (messages := request.parameters.get("messages")) is not None:
-        try:
-            text = model.tokenizer.apply_chat_template(
-                messages,
-                tools=request.parameters.get("tools"),
-                add_generation_prompt=True,
-                tokenize=False,
-            )
-        except Exception as error:  # A template can raise any exception.
-            raise InvalidRequestError(f"cannot apply the chat template: {error}") from error
-        prompt_ids = model.tokenizer.encode(text, add_special_tokens=False)
-    elif isinstance(request.prompt, str):
-        prompt_ids = model.tokenizer.encode(request.prompt)
-    else:
-        prompt_ids = list(request.prompt)
+    prompt_ids = tokenize_prompt(model.tokenizer, request)
     if not 0 < len(prompt_ids) <= max_length - request.max_tokens:
         raise InvalidRequestError(
             f"the prompt has {len(prompt_ids)} tokens: it needs at least one, and with "
@@ -162,22 +121,17 @@ def generate_steps(
     model: LoadedModel, request: GenerationRequest, prompt_ids: list[int]
 ) -> Iterator[Step]:
     """Yield every step from the first. Those in `request.token_ids` are replayed, not sampled."""
-    options = _parse_options(request.parameters)
+    options = parse_options(request.parameters, _SamplingOptions)
     stop_texts = [options.stop] if isinstance(options.stop, str) else options.stop
-    detokenizer = _Detokenizer(model.tokenizer, prompt_ids, stop_texts)
+    detokenizer = Detokenizer(model.tokenizer, prompt_ids, stop_texts)
     eos_ids = model.network.generation_config.eos_token_id
     end_ids = {model.tokenizer.eos_token_id, *(eos_ids if isinstance(eos_ids, list) else [eos_ids])}
+    end_ids = {*options.stop_token_ids, *(() if options.ignore_eos else end_ids)}
     random_key = hashlib.sha256(f"{request.seed} {prompt_ids}".encode()).digest()
-    # Older releases of transformers use the second name.
-    has_cache_argument = "cache" in inspect.signature(model.network.forward).parameters
-    cache_name = "cache" if has_cache_argument else "past_key_values"
-    input_ids, cache = prompt_ids, None
+    state, input_ids = _SequenceState(model.network), prompt_ids
     for position in range(request.max_tokens):
         with torch.inference_mode():
-            output = model.network(
-                torch.tensor([input_ids]), use_cache=True, logits_to_keep=1, **{cache_name: cache}
-            )
-            cache, logits = output[cache_name], output.logits[0, -1].float()
+            logits = state.compute_logits(input_ids)
             if not logits.max().isfinite():
                 raise InvalidWeightsError(f"the logits at {position=} are not finite")
             if position < len(request.token_ids):
@@ -189,7 +143,7 @@ def generate_steps(
             logprob = None
             if options.logprobs is not False:
                 logprob = float(torch.log_softmax(logits, dim=-1)[token_id])
-        is_end = token_id in end_ids and not options.ignore_eos
+        is_end = token_id in end_ids
         is_last = is_end or position + 1 == request.max_tokens
         text, has_stopped = detokenizer.add_token(token_id, is_last)
         finish_reason = "stop" if is_end or has_stopped else "length" if is_last else None

@@ -1,9 +1,7 @@
 """The transformers engine: Hugging Face causal language models on the CPU, over mapped weights."""
 
 import asyncio
-import hashlib
 import logging
-from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,6 +11,7 @@ import msgspec
 import torch
 import transformers
 
+from weightcast.engines.fields import check_fields
 from weightcast.engines.interface import (
     Engine,
     GenerationRequest,
@@ -22,16 +21,14 @@ from weightcast.engines.interface import (
     Recomputer,
 )
 from weightcast.engines.registry import EngineOptions
-from weightcast.engines.transformers_decoder import LoadedModel, encode_prompt, generate_steps
+from weightcast.engines.transformers_decoder import APPLIED_FIELDS, encode_prompt, generate_steps
+from weightcast.engines.transformers_loader import LoadedModel, ModelLoader
 from weightcast.errors import GenerationError, InvalidWeightsError
-from weightcast.format.safetensors import SAFETENSORS_SUFFIX
 from weightcast.versions.pin import VersionPin
-from weightcast.versions.tensors import map_tensors
 
 logger = logging.getLogger(__name__)
 
 MAX_RUNNING_REQUEST_COUNT = 16  # Bounds the key-value caches; further requests wait.
-_COMPUTE_DTYPES = {"BF16": torch.bfloat16, "F16": torch.float16, "F32": torch.float32}
 
 ResultT = TypeVar("ResultT")
 
@@ -46,57 +43,18 @@ def get_engine_parameters() -> dict[str, Any]:
     }
 
 
-def _select_dtype(directory: Path) -> torch.dtype:
-    """Return the stored dtype. Any other, such as the one in config.json, makes a private copy."""
-    byte_counts: Counter[str] = Counter()
-    for tensor in map_tensors(directory).values():
-        if tensor.dtype in _COMPUTE_DTYPES:
-            byte_counts[tensor.dtype] += len(tensor.data)
-    if not byte_counts:
-        raise InvalidWeightsError(f"the version has no tensor of {', '.join(_COMPUTE_DTYPES)}")
-    return _COMPUTE_DTYPES[byte_counts.most_common(1)[0][0]]
-
-
-class ModelLoader:
-    """Loads version directories. It never runs their code or unpickles their files."""
-
-    def __init__(self) -> None:
-        self._tokenizer_key = b""
-        self._tokenizer: Any = None
-        transformers.utils.logging.disable_progress_bar()  # type: ignore[no-untyped-call]
-
-    def load_model(self, directory: Path) -> LoadedModel:
-        for pattern in ("config.json", "tokenizer*"):
-            if not any(directory.glob(pattern)):
-                raise InvalidWeightsError(
-                    f"the version has no {pattern}: publish a Hugging Face model directory"
-                )
-        options: dict[str, Any] = {"local_files_only": True, "trust_remote_code": False}
-        dtype = _select_dtype(directory)
-        model_class: Any = transformers.AutoModelForCausalLM
-        try:
-            network, report = model_class.from_pretrained(
-                directory, dtype=dtype, use_safetensors=True, output_loading_info=True, **options
-            )
-            if (key := self._hash_other_files(directory)) != self._tokenizer_key:
-                self._tokenizer = transformers.AutoTokenizer.from_pretrained(directory, **options)
-                self._tokenizer_key = key
-        except Exception as error:  # transformers has no base class for its exceptions.
-            raise InvalidWeightsError(f"transformers cannot load the version: {error}") from error
-        # transformers only warns, and initializes a missing tensor randomly.
-        if names := sorted(map(str, [*report["missing_keys"], *report["mismatched_keys"]])):
-            raise InvalidWeightsError(f"the version lacks {len(names)} tensors: {names[:8]}")
-        return LoadedModel(network, self._tokenizer)
-
-    @staticmethod
-    def _hash_other_files(directory: Path) -> bytes:
-        hasher = hashlib.sha256()
-        for path in sorted(directory.rglob("*")):
-            if path.is_file() and path.suffix != SAFETENSORS_SUFFIX:
-                with path.open("rb") as file:
-                    digest = hashlib.file_digest(file, "sha256").digest()
-                hasher.update(bytes(path.relative_to(directory)) + b"\0" + digest)
-        return hasher.digest()
+def _load_and_test_model(loader: ModelLoader, directory: Path) -> LoadedModel:
+    """A version that cannot generate must fail its load, so that the previous one keeps serving."""
+    model = loader.load_model(directory)
+    request = GenerationRequest([0], max_tokens=2, parameters={"ignore_eos": True})
+    try:
+        list(generate_steps(model, request, [0]))
+    except Exception as error:
+        raise InvalidWeightsError(
+            f"{type(model.network).__name__} is unsupported or its weights are invalid: "
+            f"generating two tokens raised {error!r}"
+        ) from error
+    return model
 
 
 class TransformersEngine(Engine):
@@ -131,10 +89,13 @@ class _TransformersModel(Model):
 
     async def load(self) -> None:
         engine = self._engine
-        self._loaded = await engine.run_on_thread(engine.loader.load_model, self._pin.directory)
+        self._loaded = await engine.run_on_thread(
+            _load_and_test_model, engine.loader, self._pin.directory
+        )
 
     def start(self, request: GenerationRequest, sink: GenerationSink) -> Callable[[], None]:
         assert self._loaded is not None, f"version={self._pin.version} is not loaded"
+        check_fields(request.parameters, APPLIED_FIELDS, "the transformers engine")
         task = asyncio.create_task(self._generate(self._loaded, request, sink))
 
         def cancel_request() -> None:

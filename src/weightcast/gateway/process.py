@@ -106,9 +106,8 @@ class _GatewayRoutes:
 
     async def _report_health(self, request: web.Request) -> web.Response:
         dispatcher = self._dispatcher
-        is_ready = dispatcher.table.admitting_count > 0 and not dispatcher.is_draining
         return create_health_response(
-            None if is_ready else dispatcher.describe_refusal(),
+            await dispatcher.get_refusal(),
             head_version=dispatcher.view.head_version,
             worker_count=dispatcher.table.worker_count,
             admitting_worker_count=dispatcher.table.admitting_count,
@@ -125,5 +124,8 @@ class _GatewayRoutes:
             Metric("workers", "Registered workers.", table.worker_count),
             Metric("admitting_workers", "Reachable workers that admit.", table.admitting_count),
             Metric("head_version", "Newest published version.", dispatcher.view.head_version),
+            Metric(
+                "roster_age_seconds", "Time since the last roster.", dispatcher.view.age_seconds
+            ),
         ]
         return create_metrics_response("weightcast_gateway", metrics)

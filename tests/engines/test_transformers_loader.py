@@ -1,0 +1,175 @@
+"""The transformers engine computes with exactly the published tensors, or names the difference."""
+
+import json
+
+import pytest
+import torch
+import transformers
+from safetensors.torch import load_file, save_file
+
+from tests.support.tiny_model import write_tiny_model
+from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.transformers_decoder import generate_steps
+from weightcast.engines.transformers_loader import ModelLoader
+from weightcast.errors import InvalidWeightsError
+
+PROMPT_IDS = [5, 17, 42, 99]
+NORM = "model.norm.weight"
+CONFIG = {
+    "vocab_size": 257,
+    "hidden_size": 32,
+    "intermediate_size": 32,
+    "num_hidden_layers": 2,
+    "num_attention_heads": 2,
+    "num_key_value_heads": 2,
+    "initializer_range": 0.2,
+}
+EXPERTS = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 16}
+
+
+@pytest.fixture(autouse=True)
+def use_one_thread():
+    thread_count = torch.get_num_threads()
+    torch.set_num_threads(1)
+    yield
+    torch.set_num_threads(thread_count)
+
+
+def save_network(directory, model_type="llama", dtype=torch.float32, **options):
+    write_tiny_model(directory, seed=1)
+    for path in directory.glob("model*"):
+        path.unlink()
+    config = transformers.AutoConfig.for_model(model_type, **CONFIG, **options)
+    network = transformers.AutoModelForCausalLM.from_config(config).to(dtype).eval()
+    network.save_pretrained(directory)
+    return network
+
+
+def change_tensors(directory, change):
+    path = directory / "model.safetensors"
+    save_file(change({name: tensor.clone() for name, tensor in load_file(path).items()}), path)
+
+
+def check_logprobs(directory, network):
+    """Compare with passes without a cache, while another request takes turns on the model."""
+    model = ModelLoader().load_model(directory)
+    request = GenerationRequest(PROMPT_IDS, 5, parameters={"logprobs": 0, "ignore_eos": True})
+    token_ids = list(PROMPT_IDS)
+    outputs = [generate_steps(model, request, prompt_ids) for prompt_ids in (PROMPT_IDS, [9, 8])]
+    for step, _ in zip(*outputs, strict=True):
+        with torch.no_grad():
+            logits = network(torch.tensor([token_ids]), use_cache=False).logits[0, -1]
+        assert step.logprob == pytest.approx(float(logits.log_softmax(-1)[step.token_id]), abs=2e-3)
+        token_ids.append(step.token_id)
+
+
+@pytest.mark.parametrize(
+    ("model_type", "options"),
+    [
+        ("mamba", {"state_size": 4}),
+        ("rwkv", {"attention_hidden_size": 32}),
+        (
+            "bamba",
+            {
+                "attn_layer_indices": [1],
+                "mamba_n_heads": 4,
+                "mamba_d_state": 4,
+                "mamba_chunk_size": 4,
+            },
+        ),
+        ("openai-gpt", {}),
+        ("qwen3_moe", EXPERTS),
+    ],
+)
+def test_architecture_matches_the_trainer(tmp_path, model_type, options):
+    check_logprobs(tmp_path, save_network(tmp_path, model_type, **options))
+
+
+def test_fused_experts_and_tied_copies_are_served(tmp_path):
+    network = save_network(tmp_path, "qwen3_moe", tie_word_embeddings=True, **EXPERTS)
+    change_tensors(tmp_path, lambda _: {k: v.clone() for k, v in network.state_dict().items()})
+    check_logprobs(tmp_path, network)
+
+
+def test_old_checkpoint_without_a_prefix_and_with_legacy_buffers_is_served(tmp_path):
+    network = save_network(tmp_path, "gpt2")
+    buffers = {"h.0.attn.bias": torch.ones(1, 1, 4, 4), "h.0.attn.masked_bias": torch.tensor(-1e4)}
+    change_tensors(
+        tmp_path, lambda old: {k.removeprefix("transformer."): v for k, v in old.items()} | buffers
+    )
+    check_logprobs(tmp_path, network)
+
+
+def test_tensor_of_a_wider_dtype_is_not_rounded(tmp_path):
+    save_network(tmp_path, dtype=torch.bfloat16)
+    norm = torch.rand(32)
+    change_tensors(tmp_path, lambda tensors: tensors | {NORM: norm})
+    assert torch.equal(ModelLoader().load_model(tmp_path).network.get_parameter(NORM), norm)
+
+
+@pytest.mark.parametrize(
+    ("change", "expected"),
+    [
+        (lambda old: old | {"lm_head.lora_A.weight": torch.ones(2)}, "unused.*lora_A"),
+        (lambda old: {f"_orig_mod.{k}": v for k, v in old.items()}, "unused.*_orig_mod.*missing"),
+        (lambda old: old | {NORM: torch.ones(3)}, rf"{NORM} is \[3\], expected \[32\]"),
+        (lambda old: old | {NORM: torch.rand(32, dtype=torch.float64)}, f"changed.*{NORM}"),
+        (lambda old: old | {"norm.weight": torch.rand(32)}, "changed.*norm.weight"),
+        (
+            lambda old: {k.replace("experts.3", "experts.7"): v for k, v in old.items()},
+            r"unused.*experts\.7",
+        ),
+    ],
+)
+def test_difference_from_the_model_is_named(tmp_path, change, expected):
+    save_network(tmp_path, "qwen3_moe", **EXPERTS)
+    change_tensors(tmp_path, change)
+    with pytest.raises(InvalidWeightsError, match=expected):
+        ModelLoader().load_model(tmp_path)
+
+
+def test_missing_tensor_that_transformers_does_not_report_is_named(tmp_path, monkeypatch):
+    save_network(tmp_path)
+    monkeypatch.setattr(transformers.LlamaForCausalLM, "_keys_to_ignore_on_load_missing", [NORM])
+    change_tensors(tmp_path, lambda old: {k: v for k, v in old.items() if k != NORM})
+    with pytest.raises(InvalidWeightsError, match=r"missing.*norm\.weight"):
+        ModelLoader().load_model(tmp_path)
+
+
+@pytest.mark.parametrize("file_name", ["value_head.safetensors", "critic/model.safetensors"])
+def test_tensor_in_another_file_is_named(tmp_path, file_name):
+    save_network(tmp_path)
+    (tmp_path / file_name).parent.mkdir(exist_ok=True)
+    save_file({"v_head.weight": torch.ones(2)}, tmp_path / file_name)
+    with pytest.raises(InvalidWeightsError, match=r"unused.*v_head"):
+        ModelLoader().load_model(tmp_path)
+
+
+def test_adapter_is_refused(tmp_path):
+    save_network(tmp_path)
+    (tmp_path / "adapter_config.json").write_text("{}")
+    with pytest.raises(InvalidWeightsError, match="adapter"):
+        ModelLoader().load_model(tmp_path)
+
+
+@pytest.mark.parametrize("file_name", ["config.json", "tokenizer.json"])
+def test_missing_model_file_is_named(tmp_path, file_name):
+    save_network(tmp_path)
+    (tmp_path / "tokenizer_config.json").write_text('{"tokenizer_class": "LlamaTokenizer"}')
+    (tmp_path / file_name).unlink()
+    with pytest.raises(InvalidWeightsError, match=file_name):
+        ModelLoader().load_model(tmp_path)
+
+
+def test_generation_config_supplies_only_the_end_tokens(tmp_path):
+    save_network(tmp_path)
+    request = GenerationRequest(PROMPT_IDS, 8)
+
+    def generate_token_ids():
+        steps = generate_steps(ModelLoader().load_model(tmp_path), request, PROMPT_IDS)
+        return [step.token_id for step in steps]
+
+    expected = generate_token_ids()
+    config = {"temperature": 0.1, "top_k": 1, "eos_token_id": [expected[5]]}
+    (tmp_path / "generation_config.json").write_text(json.dumps(config))
+    assert generate_token_ids() == expected[: expected.index(expected[5]) + 1]
