@@ -46,6 +46,12 @@ def test_reference_reader_loads_our_header():
     assert schema["encoder/tied"] == schema["encoder/matrix"] == ("F32", (3, 4))
 
 
+def test_other_writers_metadata_is_an_alias_only_in_the_form_of_a_parameter_name():
+    metadata = {"monitor": "matrix", "lm_head.weight": "matrix", "format": "pt"}
+    content = safetensors.numpy.save(ARRAYS, metadata=metadata)
+    assert decode_header(content, len(content), "m").aliases == {"lm_head.weight": "matrix"}
+
+
 @pytest.mark.parametrize(
     ("content", "expected_message"),
     [

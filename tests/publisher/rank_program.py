@@ -98,6 +98,15 @@ with weightcast.DistributedPublisher() as publisher:
         publish_with_error(publisher, Snapshot, "set_manifest")
         distributed.barrier()  # Rank 1 keeps its publisher open until the others have failed.
         publish(publisher, weights)
+    elif scenario == "model_format":
+        for name in ("model", "adapter"):
+            tensors = torch.load(work_directory / f"{name}.pt")
+            publish(
+                publisher,
+                {n: distribute_tensor(tensor, mesh, [Shard(0)]) for n, tensor in tensors.items()},
+                extra_files=work_directory / name if rank == 0 else None,
+                allow_schema_change=True,
+            )
     elif scenario == "skipped_call":
         if rank == 1:
             with suppress(weightcast.ConfigurationError):

@@ -10,6 +10,9 @@ import pytest
 import safetensors.torch
 import torch
 
+from tests.publisher.test_inputs import write_files
+from tests.publisher.test_model_inputs import ADAPTER, create_model, list_values
+
 RANK_COUNT = 3
 
 
@@ -52,6 +55,24 @@ def test_ranks_upload_their_parts_and_agree_on_every_outcome(fetch_version, tmp_
         actual |= safetensors.torch.load_file(path)
     assert expected.keys() - actual.keys() == {"11.weight"}  # Tied to 0.weight.
     assert all(torch.equal(tensor, expected[name]) for name, tensor in actual.items())
+
+
+def test_sharded_model_and_adapter_have_the_tensors_that_loaders_read(fetch_version, tmp_path):
+    model = create_model("qwen3_moe")  # The ranks hold 2, 2 and 1 of the 5 experts.
+    model.save_pretrained(tmp_path / "model")
+    tensors = {f"_orig_mod.{name}": tensor for name, tensor in model.state_dict().items()}
+    torch.save(tensors, tmp_path / "model.pt")
+    write_files(tmp_path, ["adapter/adapter_config.json"])
+    torch.save(ADAPTER, tmp_path / "adapter.pt")
+    for results in run_ranks("model_format", tmp_path):
+        assert [result["outcome"] for result in results] == [1, 2, 3]
+    actual = {}
+    for path in fetch_version(2).glob("*.safetensors"):
+        actual |= safetensors.torch.load_file(path)
+    expected = safetensors.torch.load_file(tmp_path / "model/model.safetensors")
+    assert list_values(actual) == list_values(expected)
+    adapter = safetensors.torch.load_file(fetch_version(3) / "adapter_model.safetensors")
+    assert list_values(adapter) == list_values(ADAPTER)
 
 
 def test_an_error_on_one_rank_reaches_every_rank(cluster, tmp_path):

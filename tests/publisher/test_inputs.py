@@ -12,10 +12,12 @@ import torch
 
 from weightcast import InvalidWeightsError, RawTensor, SchemaChangeError, WeightcastError
 from weightcast.format.safetensors import read_schema
+from weightcast.publisher.schema_check import check_schema
 from weightcast.publisher.snapshot_factory import SnapshotFactory
 from weightcast.publisher.source import Source
 from weightcast.publisher.tensor_files import build_shard_files, collect_tensors, split_into_shards
-from weightcast.publisher.validation import check_model_layout, check_schema
+from weightcast.publisher.validation import check_model_layout
+from weightcast.versions.tensors import map_tensors
 
 ONES = numpy.ones(4, numpy.float32)
 
@@ -124,6 +126,51 @@ def test_generator_that_refills_or_frees_its_buffer_has_no_aliases(bypasses_writ
     assert [float(loaded[f"refilled{index}"].mean()) for index in range(5)] == [0, 1, 2, 3, 4]
 
 
+@pytest.mark.parametrize("make_weights", [dict, iter])
+def test_tied_weights_are_stored_under_the_embeddings_name_in_any_order(make_weights):
+    names = ["lm_head.weight", "model.embed_tokens.weight"]
+    with contextlib.closing(SnapshotFactory(None)) as factory:
+        for step, order in enumerate([names, names, names[::-1], names]):
+            tensor = torch.full((8, 4), float(step))
+            files = take_snapshot(make_weights([(name, tensor) for name in order]), factory=factory)
+            loaded = safetensors.torch.load(files["model.safetensors"])
+            assert {name: float(item.mean()) for name, item in loaded.items()} == {names[1]: step}
+
+
+@pytest.mark.parametrize("is_collection", [False, True])
+def test_buffer_refilled_with_equal_values_keeps_every_tensor(is_collection):
+    tensors = {f"layers.{index}.norm.weight": torch.full((8,), index // 2) for index in range(4)}
+
+    def generate_tensors():
+        buffer = torch.empty(8, dtype=torch.int64)
+        for name, tensor in tensors.items():
+            buffer.data.copy_(tensor)
+            yield name, buffer
+
+    methods = {"__iter__": lambda _: generate_tensors(), "__len__": len, "__contains__": len}
+    weights = type("Weights", (), methods)() if is_collection else generate_tensors()
+    assert take_snapshot(weights) == take_snapshot(tensors)
+
+
+def test_lazy_views_are_resolved():
+    values = torch.tensor([1 + 2j, 3 - 4j])
+    tensors = {"plain": values, "conjugate": values.conj(), "negated": values.conj().imag}
+    loaded, _ = load_torch_tensors(tensors)
+    assert {n: t.tolist() for n, t in loaded.items()} == {n: t.tolist() for n, t in tensors.items()}
+
+
+def test_packed_four_bit_tensor_is_stored_as_the_reference_writer_does(tmp_path):
+    with contextlib.closing(SnapshotFactory(None)) as factory:
+        for width in (3, 3, 6):  # The last shape is the stored shape of the first.
+            content = torch.arange(2 * width, dtype=torch.uint8).reshape(2, width)
+            tensors = {"w": content.view(torch.float4_e2m1fn_x2)}
+            stored = take_snapshot(tensors, factory=factory)["model.safetensors"]
+            expected = safetensors.torch.save(tensors)
+            assert safetensors.deserialize(stored) == safetensors.deserialize(expected)
+    (tmp_path / "model.safetensors").write_bytes(stored)
+    assert torch.equal(map_tensors(tmp_path)["w"].to_torch().view(torch.uint8), content)
+
+
 def test_files_do_not_depend_on_order_framework_or_container():
     arrays = {"b": numpy.arange(3, dtype=numpy.uint8), "a": ONES, "c": numpy.arange(5)}
     expected = take_snapshot(arrays)
@@ -157,6 +204,8 @@ def test_large_model_becomes_shards_with_an_index():
         ({"a": [1.0]}, "'a' has type list"),
         ({"a": numpy.array(["text"])}, "'a'.*no dtype"),
         ({"a": numpy.array([object()])}, "'a'.*no dtype"),
+        ({"a": numpy.ma.masked_less([1.0, 2.0], 2)}, "'a'.*masked"),
+        ({"a": RawTensor("U8", (2, 3), numpy.zeros((3, 2), numpy.uint8).T)}, "contiguous"),
         ({"a": RawTensor("BF16", (3,), bytes(4))}, "has 4 bytes"),
         ({"a": RawTensor("BF16", (-1, -2), bytes(4))}, "shape"),
         ({"a": RawTensor("bf16", (2,), bytes(4))}, "not one of"),
@@ -188,11 +237,110 @@ def test_directory_follows_symbolic_links(tmp_path):
     assert take_snapshot(str(tmp_path / "model/model.gguf")) == {"model.gguf": b"weights"}
 
 
+def write_files(directory, names):
+    for name in names:
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text("{}")
+
+
 def test_extra_files_add_everything_but_weights(model_directory):
+    weight_names = [
+        "pytorch_model.bin",
+        "last.ckpt",
+        "tf_model.h5",
+        "flax_model.msgpack",
+        "rust_model.ot",
+        "onnx/model.onnx_data",
+        "fsdp/__0_0.distcp",
+        "MODEL.PT",
+    ]
+    write_files(model_directory, [*weight_names, "tokenizer.model", "templates/chat.jinja"])
     assert take_snapshot({"a": ONES}, model_directory).keys() == {
         "config.json",
         "model.safetensors",
+        "templates/chat.jinja",
+        "tokenizer.model",
     }
+
+
+def test_extra_file_yields_to_the_file_of_the_weights_directory(model_directory, tmp_path_factory):
+    extra_directory = tmp_path_factory.mktemp("extra")
+    write_files(extra_directory, ["config.json", "tokenizer.json"])
+    expected = take_snapshot(model_directory) | {"tokenizer.json": b"{}"}
+    assert take_snapshot(model_directory, extra_directory) == expected
+
+
+@pytest.mark.parametrize("is_extra", [False, True])
+def test_private_files_stay_in_the_source_directory(tmp_path, is_extra):
+    directory = tmp_path / ".cache/snapshot"
+    private_names = [
+        ".env",
+        ".git/config",
+        "sub/.netrc",
+        "sub/.cache/token",
+        "cluster.env",
+        "tls.KEY",
+        "id_ed25519",
+        "credentials.json",
+        "wandb/run/config.yaml",
+        "optimizer.pt",
+        "rng_state_0.pth",
+        "training_args.bin",
+        "global_step5/zero_pp_rank_0_optim_states.pt",
+        "lost+found/1",
+    ]
+    write_files(directory, [*private_names, "tokenizer.json", "sub/tokens.txt"])
+    write_files(tmp_path, [".cache/blobs/0a1b", ".ssh/config", ".cache/token"])
+    for name, target in [
+        ("config.json", "../blobs/0a1b"),
+        ("settings", ".env"),
+        ("history", ".git"),
+        ("login", "../token"),
+        ("hosts", "../../.ssh/config"),
+    ]:
+        (directory / name).symlink_to(target)
+    files = take_snapshot({"a": ONES}, directory) if is_extra else take_snapshot(directory)
+    expected_names = {"config.json", "sub/tokens.txt", "tokenizer.json"}
+    assert files.keys() - {"model.safetensors"} == expected_names
+
+
+@pytest.mark.parametrize("extra_files", ["", ["config.json"]])
+def test_extra_files_that_is_no_path_is_refused(extra_files):
+    with pytest.raises(InvalidWeightsError, match=r"empty|cannot read"):
+        take_snapshot({"a": ONES}, extra_files)
+
+
+def test_variant_and_stale_index_are_omitted(model_directory):
+    tensors = {"a": ONES, "b": ONES}
+    expected = take_snapshot(model_directory)
+    safetensors.numpy.save_file(tensors, model_directory / "model.fp16.safetensors")
+    assert take_snapshot(model_directory) == expected
+
+    for path in model_directory.glob("model-*"):
+        path.unlink()
+    safetensors.numpy.save_file(tensors, model_directory / "model.safetensors")
+    safetensors.numpy.save_file({"c": ONES}, model_directory / "model.value_head.safetensors")
+    assert take_snapshot(model_directory).keys() == {
+        "config.json",
+        "model.safetensors",
+        "model.value_head.safetensors",
+    }
+
+
+def test_directory_that_is_replaced_while_it_is_opened_is_refused(tmp_path, monkeypatch):
+    write_files(tmp_path, ["old/a", "old/b", "new/a", "new/b"])
+    (tmp_path / "latest").symlink_to("old")
+    (tmp_path / "next").symlink_to("new")
+    open_file = os.open
+
+    def replace_link_and_open(path, *arguments):
+        if path == tmp_path / "latest/b":
+            (tmp_path / "next").replace(tmp_path / "latest")
+        return open_file(path, *arguments)
+
+    monkeypatch.setattr(os, "open", replace_link_and_open)
+    with pytest.raises(InvalidWeightsError, match="latest/a was replaced"):
+        take_snapshot(tmp_path / "latest")
 
 
 SHARD = "model-00002-of-00002.safetensors"
@@ -210,6 +358,9 @@ SHARD = "model-00002-of-00002.safetensors"
             f"shard {SHARD} is missing",
         ),
         (lambda path: (path / "config.json").write_text("{"), "config.json is not valid JSON"),
+        (lambda path: (path / "config.json").write_text("{}", "utf-8-sig"), "config.json.*BOM"),
+        (lambda path: (path / "tokenizer.json").write_text('{"a": ['), "tokenizer.json is not"),
+        (lambda path: (path / "parent").symlink_to(".."), "directory that contains it"),
         (lambda path: (path / "link").symlink_to("absent"), "link target absent does not exist"),
         (lambda path: (path / "cycle").symlink_to("."), "directory that contains it"),
         (lambda path: (path / "self").symlink_to("self"), "symbolic links"),

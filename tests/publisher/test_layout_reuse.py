@@ -90,7 +90,8 @@ CASES = [
 def test_change_between_versions_gives_the_bytes_of_a_first_version(factory, make, change, wrap):
     for step, is_changed in enumerate([False, False, True, True, False]):
         tensors = change(make(step)) if is_changed else make(step)
-        assert take_snapshot(wrap(tensors), factory=factory) == take_snapshot(tensors), f"{step=}"
+        expected = take_snapshot(wrap(tensors))
+        assert take_snapshot(wrap(tensors), factory=factory) == expected, f"{step=}"
 
 
 @pytest.mark.parametrize("wrap", [dict, iterate_items])

@@ -1,5 +1,6 @@
 import json
 import os
+import shutil
 import subprocess
 
 import numpy
@@ -7,7 +8,6 @@ import pytest
 import safetensors.numpy
 
 from weightcast.cluster.local import WEIGHTCAST_COMMAND
-from weightcast.publisher.watch import CheckpointQueue
 
 
 def write_checkpoint(directory, value, name="weight", marker_seconds=None):
@@ -15,7 +15,8 @@ def write_checkpoint(directory, value, name="weight", marker_seconds=None):
     safetensors.numpy.save_file({name: numpy.full(1000, value)}, directory / "model.safetensors")
     (directory / "STABLE").touch()
     if marker_seconds is not None:
-        os.utime(directory / "STABLE", (marker_seconds, marker_seconds))
+        for path in directory.iterdir():
+            os.utime(path, (marker_seconds, marker_seconds))
     return directory
 
 
@@ -31,6 +32,7 @@ def test_publish_prints_json_and_reports_errors_without_a_traceback(cluster, tmp
         ([renamed], "--allow-schema-change"),
         ([tmp_path / "absent"], "absent: No such file"),
         ([tmp_path / "bad.safetensors"], "not a valid safetensors file"),
+        ([""], "PATH is empty"),
         ([first, "--metadata", "step"], "KEY=VALUE"),
     ]:
         result = cluster.run_command("publish", *arguments)
@@ -38,30 +40,6 @@ def test_publish_prints_json_and_reports_errors_without_a_traceback(cluster, tmp
         assert expected_message in result.stderr
         assert "Traceback" not in result.stderr
     assert "version 2" in cluster.run_command("publish", renamed, "--allow-schema-change").stdout
-
-
-def test_queue_starts_at_the_newest_and_follows_marker_time(tmp_path):
-    def take_names():
-        names = []
-        while checkpoint := queue.find_next():
-            queue.mark_handled(checkpoint)
-            names.append(checkpoint.directory.name)
-        return names
-
-    for step in (9, 10):
-        write_checkpoint(tmp_path / f"step_{step}", step, marker_seconds=100)
-    (tmp_path / "latest").symlink_to("step_10")
-    queue = CheckpointQueue(tmp_path, "STABLE")
-    assert take_names() == ["step_10"]
-
-    write_checkpoint(tmp_path / "step_11", 11, marker_seconds=101)
-    write_checkpoint(tmp_path / "step_3", 3, marker_seconds=102)
-    (write_checkpoint(tmp_path / "step_4", 4) / "STABLE").unlink()
-    assert take_names() == ["step_11", "step_3"]
-
-    for step in range(20, 30):
-        write_checkpoint(tmp_path / f"step_{step}", step, marker_seconds=100 + step)
-    assert take_names() == ["step_29"]
 
 
 @pytest.fixture
@@ -99,3 +77,15 @@ def test_watch_skips_a_bad_checkpoint_and_survives_a_restart(start_watcher, tmp_
     assert read_published(watcher) == (2, "step_3")
     write_checkpoint(tmp_path / "step_4", 4)
     assert read_published(watcher) == (3, "step_4")
+    watcher.terminate()
+    assert watcher.wait(30) == 0
+
+    # Only the log tells the next watcher that both remaining checkpoints are old.
+    (tmp_path / "step_1").rename(tmp_path / "best")
+    shutil.copytree(tmp_path / "step_3", tmp_path / "copy", copy_function=shutil.copy)
+    for step in (3, 4):
+        shutil.rmtree(tmp_path / f"step_{step}")
+    watcher = start_watcher()
+    assert "is a copy of checkpoint='step_3'" in watcher.stderr.readline()
+    write_checkpoint(tmp_path / "step_5", 5)
+    assert read_published(watcher) == (4, "step_5")

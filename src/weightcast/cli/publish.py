@@ -1,7 +1,6 @@
 """`weightcast publish`"""
 
 import json
-import os
 import signal
 import sys
 from collections.abc import Iterable
@@ -28,7 +27,13 @@ def parse_metadata(items: list[str]) -> dict[str, str]:
 
 
 def run_publish(
-    path: Annotated[Path, typer.Argument(help="A file or directory; links are followed.")],
+    path: Annotated[
+        str,
+        typer.Argument(
+            help="A file or directory. Links are followed. Hidden files, credentials and training "
+            "state are omitted."
+        ),
+    ],
     metadata: Annotated[
         list[str] | None,
         typer.Option(metavar="KEY=VALUE", help="Stored in the log as text. Repeatable."),
@@ -56,16 +61,20 @@ def run_publish(
     origins: OriginsOption = None,
 ) -> None:
     """Publish a file or directory as the next version, taking over from any older publisher."""
+    from weightcast.config import load_config
     from weightcast.diagnostics import configure_logging
+    from weightcast.publisher.checkpoint_queue import Checkpoint, CheckpointQueue
     from weightcast.publisher.publisher import Publisher
     from weightcast.publisher.request import PublishedVersion
-    from weightcast.publisher.watch import Checkpoint, CheckpointQueue, watch_checkpoints
+    from weightcast.publisher.watch import CheckpointWatcher, read_log_entries
 
     given_metadata = parse_metadata(metadata or [])
+    if not path:  # An unset shell variable must not publish the working directory.
+        raise ConfigurationError("PATH is empty")
     if watch and request_id is not None:
         raise ConfigurationError("--watch derives each request ID itself; omit --request-id")
 
-    def publish_path(path: Path, request_id: str | None, **metadata: str) -> PublishedVersion:
+    def publish_path(path: Path | str, request_id: str | None, **metadata: str) -> PublishedVersion:
         with show_progress("Publishing", publisher.get_uploaded_fraction):
             return publisher.publish(
                 path,
@@ -75,16 +84,17 @@ def run_publish(
                 request_id=request_id,
             )
 
-    def publish_checkpoint(checkpoint: Checkpoint) -> PublishedVersion:
-        name = os.fsencode(checkpoint.directory.name).decode(errors="replace")
-        return publish_path(checkpoint.directory, checkpoint.request_id, checkpoint=name)
+    def publish_checkpoint(checkpoint: Checkpoint, request_id: str) -> PublishedVersion:
+        return publish_path(checkpoint.directory, request_id, checkpoint=checkpoint.name)
 
     with Publisher(origins, preallocate=watch) as publisher:
         results: Iterable[PublishedVersion]
         if watch:
             configure_logging()
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-            results = watch_checkpoints(CheckpointQueue(path, marker), publish_checkpoint)
+            queue = CheckpointQueue(Path(path), marker)
+            queue.restore_history(read_log_entries(load_config(origins)))
+            results = CheckpointWatcher(queue, publish_checkpoint).publish_forever()
         else:
             results = [publish_path(path, request_id)]
         for published in results:

@@ -29,6 +29,21 @@ DTYPE_BITS = {
     **dict.fromkeys(("U32", "I32", "F32"), 32),
     **dict.fromkeys(("U64", "I64", "F64", "C64"), 64),
 }
+# The name that torch uses for each dtype, as do numpy and ml_dtypes where they have the type.
+DTYPE_NAMES = {
+    "BOOL": "bool",
+    "BF16": "bfloat16",
+    "C64": "complex64",
+    "F4": "float4_e2m1fn_x2",  # An element holds two values, which halves the last dimension.
+    "F8_E4M3": "float8_e4m3fn",
+    "F8_E4M3FNUZ": "float8_e4m3fnuz",
+    "F8_E5M2": "float8_e5m2",
+    "F8_E5M2FNUZ": "float8_e5m2fnuz",
+    "F8_E8M0": "float8_e8m0fnu",
+    **{f"F{bit_count}": f"float{bit_count}" for bit_count in (16, 32, 64)},
+    **{f"I{bit_count}": f"int{bit_count}" for bit_count in (8, 16, 32, 64)},
+    **{f"U{bit_count}": f"uint{bit_count}" for bit_count in (8, 16, 32, 64)},
+}
 
 # Tensor name -> (dtype, shape). A tensor in a subdirectory is named "SUBDIRECTORY/NAME".
 Schema = dict[str, tuple[str, tuple[int, ...]]]
@@ -111,6 +126,7 @@ def decode_header(prefix: bytes | memoryview, file_size: int, file_name: str) ->
             tensors.append(TensorSpec(location, entry.dtype, entry.shape, offset, length))
     except (msgspec.DecodeError, ValueError, RecursionError) as error:
         raise _make_error(file_name, f"in {location[:200]!r}: {str(error)[:400]}") from error
+    header_order = tensors.copy()
     tensors.sort(key=lambda tensor: (tensor.offset, tensor.length))
     expected_offset = data_offset
     for tensor in tensors:
@@ -129,7 +145,22 @@ def decode_header(prefix: bytes | memoryview, file_size: int, file_name: str) ->
         for alias, stored_name in metadata.items()
         if stored_name in entries and alias not in entries and alias != "format"
     }
+    # The format does not mark aliases. Unless `encode_header` wrote the header, an entry such as
+    # {"monitor": "loss"} is the writer's own metadata, although a tensor has that name.
+    certain_aliases = {
+        alias: name for alias, name in aliases.items() if _is_parameter_name(alias, name)
+    }
+    if certain_aliases != aliases and prefix[:data_offset] != encode_header(
+        (tensor[:3] for tensor in header_order), aliases
+    ):
+        aliases = certain_aliases
     return Header(tensors, aliases)
+
+
+def _is_parameter_name(alias: str, stored_name: str) -> bool:
+    """Return whether `alias` has the form of a `state_dict` key."""
+    module, _, parameter = alias.rpartition(".")
+    return bool(module) and parameter in ("weight", "bias", stored_name.rpartition(".")[2])
 
 
 def encode_header(

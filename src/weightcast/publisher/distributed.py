@@ -4,10 +4,11 @@ Each tensor is assigned to one rank, which collects its shards and uploads it in
 safetensors file. A rank therefore copies, hashes and uploads about 1/N of the model.
 """
 
-from collections.abc import Mapping, Sequence
-from pathlib import Path
+import math
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
+import msgspec
 import torch
 from blake3 import blake3
 from torch.distributed.tensor import DTensor, Replicate, Shard
@@ -16,29 +17,38 @@ from weightcast.config import GIB
 from weightcast.errors import InvalidWeightsError, RankFailedError
 from weightcast.format.manifest import FileSpec
 from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
+from weightcast.publisher.checkpoint_layout import TensorConversion
 from weightcast.publisher.gloo_group import GlooGroup
 from weightcast.publisher.input_files import InputFiles
+from weightcast.publisher.model_format import ModelFormat, get_shape
 from weightcast.publisher.publisher import PathLike, Publisher
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.shard_plan import Piece, TensorPlan, find_replicated_names, plan_ownership
 from weightcast.publisher.snapshot import Snapshot
-from weightcast.publisher.source import Segment, SkippedSegment, Source, SourceFile
-from weightcast.publisher.spool import _iterate_blocks
+from weightcast.publisher.snapshot_factory import build_source
+from weightcast.publisher.source import Segment, SkippedSegment, SourceFile
+from weightcast.publisher.spool import iterate_blocks
 from weightcast.publisher.tensor_files import (
+    MAX_SHARD_SIZE,
     build_shard_files,
     iterate_named_tensors,
     split_into_shards,
 )
 from weightcast.publisher.tensors import FlatTensor, flatten_tensor
-from weightcast.publisher.torch_tensors import TiedTensorIndex, view_as_bytes
+from weightcast.publisher.tied_tensors import find_aliases
+from weightcast.publisher.torch_tensors import view_as_bytes
 
 _TRANSFER_BATCH_SIZE = 1 * GIB  # Of whole tensors; bounds the host copies of accelerator shards.
 
 
 class _Inputs(NamedTuple):
     pieces: list[Piece]
-    remote_names: list[str]
-    extra_files: list[FileSpec]
+    required_names: list[str]
+
+
+class _ExtraFiles(NamedTuple):
+    specs: list[FileSpec]
+    model_format: ModelFormat
 
 
 class DistributedPublisher(Publisher):
@@ -64,29 +74,44 @@ class DistributedPublisher(Publisher):
         snapshots: list[Snapshot] = []
         plans: list[TensorPlan] = []
 
-        def open_inputs() -> _Inputs:
-            pieces = local_tensors.describe_pieces(weights)
-            if extra_files is not None and group.rank == 0:
-                extra_source_files[:] = input_files.open_path(Path(extra_files), skips_weights=True)
+        def open_extra_files() -> _ExtraFiles:
+            if extra_files is not None:
+                extra_source_files[:] = input_files.open_path(extra_files, skips_weights=True)
             file_specs = [FileSpec(file.name, file.length) for file in extra_source_files]
-            return _Inputs(pieces, local_tensors.remote_names, file_specs)
+            return _ExtraFiles(file_specs, ModelFormat.from_files(extra_source_files))
+
+        def open_inputs() -> _Inputs:
+            pieces = local_tensors.describe_pieces(weights, model_format)
+            return _Inputs(pieces, local_tensors.required_names)
 
         def hash_replicas() -> dict[str, bytes]:
             return local_tensors.compute_digests(find_replicated_names(pieces_by_rank, group.rank))
 
         def copy_local_pieces() -> None:
-            remote_names = (name for rank_inputs in inputs for name in rank_inputs.remote_names)
-            plans[:], aliases = plan_ownership(pieces_by_rank, digests_by_rank, remote_names)
-            files = _build_files(plans, aliases, local_tensors, group.rank, group.size)
-            files += extra_source_files or [
+            required_names = (name for item in inputs for name in item.required_names)
+            is_adapter = model_format.is_adapter(
+                piece.name for pieces in pieces_by_rank for piece in pieces
+            )
+            plans[:], aliases = plan_ownership(
+                pieces_by_rank, digests_by_rank, required_names, is_single_file=is_adapter
+            )
+            tensors_by_rank = _assign_tensors(plans, local_tensors, group.rank, group.size)
+            if is_adapter:
+                _, files = model_format.lay_out_tensors(tensors_by_rank[0], aliases, MAX_SHARD_SIZE)
+                files[0].is_local = group.rank == 0
+            else:
+                files = _build_files(tensors_by_rank, aliases, group.rank)
+            other_files = extra_source_files or [
                 SourceFile(spec.name, [SkippedSegment(spec.size)], is_local=False)
-                for spec in inputs[0].extra_files
+                for spec in extra_specs
             ]
-            snapshots.append(self._snapshots.allocate_snapshot(Source(files), input_files))
+            source = build_source(files, other_files)
+            snapshots.append(self._snapshots.allocate_snapshot(source, input_files))
             request.scale_default_timeout(snapshots[0].data.manifest.total_size)
             snapshots[0].copy_all()
 
         try:
+            extra_specs, model_format = group.run_on_leader(open_extra_files, _ExtraFiles, request)
             inputs = group.run_on_all(open_inputs, _Inputs, request)
             pieces_by_rank = [rank_inputs.pieces for rank_inputs in inputs]
             digests_by_rank = group.run_on_all(hash_replicas, dict[str, bytes], request)
@@ -104,43 +129,58 @@ class _LocalTensors:
     def __init__(self) -> None:
         self.values: dict[str, Any] = {}
         self.segments: dict[str, Segment] = {}
-        self.remote_names: list[str] = []  # Of DTensors on meshes without this rank.
+        self.required_names: list[str] = []  # Of tensors that only other ranks may hold.
 
-    def describe_pieces(self, weights: Any) -> list[Piece]:
+    def describe_pieces(self, weights: Any, model_format: ModelFormat) -> list[Piece]:
         if not isinstance(weights, Mapping):
             raise InvalidWeightsError(
                 f"weights has type {type(weights).__name__}; a distributed publish needs a mapping"
             )
-        self.remote_names = [name for name, value in weights.items() if _is_remote(value)]
-        weights = {name: value for name, value in weights.items() if not _is_remote(value)}
+        conversions = {
+            name: model_format.find_conversion(str(name), get_shape(value))
+            for name, value in weights.items()
+        }
         # Redistribution is collective, so it precedes any check that may fail on one rank alone.
-        shards = {name: _get_row_shard(value) for name, value in weights.items()}
-        tied_tensors = TiedTensorIndex(may_keep_tensors=True)
-        pieces = []
-        for name, value in iterate_named_tensors(weights) if weights else ():
-            local_value, piece_index, piece_count = shards[name]
-            tensor = flatten_tensor(name, local_value)
-            content = tensor.content
-            self.values[name], self.segments[name] = local_value, content
-            pieces.append(
-                Piece(
-                    name,
-                    tensor.dtype,
-                    tuple(value.shape) if isinstance(value, DTensor) else tensor.shape,
-                    piece_index,
-                    piece_count,
-                    content.length,
-                    tied_tensors.find_stored_name(name, local_value),
-                )
-            )
-        return pieces
+        shards = {
+            name: _get_row_shard(value, needs_all_rows=conversions[name].has_view_across_rows())
+            for name, value in weights.items()
+            if not _is_remote(value)
+        }
+        pieces: list[Piece] = []
+        for name, _ in iterate_named_tensors(weights) if weights else ():
+            conversion = conversions[name]
+            if conversion.is_split or name not in shards:
+                self.required_names += [view.name for view in conversion.views]
+            if name in shards:
+                pieces += self._describe_shard(conversion, *shards[name])
+        aliases = find_aliases(list(self.values), list(self.values.values()), model_format.may_tie)
+        return [
+            msgspec.structs.replace(piece, stored_name=aliases[piece.name])
+            if piece.name in aliases
+            else piece
+            for piece in pieces
+        ]
+
+    def _describe_shard(
+        self, conversion: TensorConversion, rows: Any, index: int, count: int
+    ) -> Iterator[Piece]:
+        first_row = 0
+        if conversion.is_split:  # Each expert is a whole tensor of the rank that has its row.
+            first_row, index, count = index * math.ceil(conversion.shape[0] / count), 0, 1
+        for name, value in conversion.convert_rows(rows, first_row):
+            if name in self.values:
+                raise InvalidWeightsError(f"tensor {name=} occurs twice")
+            tensor = flatten_tensor(name, value)
+            self.values[name], self.segments[name] = value, tensor.content
+            shape = tensor.shape if count == 1 else (conversion.shape[0], *tensor.shape[1:])
+            yield Piece(name, tensor.dtype, shape, index, count, tensor.content.length, name)
 
     def compute_digests(self, names: Sequence[str]) -> dict[str, bytes]:
         digests: dict[str, bytes] = {}
 
         def hash_piece(name: str) -> None:
             hasher = blake3()
-            for block in _iterate_blocks(self.segments[name]):
+            for block in iterate_blocks(self.segments[name]):
                 hasher.update(block)
             digests[name] = hasher.digest()
 
@@ -152,15 +192,17 @@ def _is_remote(value: Any) -> bool:
     return isinstance(value, DTensor) and value.device_mesh.get_coordinate() is None
 
 
-def _get_row_shard(value: Any) -> tuple[Any, int, int]:
+def _get_row_shard(value: Any, *, needs_all_rows: bool) -> tuple[Any, int, int]:
     """Return this rank's consecutive rows, their index among the shards, and the shard count."""
     if not isinstance(value, DTensor):
         return value, 0, 1
     mesh = value.device_mesh
     split_placements = [item for item in value.placements if not item.is_replicate()]
     with torch.no_grad():
-        if [(type(item), item) for item in split_placements] not in ([], [(Shard, Shard(0))]):
-            placements = [Replicate()] * (mesh.ndim - 1) + [Shard(0) if value.ndim else Replicate()]
+        kinds = [(type(item), item) for item in split_placements]
+        if kinds and (needs_all_rows or kinds != [(Shard, Shard(0))]):
+            last_placement = Shard(0) if value.ndim and not needs_all_rows else Replicate()
+            placements = [Replicate()] * (mesh.ndim - 1) + [last_placement]
             try:
                 value = value.redistribute(placements=placements)
             except RuntimeError as error:
@@ -173,13 +215,10 @@ def _get_row_shard(value: Any) -> tuple[Any, int, int]:
     return local_value, 0, 1
 
 
-def _build_files(
-    plans: Sequence[TensorPlan],
-    aliases: Mapping[str, str],
-    local_tensors: _LocalTensors,
-    own_rank: int,
-    rank_count: int,
-) -> list[SourceFile]:
+def _assign_tensors(
+    plans: Sequence[TensorPlan], local_tensors: _LocalTensors, own_rank: int, rank_count: int
+) -> list[list[FlatTensor]]:
+    """Return the tensors of each rank's files. The pieces of other ranks are skipped."""
     tensors_by_rank: list[list[FlatTensor]] = [[] for _ in range(rank_count)]
     for plan in plans:
         segments = [
@@ -190,6 +229,12 @@ def _build_files(
         tensors_by_rank[plan.owner_rank].append(
             FlatTensor(plan.name, plan.dtype, plan.shape, content)
         )
+    return tensors_by_rank
+
+
+def _build_files(
+    tensors_by_rank: Sequence[Sequence[FlatTensor]], aliases: Mapping[str, str], own_rank: int
+) -> list[SourceFile]:
     rank_shards = [
         (rank, shard)
         for rank, tensors in enumerate(tensors_by_rank)

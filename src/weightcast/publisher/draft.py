@@ -2,9 +2,10 @@
 
 from collections.abc import Mapping
 
+from weightcast.format.mapped_file import NO_DESCRIPTOR
 from weightcast.format.safetensors import Header
 from weightcast.format.version_data import VersionData
-from weightcast.publisher.source import Segment, SkippedSegment, Source, SourceFile
+from weightcast.publisher.source import MemorySegment, Segment, SkippedSegment, Source, SourceFile
 from weightcast.publisher.spool import Spool
 from weightcast.publisher.tensors import FlatTensor
 
@@ -16,6 +17,7 @@ class Draft:
         self.data = data
         self._headers = headers
         self._spool = spool
+        self._stored_names: set[str] = set()
         self._files_and_specs = [
             (file, {tensor.name: tensor for tensor in headers[spec.name].tensors})
             for spec, file in zip(data.manifest.files, data.files, strict=True)
@@ -27,6 +29,11 @@ class Draft:
         for file, specs in self._files_and_specs:
             spec = specs.get(tensor.name)
             if spec is not None and spec.dtype == tensor.dtype and spec.shape == tensor.shape:
+                self._stored_names.add(tensor.name)
+                if file.descriptor == NO_DESCRIPTOR:
+                    view = file.view[spec.offset : spec.offset + spec.length]
+                    tensor.content.copy_to(0, view)
+                    return MemorySegment.from_buffer(view)
                 return self._spool.write_segment(tensor.content, file.descriptor, spec.offset)
         return self._spool.store(tensor)
 
@@ -34,10 +41,15 @@ class Draft:
         """Return what remains to be copied into `data`, or None if the layout has changed."""
         if source.file_specs != self.data.manifest.files or source.headers != self._headers:
             return None
-        files = (file if file.header is None else _skip_tensors(file) for file in source.files)
-        return Source(files, is_spooled=True)
+        return Source(map(self._skip_tensors, source.files), is_spooled=True)
 
-
-def _skip_tensors(file: SourceFile) -> SourceFile:
-    prefix = file.segments[0]
-    return SourceFile(file.name, [prefix, SkippedSegment(file.length - prefix.length)], file.header)
+    def _skip_tensors(self, file: SourceFile) -> SourceFile:
+        """A tied tensor that arrived under another name is in the spool, and is not skipped."""
+        if file.header is None or len(file.segments) != 1 + len(file.header.tensors):
+            return file
+        prefix, *contents = file.segments
+        segments = [
+            SkippedSegment(spec.length) if spec.name in self._stored_names else content
+            for spec, content in zip(file.header.tensors, contents, strict=True)
+        ]
+        return SourceFile(file.name, [prefix, *segments], file.header)

@@ -7,12 +7,11 @@ from typing import NamedTuple
 
 from weightcast.archive.reader import ArchiveReader
 from weightcast.errors import HeadChangedError, PublisherFencedError, RequestConflictError
-from weightcast.format.safetensors import Schema
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.request import PublishRequest
+from weightcast.publisher.schema_check import SchemaCheck
 from weightcast.publisher.snapshot import Snapshot
-from weightcast.publisher.validation import check_schema
 from weightcast.transport.persistent import OriginConnections
 
 
@@ -34,10 +33,9 @@ def check_retry_digest(entry: LogEntry, digest: str) -> None:
 class LogWriter:
     def __init__(self, origins: OriginConnections) -> None:
         self._log = LogClient(origins)
-        self._archive = ArchiveReader(origins)
+        self._schema_check = SchemaCheck(ArchiveReader(origins))
         self._epoch = 0
         self._fenced_message: str | None = None
-        self._schemas_by_digest: dict[str, Schema] = {}  # Holds the head's alone.
 
     async def prepare(self, request: PublishRequest, snapshot: Snapshot) -> LogState:
         """Check the request against the log. The first valid one fences all older publishers."""
@@ -79,7 +77,7 @@ class LogWriter:
                 head = (await self._read_and_check(request, snapshot)).head
                 continue
             check_retry_digest(entry, digest)
-            self._schemas_by_digest = {digest: snapshot.schema}
+            self._schema_check.record_commit(digest, snapshot)
             return entry
 
     @contextlib.contextmanager
@@ -105,11 +103,5 @@ class LogWriter:
                 f"{head.version}; this one has epoch={self._epoch}"
             )
         if head is not None and not request.allow_schema_change:
-            if head.digest not in self._schemas_by_digest:
-                head_schema = await self._archive.read_schema(
-                    head.update_id, timeout_seconds=request.remaining_seconds
-                )
-                self._schemas_by_digest = {head.digest: head_schema}
-            head_schema = self._schemas_by_digest[head.digest]
-            check_schema(snapshot.schema, head_schema, head.version, snapshot.list_alias_names())
+            await self._schema_check.check_snapshot(snapshot, head, request.remaining_seconds)
         return LogState(head, None, self._epoch)

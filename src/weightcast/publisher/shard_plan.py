@@ -19,7 +19,7 @@ class Piece(msgspec.Struct, frozen=True, array_like=True):
     piece_index: int
     piece_count: int
     length: int
-    stored_name: str  # Differs from `name` if the piece is tied to an earlier one.
+    stored_name: str  # Differs from `name` if the piece is tied to another one.
 
 
 class TensorPlan(NamedTuple):
@@ -41,10 +41,13 @@ def plan_ownership(
     pieces_by_rank: Sequence[Sequence[Piece]],
     digests_by_rank: Sequence[Mapping[str, bytes]],
     required_names: Iterable[str],
+    *,
+    is_single_file: bool = False,
 ) -> tuple[list[TensorPlan], dict[str, str]]:
     """Return the stored tensors, balanced over the ranks by size, and the aliases.
 
     `digests_by_rank` covers every byte of each replicated piece, so any replica may be stored.
+    With `is_single_file`, rank 0 owns every tensor.
     """
     holders: dict[str, dict[int, Piece]] = {}
     for rank, pieces in enumerate(pieces_by_rank):
@@ -69,13 +72,14 @@ def plan_ownership(
     plans = []
     for name in sorted(holders.keys() - aliases.keys(), key=lambda name: (-lengths[name], name)):
         rank_pieces = holders[name]
-        owner_rank = min(rank_pieces, key=rank_sizes.__getitem__)
+        owner_rank = 0 if is_single_file else min(rank_pieces, key=rank_sizes.__getitem__)
         rank_sizes[owner_rank] += lengths[name]
         sources = {
             rank_pieces[rank].piece_index: (rank, rank_pieces[rank].length)
             for rank in (*rank_pieces, owner_rank)  # The owner prefers its own replica.
+            if rank in rank_pieces
         }
-        piece = rank_pieces[owner_rank]
+        piece = next(iter(rank_pieces.values()))
         ordered_sources = [sources[index] for index in range(piece.piece_count)]
         plans.append(TensorPlan(name, piece.dtype, piece.shape, owner_rank, ordered_sources))
     return plans, aliases

@@ -17,6 +17,7 @@ from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.format.safetensors import Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.input_files import MANY_FILES_COUNT, InputFiles
+from weightcast.publisher.model_format import ModelFormat
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, Base, plan_dense_upload
 from weightcast.publisher.source import Source
 from weightcast.publisher.spool import unmap_pages
@@ -37,6 +38,7 @@ class Snapshot:
     ) -> None:
         """`files`, if given, were acquired from `pool` and already hold the skipped segments."""
         self.headers = source.headers
+        self.model_format = ModelFormat.from_files(source.files if source.headers else ())
         self.is_spooled = source.is_spooled
         self._pool = pool
         self._source: Source | None = source

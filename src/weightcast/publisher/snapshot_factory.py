@@ -2,27 +2,25 @@
 
 import contextlib
 import os
-from collections.abc import Collection, Mapping
-from pathlib import Path
+from collections.abc import ItemsView, Mapping, Sequence
 from typing import Any
 
-from weightcast.errors import InvalidWeightsError
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import Manifest
 from weightcast.format.safetensors import Header
 from weightcast.publisher.draft import Draft
 from weightcast.publisher.input_files import InputFiles
+from weightcast.publisher.model_format import ModelFormat
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.source import Source, SourceFile
 from weightcast.publisher.spool import Spool
-from weightcast.publisher.tensor_files import (
-    MAX_SHARD_SIZE,
-    build_shard_files,
-    collect_tensors,
-    split_into_shards,
-)
+from weightcast.publisher.tensor_files import MAX_SHARD_SIZE, collect_tensors
 from weightcast.publisher.tensor_layout import TensorLayoutCache
-from weightcast.publisher.validation import check_model_layout
+from weightcast.publisher.validation import (
+    ADAPTER_CONFIGURATION_NAME,
+    ADAPTER_STEM,
+    check_model_layout,
+)
 
 
 class SnapshotFactory:
@@ -40,18 +38,22 @@ class SnapshotFactory:
         """Validate the input. Only an iterator's tensors are read now, as it yields them once."""
         with contextlib.ExitStack() as cleanup:
             input_files = cleanup.enter_context(contextlib.closing(InputFiles()))
+            other_files = []
+            if extra_files is not None:
+                other_files = input_files.open_path(extra_files, skips_weights=True)
             if isinstance(weights, str | os.PathLike):
-                if weights == "":
-                    raise InvalidWeightsError("the path of the weights is empty")
-                files = input_files.open_path(Path(weights))
-                source = _build_source(files, extra_files, input_files, is_path=True)
+                # A file of `weights` takes precedence over an extra file with its name.
+                files = other_files + input_files.open_path(weights)
+                source = Source({file.name: file for file in files}.values())
+                check_model_layout(source)
                 snapshot = self.allocate_snapshot(source, input_files)
-            elif isinstance(weights, Collection):
-                files = self._layout_cache.build_files(weights)
-                source = _build_source(files, extra_files, input_files)
-                snapshot = self.allocate_snapshot(source, input_files)
+            # Another kind of collection may refill one buffer as it is iterated.
+            elif isinstance(weights, Mapping | Sequence | ItemsView):
+                model_format = ModelFormat.from_files(other_files)
+                files = self._layout_cache.build_files(weights, model_format)
+                snapshot = self.allocate_snapshot(build_source(files, other_files), input_files)
             else:
-                snapshot = self._spool_tensors(weights, extra_files, input_files)
+                snapshot = self._spool_tensors(weights, other_files, input_files)
             cleanup.pop_all()
         return snapshot
 
@@ -62,7 +64,10 @@ class SnapshotFactory:
         for resource in (self.memory_pool, self._spool_pool, self._spool):
             resource.close()
 
-    def _spool_tensors(self, weights: Any, extra_files: Any, input_files: InputFiles) -> Snapshot:
+    def _spool_tensors(
+        self, weights: Any, extra_files: list[SourceFile], input_files: InputFiles
+    ) -> Snapshot:
+        model_format = ModelFormat.from_files(extra_files)
         pool, draft = self._spool_pool, None
         self._spool.rewind()
         with contextlib.ExitStack() as draft_cleanup, contextlib.ExitStack() as snapshot_cleanup:
@@ -70,9 +75,13 @@ class SnapshotFactory:
                 manifest, headers = self._spooled_layout
                 draft = Draft(pool.acquire(manifest), headers, self._spool)
                 draft_cleanup.callback(pool.release, draft.data)
-            tensors, aliases = collect_tensors(weights, (draft or self._spool).store)
-            files = build_shard_files(split_into_shards(tensors, self._max_shard_size), aliases)
-            source = _build_source(files, extra_files, input_files, is_spooled=True)
+            tensors, aliases = collect_tensors(
+                model_format.convert_tensors(weights),
+                (draft or self._spool).store,
+                model_format.may_tie,
+            )
+            _, files = model_format.lay_out_tensors(tensors, aliases, self._max_shard_size)
+            source = build_source(files, extra_files, is_spooled=True)
             if draft and (remaining_source := draft.skip_stored_tensors(source)):
                 snapshot = Snapshot(remaining_source, input_files, pool, draft.data.files)
                 draft_cleanup.pop_all()
@@ -86,17 +95,14 @@ class SnapshotFactory:
         return snapshot
 
 
-def _build_source(
-    files: list[SourceFile],
-    extra_files: Any,
-    input_files: InputFiles,
-    *,
-    is_path: bool = False,
-    is_spooled: bool = False,
+def build_source(
+    tensor_files: list[SourceFile], extra_files: list[SourceFile], *, is_spooled: bool = False
 ) -> Source:
-    if extra_files is not None:
-        files = files + input_files.open_path(Path(extra_files), skips_weights=True)
-    source = Source(files, is_spooled=is_spooled)
-    if is_path or extra_files is not None:
+    """Combine the files of the caller's tensors with its extra files, and validate them."""
+    if not any(file.name.startswith(ADAPTER_STEM) for file in tensor_files):
+        # Beside merged weights, it would make loaders look for an adapter.
+        extra_files = [file for file in extra_files if file.name != ADAPTER_CONFIGURATION_NAME]
+    source = Source(tensor_files + extra_files, is_spooled=is_spooled)
+    if extra_files and extra_files[0].is_local:  # Another rank cannot read them.
         check_model_layout(source)
     return source

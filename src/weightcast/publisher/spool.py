@@ -43,7 +43,7 @@ class Spool:
         """Copy `segment` into a file of the spool directory, without mapping its pages."""
         position = offset
         try:
-            for unwritten in _iterate_blocks(segment):
+            for unwritten in iterate_blocks(segment):
                 while unwritten:
                     written_length = os.pwrite(descriptor, unwritten, position)
                     position += written_length
@@ -74,7 +74,7 @@ class Spool:
         )
 
 
-def _iterate_blocks(segment: Segment) -> Iterator[memoryview]:
+def iterate_blocks(segment: Segment) -> Iterator[memoryview]:
     if isinstance(segment, (MemorySegment, HostSegment)):
         yield segment.get_view()
         return

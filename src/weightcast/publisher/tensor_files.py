@@ -23,7 +23,11 @@ from weightcast.format.safetensors import (
 )
 from weightcast.publisher.source import MemorySegment, Segment, SourceFile
 from weightcast.publisher.tensors import FlatTensor, flatten_tensor
-from weightcast.publisher.torch_tensors import TiedTensorIndex
+from weightcast.publisher.tied_tensors import (
+    TiedTensorIndex,
+    are_tied_by_convention,
+    select_stored_names,
+)
 from weightcast.publisher.validation import INDEX_SUFFIX
 
 MAX_SHARD_SIZE = 4 * GIB
@@ -56,26 +60,35 @@ def iterate_named_tensors(weights: Any) -> Iterator[tuple[Any, Any]]:
 
 
 def collect_tensors(
-    weights: Any, store: Callable[[FlatTensor], Segment] | None = None
+    weights: Any,
+    store: Callable[[FlatTensor], Segment] | None = None,
+    may_tie: Callable[[str], bool] = lambda name: True,
 ) -> tuple[list[FlatTensor], dict[str, str]]:
     """Return the distinct tensors, and the stored name for each other name of a tied tensor.
 
     `store` copies each tensor's content before the next is requested; without it none is read.
     """
     tensors: dict[str, FlatTensor] = {}
-    aliases = {}
+    first_names = {}
     tied_tensors = TiedTensorIndex(may_keep_tensors=store is None)
     for name, value in iterate_named_tensors(weights):
         tensor = flatten_tensor(name, value)
-        stored_name = tied_tensors.find_stored_name(name, value)
-        # Writes through `.data` or numpy are not counted, so a copied tensor is compared too.
-        if stored_name != name and (
-            store is None or _are_equal(tensor.content, tensors[stored_name].content)
-        ):
-            aliases[name] = stored_name
+        first_name = tied_tensors.find_stored_name(name, value) if may_tie(name) else name
+        is_tied = first_name != name
+        if is_tied and store is not None:
+            # torch does not count every write, so a buffer that was refilled with equal values
+            # looks like a tied tensor. Only the names distinguish them.
+            is_tied = are_tied_by_convention(first_name, name) and _are_equal(
+                tensor.content, tensors[first_name].content
+            )
+        if is_tied:
+            first_names[name] = first_name
         else:
             tensor.content = store(tensor) if store else tensor.content
             tensors[name] = tensor
+    aliases = select_stored_names(first_names)
+    for name in aliases.keys() & tensors.keys():
+        tensors[name].name = aliases[name]
     return list(tensors.values()), aliases
 
 
@@ -108,27 +121,27 @@ def split_into_shards(
 
 
 def build_shard_files(
-    shards: Sequence[Sequence[FlatTensor]], aliases: Mapping[str, str]
+    shards: Sequence[Sequence[FlatTensor]], aliases: Mapping[str, str], stem: str = "model"
 ) -> list[SourceFile]:
     """Return one file per shard, in order, then a Hugging Face index if there are several."""
     shard_types = tuple(tuple(map(_get_tensor_type, shard)) for shard in shards)
-    layouts, index = _lay_out_shards(shard_types, tuple(sorted(aliases.items())))
+    layouts, index = _lay_out_shards(shard_types, tuple(sorted(aliases.items())), stem)
     files = [
         SourceFile(name, [prefix, *(tensor.content for tensor in shard)], header)
         for shard, (name, prefix, header) in zip(shards, layouts, strict=True)
     ]
-    return files if len(files) == 1 else [*files, SourceFile(f"model{INDEX_SUFFIX}", [index])]
+    return files if len(files) == 1 else [*files, SourceFile(stem + INDEX_SUFFIX, [index])]
 
 
 @lru_cache(maxsize=1)  # Successive versions almost always have the same tensors.
 def _lay_out_shards(
-    shards: tuple[tuple[_TensorType, ...], ...], aliases: tuple[tuple[str, str], ...]
+    shards: tuple[tuple[_TensorType, ...], ...], aliases: tuple[tuple[str, str], ...], stem: str
 ) -> tuple[list[tuple[str, Segment, Header]], Segment]:
     """Return each shard's file name, encoded header and header; and the encoded index."""
     layouts = []
     for number, shard in enumerate(shards, 1):
         suffix = f"-{number:05}-of-{len(shards):05}" if len(shards) > 1 else ""
-        layouts.append((f"model{suffix}.safetensors", *_lay_out_shard(shard, aliases)))
+        layouts.append((f"{stem}{suffix}.safetensors", *_lay_out_shard(shard, aliases)))
     weight_map = {tensor.name: name for name, _, header in layouts for tensor in header.tensors}
     total_size = sum(tensor.length for _, _, header in layouts for tensor in header.tensors)
     index = msgspec.json.encode({"metadata": {"total_size": total_size}, "weight_map": weight_map})

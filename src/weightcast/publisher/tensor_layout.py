@@ -14,16 +14,12 @@ import numpy
 
 from weightcast.config import KIB
 from weightcast.format.codec import copy_bytes
+from weightcast.publisher.model_format import ModelFormat
 from weightcast.publisher.source import Segment, SourceFile
-from weightcast.publisher.tensor_files import (
-    MAX_SHARD_SIZE,
-    build_shard_files,
-    collect_tensors,
-    iterate_named_tensors,
-    split_into_shards,
-)
+from weightcast.publisher.tensor_files import MAX_SHARD_SIZE, collect_tensors, iterate_named_tensors
 from weightcast.publisher.tensors import FlatTensor, flatten_tensor, get_safetensors_dtype
-from weightcast.publisher.torch_tensors import HostTensors, find_aliases, open_host_tensors
+from weightcast.publisher.tied_tensors import find_aliases
+from weightcast.publisher.torch_tensors import HostTensors, open_host_tensors
 
 # A batch's tensor objects stay in the L2 cache from one attribute to the next, and a tensor that
 # needs `flatten_tensor` slows only its own batch.
@@ -84,6 +80,7 @@ class _Batch:
         self._input_indexes = [input_indexes[name] for name in self._names]
         self._dtypes = [tensor.dtype for tensor in tensors]
         self._has_complex_dtype = "C64" in self._dtypes
+        self._has_packed_dtype = "F4" in self._dtypes  # Its stored shape is not the tensor's.
         self._shapes = [tensor.shape for tensor in tensors]
         self._matching_dtypes: list[Any] = [None] * len(tensors)  # numpy's or torch's objects.
         self._lengths = [tensor.content.length for tensor in tensors]
@@ -93,7 +90,7 @@ class _Batch:
         """Return None if a dtype or a shape differs."""
         values = [input_values[index] for index in self._input_indexes]
         try:
-            host_tensors = self._open_host_tensors(values)
+            host_tensors = None if self._has_packed_dtype else self._open_host_tensors(values)
         except (ValueError, TypeError, RuntimeError):  # `flatten_tensor` names the tensor.
             host_tensors = None
         if host_tensors is not None:
@@ -140,12 +137,16 @@ class TensorLayoutCache:
     def __init__(self, max_shard_size: int = MAX_SHARD_SIZE) -> None:
         self._max_shard_size = max_shard_size
         self._names: list[str] | None = None  # In the order of the input.
+        self._model_format = ModelFormat()
         self._aliases: dict[str, str] = {}
         self._alias_indexes: list[int] = []
         self._files: list[tuple[SourceFile, list[_Batch]]] = []  # Each file without its tensors.
 
-    def build_files(self, weights: Any) -> list[SourceFile]:
+    def build_files(self, weights: Any, model_format: ModelFormat) -> list[SourceFile]:
         """Validate a mapping, or a collection of pairs. No content is read."""
+        if model_format != self._model_format:
+            self._names, self._model_format = None, model_format
+        weights = model_format.convert_tensors(weights)
         if not isinstance(weights, Mapping):
             weights = dict(iterate_named_tensors(weights))
         names, values = list(weights), list(weights.values())
@@ -163,12 +164,13 @@ class TensorLayoutCache:
             files.append(SourceFile(prefix.name, segments, prefix.header))
         for index in self._alias_indexes:
             flatten_tensor(names[index], values[index])  # Raises if it has become invalid.
-        return files if find_aliases(names, values) == self._aliases else None
+        aliases = find_aliases(names, values, self._model_format.may_tie)
+        return files if aliases == self._aliases else None
 
     def _create_layout(self, names: list[str], values: list[Any]) -> list[SourceFile]:
-        tensors, aliases = collect_tensors(zip(names, values, strict=True))
-        shards = split_into_shards(tensors, self._max_shard_size)
-        files = build_shard_files(shards, aliases)
+        pairs = zip(names, values, strict=True)
+        tensors, aliases = collect_tensors(pairs, may_tie=self._model_format.may_tie)
+        shards, files = self._model_format.lay_out_tensors(tensors, aliases, self._max_shard_size)
         input_indexes = {name: index for index, name in enumerate(names)}
         layouts = []
         for file, shard in zip(files, [*shards, []], strict=False):  # An index has no tensors.

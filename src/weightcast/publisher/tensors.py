@@ -10,6 +10,7 @@ import numpy
 
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.safetensors import (
+    DTYPE_NAMES,
     MAX_DIMENSION_COUNT,
     METADATA_KEY,
     compute_tensor_length,
@@ -18,20 +19,7 @@ from weightcast.publisher.source import MemorySegment, Segment
 from weightcast.publisher.torch_tensors import describe_content, is_torch_tensor
 
 _NUMPY_TYPES = (numpy.ndarray, numpy.generic)
-# Keyed by the name that numpy, ml_dtypes and torch all use.
-_DTYPES = {
-    "bool": "BOOL",
-    "bfloat16": "BF16",
-    "complex64": "C64",
-    "float8_e4m3fn": "F8_E4M3",
-    "float8_e4m3fnuz": "F8_E4M3FNUZ",
-    "float8_e5m2": "F8_E5M2",
-    "float8_e5m2fnuz": "F8_E5M2FNUZ",
-    "float8_e8m0fnu": "F8_E8M0",
-    **{f"float{bit_count}": f"F{bit_count}" for bit_count in (16, 32, 64)},
-    **{f"int{bit_count}": f"I{bit_count}" for bit_count in (8, 16, 32, 64)},
-    **{f"uint{bit_count}": f"U{bit_count}" for bit_count in (8, 16, 32, 64)},
-}
+_DTYPES = {name: dtype for dtype, name in DTYPE_NAMES.items()}
 
 
 @dataclass(frozen=True)
@@ -67,12 +55,11 @@ def flatten_tensor(name: object, tensor: Any) -> FlatTensor:
         )
     try:
         if isinstance(tensor, _NUMPY_TYPES):
-            return _flatten_array(name, numpy.asarray(tensor))
+            return _flatten_array(name, tensor)
         if isinstance(tensor, RawTensor):
             return _flatten_raw_tensor(name, tensor)
         if is_torch_tensor(tensor):
-            dtype = get_safetensors_dtype(tensor.dtype)
-            return FlatTensor(name, dtype, tuple(tensor.shape), describe_content(tensor))
+            return _flatten_torch_tensor(name, tensor)
     except (ValueError, TypeError, RuntimeError, BufferError) as error:
         raise InvalidWeightsError(f"cannot publish tensor {name!r}: {error}") from error
     raise InvalidWeightsError(
@@ -81,7 +68,19 @@ def flatten_tensor(name: object, tensor: Any) -> FlatTensor:
     )
 
 
+def _flatten_torch_tensor(name: str, tensor: Any) -> FlatTensor:
+    dtype, shape = get_safetensors_dtype(tensor.dtype), tuple(tensor.shape)
+    if dtype == "F4":
+        if not shape:
+            raise ValueError(f"a scalar of dtype={tensor.dtype} has no safetensors shape")
+        shape = (*shape[:-1], 2 * shape[-1])
+    return FlatTensor(name, dtype, shape, describe_content(tensor))
+
+
 def _flatten_array(name: str, array: Any) -> FlatTensor:
+    if type(array) is not numpy.ndarray and numpy.ma.is_masked(array):
+        raise ValueError("it has masked elements, and safetensors stores no mask; use filled()")
+    array = numpy.asarray(array)
     dtype = get_safetensors_dtype(array.dtype)
     if array.dtype.byteorder == ">":
         array = array.byteswap()

@@ -3,8 +3,7 @@
 import ctypes
 import operator
 import sys
-import weakref
-from collections.abc import Iterable, MutableMapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import msgspec
@@ -129,17 +128,17 @@ def open_host_tensors(
         return None
     storages = list(map(tensor_type.untyped_storage, tensors))  # Raises for a sparse layout.
     storage_addresses = list(map(storage_type.data_ptr, storages))
-    storage_starts = _collect_integers(storage_addresses)
-    storage_ends = storage_starts + _collect_integers(map(storage_type.nbytes, storages))
-    addresses = _collect_integers(map(tensor_type.data_ptr, tensors))
-    ends = addresses + _collect_integers(lengths)
+    storage_starts = collect_integers(storage_addresses)
+    storage_ends = storage_starts + collect_integers(map(storage_type.nbytes, storages))
+    addresses = collect_integers(map(tensor_type.data_ptr, tensors))
+    ends = addresses + collect_integers(lengths)
     is_in_bounds = (storage_starts > 0) & (storage_starts <= addresses) & (ends <= storage_ends)
     if not (is_in_bounds | (ends == addresses)).all():
         return None
     return HostTensors(storages, storage_addresses, addresses.tolist(), lengths)
 
 
-def _collect_integers(values: Iterable[int]) -> NDArray[numpy.int64]:
+def collect_integers(values: Iterable[int]) -> NDArray[numpy.int64]:
     return numpy.fromiter(values, numpy.int64)
 
 
@@ -154,55 +153,3 @@ class DeviceSegment(msgspec.Struct, gc=False):
         if destination:
             host_tensor = torch.frombuffer(destination, dtype=torch.uint8)
             host_tensor.copy_(self.content[start : start + len(destination)])
-
-
-class TiedTensorIndex:
-    """Recognizes a tensor that is the same view of the same memory as an earlier one.
-
-    A generator may free a tensor, whose address is then reused, or refill one buffer. So the
-    storage must still be alive, and must not have been written in between.
-    """
-
-    def __init__(self, *, may_keep_tensors: bool) -> None:
-        self._first_names: dict[object, str] = {}
-        self._storages: MutableMapping[object, Any] = (
-            {} if may_keep_tensors else weakref.WeakValueDictionary()
-        )
-
-    def find_stored_name(self, name: str, tensor: Any) -> str:
-        """Return the name under which the tensor was first seen; `name` if it is new."""
-        # "format" has another meaning in a header's metadata.
-        if not is_torch_tensor(tensor) or tensor.numel() == 0 or name == "format":
-            return name
-        storage = tensor.untyped_storage()
-        write_count = None if tensor.is_inference() else tensor._version
-        view = (tensor.storage_offset(), *tensor.shape, *tensor.stride(), id(tensor.dtype))
-        key = (id(storage), write_count, tensor.is_conj(), tensor.is_neg(), *view)
-        if key not in self._storages:
-            self._storages[key] = storage
-            self._first_names[key] = name
-        return self._first_names[key]
-
-
-def find_aliases(names: Sequence[str], values: Sequence[Any]) -> dict[str, str]:
-    """Return the stored name for each other name of a tied tensor among valid `values`."""
-    torch = sys.modules.get("torch")
-    types = set(map(type, values))
-    torch_types = {item for item in types if torch and issubclass(item, torch.Tensor)}
-    if torch is None or not torch_types:
-        return {}
-    if torch_types != types:
-        names = [name for name, item in zip(names, values, strict=True) if is_torch_tensor(item)]
-        values = list(filter(is_torch_tensor, values))
-    try:  # Only tensors that share their address can be tied.
-        addresses = _collect_integers(map(torch.Tensor.data_ptr, values))
-    except RuntimeError:  # A device may hide its addresses.
-        addresses = numpy.zeros(len(values), numpy.int64)
-    sorted_addresses = numpy.sort(addresses)
-    shared_addresses = sorted_addresses[1:][sorted_addresses[1:] == sorted_addresses[:-1]]
-    tied_tensors = TiedTensorIndex(may_keep_tensors=True)
-    stored_names = {
-        names[index]: tied_tensors.find_stored_name(names[index], values[index])
-        for index in numpy.isin(addresses, shared_addresses).nonzero()[0].tolist()
-    }
-    return {name: stored_name for name, stored_name in stored_names.items() if name != stored_name}

@@ -2,16 +2,26 @@
 
 import json
 import re
-from collections.abc import Container, Iterable
-from itertools import islice
+from collections.abc import Iterable
+from typing import Any
 
 import msgspec
 
-from weightcast.errors import InvalidWeightsError, SchemaChangeError
-from weightcast.format.safetensors import MAX_HEADER_SIZE, Schema, build_schema, get_name_prefix
+from weightcast.errors import InvalidWeightsError
+from weightcast.format.safetensors import MAX_HEADER_SIZE, build_schema, get_name_prefix
 from weightcast.publisher.source import Source, SourceFile, read_segment
 
 INDEX_SUFFIX = ".safetensors.index.json"
+CONFIGURATION_NAME = "config.json"
+ADAPTER_CONFIGURATION_NAME = "adapter_config.json"
+ADAPTER_STEM = "adapter_model"
+ADAPTER_PREFIX = "base_model.model."  # PEFT puts it before every name.
+# What torch.compile, activation checkpointing and FSDP add at any depth, and DDP at the start.
+WRAPPER_NAME = re.compile(
+    r"\b_(?:orig_mod|checkpoint_wrapped_module|fsdp_wrapped_module)\.|^module\."
+)
+_UNMERGED_NAME = re.compile(r"^base_model\.model\.|\b_flat_param$")
+_NAMED_ADAPTER_NAME = re.compile(r"\.base_layer\.|\.lora_[AB]\.\w+\.weight$")
 _SHARD_NAME = re.compile(r"(.*)-(\d{5})-of-(\d{5})\.safetensors")
 _MAX_LISTED_COUNT = 8
 
@@ -20,58 +30,26 @@ class _ShardIndex(msgspec.Struct):
     weight_map: dict[str, str]
 
 
-def _format_list(items: Iterable[str], total_count: int) -> str:
-    listed = ", ".join(islice(items, _MAX_LISTED_COUNT))
-    hidden_count = total_count - _MAX_LISTED_COUNT
+def format_names(names: Iterable[str]) -> str:
+    """Return the first few names in ascending order, and the number of the others."""
+    sorted_names = sorted(names)
+    listed = ", ".join(sorted_names[:_MAX_LISTED_COUNT])
+    hidden_count = len(sorted_names) - _MAX_LISTED_COUNT
     return f"{listed} and {hidden_count} more" if hidden_count > 0 else listed
 
 
-def _format_type(dtype: str, shape: tuple[int, ...]) -> str:
-    return f"{dtype}{list(shape)}"
-
-
-def check_schema(
-    schema: Schema, head_schema: Schema, head_version: int, alias_names: Container[str] = ()
-) -> None:
-    """Raise SchemaChangeError, naming the tensors, unless the schemas are equal.
-
-    A new name of a tied tensor is allowed: `state_dict` lists it, but `save_pretrained` omits it.
-    """
-    if schema is head_schema or schema == head_schema:
-        return
-    differences = {
-        "missing": [name for name in head_schema if name not in schema],
-        "unexpected": [
-            name for name in schema if name not in head_schema and name not in alias_names
-        ],
-        "changed": [
-            f"{name} from {_format_type(*head_schema[name])} to {_format_type(*tensor_type)}"
-            for name, tensor_type in schema.items()
-            if head_schema.get(name, tensor_type) != tensor_type
-        ],
-    }
-    summary = "; ".join(
-        f"{kind}: {_format_list(sorted(names), len(names))}"
-        for kind, names in differences.items()
-        if names
-    )
-    if not summary:
-        return
-    raise SchemaChangeError(
-        f"the tensors differ from those of version {head_version} ({summary}). "
-        "If that is intended, pass allow_schema_change=True or --allow-schema-change"
-    )
-
-
 def check_model_layout(source: Source) -> None:
-    """Raise if Hugging Face shards, their index or the configuration are incomplete."""
+    """Raise if a Hugging Face model or adapter is incomplete, or has names that no loader reads."""
     if len(source.headers) > 1:
         build_schema(source.headers)  # Refuses a tensor that is in two shards.
     for file in source.files:
         if file.name.endswith(INDEX_SUFFIX):
             _check_index(file, source)
-        elif file.name == "config.json" and source.headers:
-            _check_configuration(file)
+        elif file.name.endswith("config.json") and "/" not in file.name and source.headers:
+            read_configuration(file)
+        elif file.name == "tokenizer.json" and source.headers:
+            _check_last_character(file)
+    _check_tensor_names(source)
     shard_numbers: dict[tuple[str, int], set[int]] = {}
     for name in source.headers:
         if match := _SHARD_NAME.fullmatch(name):
@@ -84,14 +62,48 @@ def check_model_layout(source: Source) -> None:
             )
 
 
-def _check_configuration(file: SourceFile) -> None:
+def read_configuration(file: SourceFile) -> Any:
+    """Parse JSON as transformers does: UTF-8 without a byte order mark; Infinity is allowed."""
     try:
-        json.loads(read_segment(file, MAX_HEADER_SIZE))  # Unlike msgspec, it accepts Infinity.
+        return json.loads(read_segment(file, MAX_HEADER_SIZE).decode())
     except (ValueError, RecursionError) as error:
         raise InvalidWeightsError(f"{file.name} is not valid JSON: {error}") from error
 
 
-def _check_index(file: SourceFile, source: Source) -> None:
+def _check_last_character(file: SourceFile) -> None:
+    """Detect a JSON object that is still being written, without parsing megabytes."""
+    end = bytearray(min(file.length, 16))
+    file.copy_to(file.length - len(end), memoryview(end))
+    if not end.rstrip().endswith(b"}"):
+        raise InvalidWeightsError(f"{file.name} is not valid JSON: it does not end with a brace")
+
+
+def _check_tensor_names(source: Source) -> None:
+    file_names = {file.name for file in source.files}
+    for file_name, header in source.headers.items():
+        if file_name.startswith(ADAPTER_STEM) and ADAPTER_CONFIGURATION_NAME in file_names:
+            pattern, remedy = _NAMED_ADAPTER_NAME, "publish peft.get_peft_model_state_dict(model)"
+        elif "/" not in file_name and CONFIGURATION_NAME in file_names:
+            pattern = _UNMERGED_NAME
+            remedy = (
+                "publish the state_dict of the plain or merged model, or an adapter with its "
+                f"{ADAPTER_CONFIGURATION_NAME}"
+            )
+        else:
+            continue
+        if names := [
+            tensor.name
+            for tensor in header.tensors
+            if pattern.search(tensor.name) or WRAPPER_NAME.search(tensor.name)
+        ]:
+            raise InvalidWeightsError(
+                f"{file_name} has tensors with a training wrapper's names, which no loader reads: "
+                f"{format_names(names)}; {remedy}"
+            )
+
+
+def read_shard_index(file: SourceFile) -> dict[str, set[str]]:
+    """Return the tensor names that an index assigns to each file of the version."""
     try:
         index = msgspec.json.decode(read_segment(file, MAX_HEADER_SIZE), type=_ShardIndex)
     except (ValueError, RecursionError, msgspec.DecodeError) as error:
@@ -99,7 +111,11 @@ def _check_index(file: SourceFile, source: Source) -> None:
     names_by_shard: dict[str, set[str]] = {}
     for tensor_name, shard_name in index.weight_map.items():
         names_by_shard.setdefault(get_name_prefix(file.name) + shard_name, set()).add(tensor_name)
-    for shard_name, expected_names in names_by_shard.items():
+    return names_by_shard
+
+
+def _check_index(file: SourceFile, source: Source) -> None:
+    for shard_name, expected_names in read_shard_index(file).items():
         header = source.headers.get(shard_name)
         if header is None:
             raise InvalidWeightsError(f"{file.name} refers to {shard_name!r}, which is missing")
@@ -107,5 +123,5 @@ def _check_index(file: SourceFile, source: Source) -> None:
         if missing_names := missing_names - header.aliases.keys():
             raise InvalidWeightsError(
                 f"{shard_name} lacks tensors that {file.name} assigns to it: "
-                f"{_format_list(sorted(missing_names), len(missing_names))}"
+                f"{format_names(missing_names)}"
             )

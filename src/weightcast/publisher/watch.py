@@ -1,17 +1,14 @@
 """Publishes each checkpoint directory in which a trainer has written a marker file."""
 
-import contextlib
 import logging
-import os
-import re
+import math
 import time
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from typing import NamedTuple
 
-from blake3 import blake3
+import uvloop
 
-from weightcast.config import MAX_VERSION_LAG
+from weightcast.config import ClusterConfig
 from weightcast.errors import (
     AuthenticationError,
     ConfigurationError,
@@ -22,90 +19,119 @@ from weightcast.errors import (
     RequestConflictError,
     WeightcastError,
 )
+from weightcast.log.client import LogClient
+from weightcast.log.entry import LogEntry
+from weightcast.publisher.checkpoint_queue import Checkpoint, CheckpointQueue
 from weightcast.publisher.request import PublishedVersion
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
 
 logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_SECONDS = 0.05
 RETRY_DELAY_SECONDS = 1.0
+MAX_RETRY_DELAY_SECONDS = 10.0
+_FATAL_ERRORS = (
+    AuthenticationError,
+    ConfigurationError,
+    InvalidMetadataError,
+    PublisherFencedError,
+)
 
 
-class Checkpoint(NamedTuple):
-    directory: Path
-    marker_time_ns: int
-
-    @property
-    def request_id(self) -> str:
-        """The same after a restart of the watcher, and new if the trainer rewrites the marker."""
-        identity = b"%s %d" % (os.fsencode(self.directory), self.marker_time_ns)
-        return f"watch-{blake3(identity).hexdigest(16)}"
+class _Attempt(NamedTuple):
+    retry_time: float = math.inf  # Infinite: the checkpoint is never tried again.
+    delay_seconds: float = RETRY_DELAY_SECONDS
+    message: str = ""
 
 
-class CheckpointQueue:
-    """The subdirectories of `directory` that are complete and not yet handled, oldest first."""
+class CheckpointWatcher:
+    """`publish` takes a checkpoint and its request ID."""
 
-    def __init__(self, directory: Path, marker_name: str) -> None:
-        if not directory.is_dir():
-            raise ConfigurationError(f"cannot watch {directory}: it is not a directory")
-        self._directory = directory.resolve()
-        self._marker_name = marker_name
-        self._handled = set(self._list_checkpoints()[:-1])  # The fleet needs only the newest.
+    def __init__(
+        self, queue: CheckpointQueue, publish: Callable[[Checkpoint, str], PublishedVersion]
+    ) -> None:
+        self._queue = queue
+        self._publish = publish
+        self._attempts: dict[Checkpoint, _Attempt] = {}
 
-    def find_next(self) -> Checkpoint | None:
-        """Skips to the newest checkpoint if the trainer has outpaced the watcher."""
-        checkpoints = self._list_checkpoints()
-        self._handled.intersection_update(checkpoints or self._handled)
-        pending = [checkpoint for checkpoint in checkpoints if checkpoint not in self._handled]
-        if len(pending) > MAX_VERSION_LAG:
-            logger.warning("skipping to the newest checkpoint: skipped_count=%d", len(pending) - 1)
-            self._handled.update(pending[:-1])
-            return pending[-1]
-        return pending[0] if pending else None
+    def publish_forever(self) -> Iterator[PublishedVersion]:
+        """An outage is waited out."""
+        while True:
+            try:
+                published = self.publish_next()
+            except WeightcastError as error:
+                _wait_to_retry(error)
+                continue
+            if published is None:
+                time.sleep(POLL_INTERVAL_SECONDS)
+            else:
+                yield published
 
-    def mark_handled(self, checkpoint: Checkpoint) -> None:
-        self._handled.add(checkpoint)
+    def publish_next(self) -> PublishedVersion | None:
+        """Return None if no checkpoint is ready.
 
-    def _list_checkpoints(self) -> list[Checkpoint]:
-        """Ordered by the marker's time, because step numbers go backward after a restart."""
-        checkpoints = []
-        with contextlib.suppress(FileNotFoundError), os.scandir(self._directory) as entries:
-            for entry in entries:
-                # A link such as `latest`, or a hidden directory that is about to be renamed, would
-                # repeat a checkpoint.
-                if entry.is_dir(follow_symlinks=False) and not entry.name.startswith("."):
-                    with contextlib.suppress(FileNotFoundError):
-                        status = os.stat(os.path.join(entry.path, self._marker_name))
-                        checkpoints.append(Checkpoint(Path(entry.path), status.st_mtime_ns))
-        return sorted(checkpoints, key=_get_sort_key)
+        A malformed one is retried until a newer one is published, because a shared file system may
+        show the marker before the other files.
+        """
+        pending = self._queue.list_pending()
+        if pending:
+            self._attempts = {
+                item: self._attempts[item] for item in self._attempts.keys() & pending
+            }
+        for checkpoint in pending:
+            attempt = self._attempts.get(checkpoint, _Attempt(0))
+            if attempt.retry_time > time.monotonic():
+                continue
+            try:
+                published = self._publish_checkpoint(checkpoint)
+            except (LimitExceededError, RequestConflictError) as error:
+                logger.error("skipped: directory=%s error=%r", checkpoint.directory, str(error))
+                published = None
+            except InvalidWeightsError as error:
+                if (message := str(error)) != attempt.message:
+                    logger.error("postponed: directory=%s error=%r", checkpoint.directory, message)
+                self._attempts[checkpoint] = _Attempt(
+                    time.monotonic() + attempt.delay_seconds,
+                    min(2 * attempt.delay_seconds, MAX_RETRY_DELAY_SECONDS),
+                    message,
+                )
+                continue
+            self._attempts[checkpoint] = _Attempt()
+            if published is not None:
+                return published
+        return None
+
+    def _publish_checkpoint(self, checkpoint: Checkpoint) -> PublishedVersion | None:
+        request_id = self._queue.create_request_id(checkpoint)
+        if (original_name := self._queue.find_original(checkpoint)) is not None:
+            logger.warning(
+                "ignored: directory=%s is a copy of checkpoint=%r",
+                checkpoint.directory,
+                original_name,
+            )
+            return None
+        published = self._publish(checkpoint, request_id)
+        self._queue.mark_published(checkpoint, request_id)
+        return published
 
 
-def _get_sort_key(checkpoint: Checkpoint) -> tuple[int, list[int], Path]:
-    numbers = [int(digits) for digits in re.findall("[0-9]+", checkpoint.directory.name)]
-    return checkpoint.marker_time_ns, numbers, checkpoint.directory
+def read_log_entries(config: ClusterConfig) -> list[LogEntry]:
+    """An outage is waited out."""
 
+    async def read_entries() -> list[LogEntry]:
+        async with OriginConnections(config, Role.PUBLISH) as connections:
+            return await LogClient(connections).read_entries()
 
-def watch_checkpoints(
-    queue: CheckpointQueue, publish: Callable[[Checkpoint], PublishedVersion]
-) -> Iterator[PublishedVersion]:
-    """Publish forever. A malformed checkpoint is skipped and an outage is waited out."""
     while True:
-        checkpoint = queue.find_next()
-        if checkpoint is None:
-            time.sleep(POLL_INTERVAL_SECONDS)
-            continue
         try:
-            yield publish(checkpoint)
-        except (
-            AuthenticationError,
-            ConfigurationError,
-            InvalidMetadataError,
-            PublisherFencedError,
-        ):
-            raise
-        except (InvalidWeightsError, LimitExceededError, RequestConflictError) as error:
-            logger.error("skipped: directory=%s error=%r", checkpoint.directory, str(error))
+            return uvloop.run(read_entries())
         except WeightcastError as error:
-            logger.warning("retrying: directory=%s error=%r", checkpoint.directory, str(error))
-            time.sleep(RETRY_DELAY_SECONDS)
-            continue
-        queue.mark_handled(checkpoint)
+            _wait_to_retry(error)
+
+
+def _wait_to_retry(error: WeightcastError) -> None:
+    if isinstance(error, _FATAL_ERRORS):
+        raise error
+    logger.warning("retrying: error=%r", str(error))
+    time.sleep(RETRY_DELAY_SECONDS)

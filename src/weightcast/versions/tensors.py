@@ -6,7 +6,9 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from weightcast.errors import InvalidWeightsError
+from weightcast.format.mapped_file import map_without_descriptor
 from weightcast.format.safetensors import (
+    DTYPE_NAMES,
     SAFETENSORS_SUFFIX,
     decode_header,
     get_name_prefix,
@@ -15,21 +17,6 @@ from weightcast.format.safetensors import (
 if TYPE_CHECKING:
     import numpy
     import torch
-
-# The safetensors dtype -> the name that torch uses, and numpy where it has the type.
-_DTYPE_NAMES = {
-    "BOOL": "bool",
-    "BF16": "bfloat16",
-    "C64": "complex64",
-    "F8_E4M3": "float8_e4m3fn",
-    "F8_E4M3FNUZ": "float8_e4m3fnuz",
-    "F8_E5M2": "float8_e5m2",
-    "F8_E5M2FNUZ": "float8_e5m2fnuz",
-    "F8_E8M0": "float8_e8m0fnu",
-    **{f"F{bits}": f"float{bits}" for bits in (16, 32, 64)},
-    **{f"I{bits}": f"int{bits}" for bits in (8, 16, 32, 64)},
-    **{f"U{bits}": f"uint{bits}" for bits in (8, 16, 32, 64)},
-}
 
 
 class TensorView(NamedTuple):
@@ -43,7 +30,7 @@ class TensorView(NamedTuple):
         import numpy
 
         try:
-            dtype = numpy.dtype(_DTYPE_NAMES[self.dtype])
+            dtype = numpy.dtype(DTYPE_NAMES[self.dtype])
         except (KeyError, TypeError) as error:
             raise InvalidWeightsError(
                 f"numpy has no dtype for {self.dtype}: use to_torch() or data"
@@ -53,12 +40,17 @@ class TensorView(NamedTuple):
     def to_torch(self) -> "torch.Tensor":
         import torch
 
-        dtype = getattr(torch, _DTYPE_NAMES.get(self.dtype, ""), None)
+        dtype = getattr(torch, DTYPE_NAMES.get(self.dtype, ""), None)
         if dtype is None:
             raise InvalidWeightsError(f"torch has no dtype for {self.dtype}: use data")
+        shape = self.shape
+        if self.dtype == "F4":
+            if shape[-1] % 2:
+                raise InvalidWeightsError(f"torch cannot hold F4 values of {shape=}: use data")
+            shape = (*shape[:-1], shape[-1] // 2)
         if not self.data:
-            return torch.empty(self.shape, dtype=dtype)
-        return torch.frombuffer(self.data, dtype=dtype).reshape(self.shape)
+            return torch.empty(shape, dtype=dtype)
+        return torch.frombuffer(self.data, dtype=dtype).reshape(shape)
 
 
 def map_safetensors_files(directory: Path, *, is_writable: bool) -> dict[str, memoryview]:
@@ -71,7 +63,8 @@ def map_safetensors_files(directory: Path, *, is_writable: bool) -> dict[str, me
     files = {}
     for path in sorted(directory.rglob(f"*{SAFETENSORS_SUFFIX}")):
         with contextlib.suppress(IsADirectoryError), path.open("rb", buffering=0) as file:
-            content = mmap.mmap(file.fileno(), 0, access=access) if path.stat().st_size else b""
+            size = path.stat().st_size
+            content = map_without_descriptor(file.fileno(), size, access) if size else b""
             files[str(path.relative_to(directory))] = memoryview(content)
     return files
 

@@ -1,0 +1,203 @@
+"""Finds the checkpoints in a directory that are complete and newer than the last published one."""
+
+import contextlib
+import filecmp
+import logging
+import os
+import re
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+from blake3 import blake3
+
+from weightcast.config import KIB, MAX_VERSION_LAG
+from weightcast.errors import ConfigurationError, InvalidWeightsError, WeightcastError
+from weightcast.log.entry import LogEntry
+from weightcast.publisher.file_selection import is_weight_file
+from weightcast.publisher.input_files import InputFiles
+from weightcast.publisher.source import Source
+from weightcast.publisher.validation import CONFIGURATION_NAME, check_model_layout
+
+logger = logging.getLogger(__name__)
+
+QUIET_SECONDS = 1.0  # For how long files that are newer than their marker must stay unchanged.
+_SAMPLE_COUNT = 64
+_MIN_SAMPLES_PER_FILE = 4
+_SAMPLE_LENGTH = 16 * KIB
+
+
+class Checkpoint(NamedTuple):
+    directory: Path
+    marker_time_ns: int
+
+    @property
+    def name(self) -> str:
+        return os.fsencode(self.directory.name).decode(errors="replace")
+
+
+class _Weights(NamedTuple):
+    file_names: list[str]
+    fingerprint: str  # Of the files' names and sizes, and samples of their content.
+
+
+class CheckpointQueue:
+    """The subdirectories of `directory` that have a marker file, in order of its time.
+
+    The request ID of a checkpoint has its marker's time and its fingerprint, so the log tells a
+    restarted watcher what was published.
+    """
+
+    def __init__(self, directory: Path, marker_name: str) -> None:
+        if not os.path.isdir(directory):
+            raise ConfigurationError(f"cannot watch {directory}: it is not a directory")
+        if not marker_name or os.path.isabs(marker_name):
+            raise ConfigurationError(f"marker={marker_name!r} is not a relative file name")
+        self._directory = directory.resolve()
+        self._marker_name = marker_name
+        self._request_prefix = f"watch-{blake3(os.fsencode(self._directory)).hexdigest(8)}-"
+        self._weights: dict[Checkpoint, _Weights | None] = {}  # Of those in the directory.
+        self._names_by_fingerprint: dict[str, set[str]] = {}  # Of the published checkpoints.
+        self._last_published = ("", "")  # Name and fingerprint.
+        self._min_sort_key: tuple[int, list[int]] | None = None
+        self._superseded: set[Checkpoint] = set()
+        self._is_starting = True
+        self._unreadable_paths: set[str] = set()
+
+    def restore_history(self, entries: Iterable[LogEntry]) -> None:
+        for entry in entries:
+            if entry.request_id.startswith(self._request_prefix):
+                self._record_request(entry.request_id, str(entry.metadata.get("checkpoint")))
+
+    def list_pending(self) -> list[Checkpoint]:
+        """Return the checkpoints to try, in order. Publishing one supersedes the older ones.
+
+        The newest comes first at the start, and if the trainer has outpaced the watcher.
+        """
+        checkpoints = self._list_checkpoints()
+        pending = []
+        for checkpoint in checkpoints:
+            if checkpoint in self._superseded:
+                continue
+            if self._min_sort_key is None or _get_sort_key(checkpoint) >= self._min_sort_key:
+                pending.append(checkpoint)
+            elif checkpoint not in self._weights and not self._is_starting:
+                logger.warning(
+                    "ignored: directory=%s has an older marker than checkpoint=%r",
+                    checkpoint.directory,
+                    self._last_published[0],
+                )
+        if checkpoints:
+            self._weights = {item: self._weights.get(item) for item in checkpoints}
+        is_behind = self._is_starting or len(pending) > 1 + MAX_VERSION_LAG
+        return pending[::-1] if is_behind else pending
+
+    def create_request_id(self, checkpoint: Checkpoint) -> str:
+        """Raise InvalidWeightsError if it is incomplete. A rename does not change the result."""
+        weights = self._weights[checkpoint] = self._read_weights(checkpoint, QUIET_SECONDS)
+        return f"{self._request_prefix}{weights.fingerprint}-{checkpoint.marker_time_ns}"
+
+    def find_original(self, checkpoint: Checkpoint) -> str | None:
+        """Return the name of an older checkpoint to which this one would roll the fleet back."""
+        weights = self._weights[checkpoint]
+        assert weights is not None, f"{checkpoint=} has no request ID"
+        published_names = self._names_by_fingerprint.get(weights.fingerprint, set())
+        if checkpoint.name in published_names:  # The trainer has written it again.
+            return None
+        similar = [
+            other
+            for other in list(self._weights)
+            if _get_sort_key(other) < _get_sort_key(checkpoint)
+            and self._get_weights(other) == weights
+        ]
+        if not similar:  # The original may have been deleted.
+            is_last = weights.fingerprint == self._last_published[1]
+            return None if is_last else min(published_names, default=None)
+        for other in reversed(similar):
+            paths = (checkpoint.directory, other.directory)
+            if filecmp.cmpfiles(*paths, weights.file_names, shallow=False)[0] == weights.file_names:
+                return None if other.name == self._last_published[0] else other.name
+        return None
+
+    def mark_published(self, checkpoint: Checkpoint, request_id: str) -> None:
+        sort_key = _get_sort_key(checkpoint)
+        self._superseded &= self._weights.keys()
+        self._superseded |= {other for other in self._weights if _get_sort_key(other) < sort_key}
+        self._is_starting = False
+        self._record_request(request_id, checkpoint.name)
+
+    def _record_request(self, request_id: str, name: str) -> None:
+        fingerprint, _, marker_time = request_id.removeprefix(self._request_prefix).partition("-")
+        self._names_by_fingerprint.setdefault(fingerprint, set()).add(name)
+        self._last_published = (name, fingerprint)
+        # A marker from the future must not block those that follow it.
+        marker_time_ns = min(int(marker_time), time.time_ns())
+        self._min_sort_key = _get_sort_key(Checkpoint(Path(name), marker_time_ns))
+
+    def _get_weights(self, checkpoint: Checkpoint) -> _Weights | None:
+        if self._weights[checkpoint] is None:
+            with contextlib.suppress(WeightcastError):
+                self._weights[checkpoint] = self._read_weights(checkpoint, 0)
+        return self._weights[checkpoint]
+
+    def _read_weights(self, checkpoint: Checkpoint, quiet_seconds: float) -> _Weights:
+        with contextlib.closing(InputFiles()) as input_files:
+            source = Source(input_files.open_path(checkpoint.directory))
+            check_model_layout(source)
+            files = [file for file in source.files if is_weight_file(file.name)]
+            if not files and any(file.name == CONFIGURATION_NAME for file in source.files):
+                raise InvalidWeightsError(f"it has {CONFIGURATION_NAME}, but no weights")
+            files = files or [file for file in source.files if file.name != self._marker_name]
+            if not files:
+                raise InvalidWeightsError(f"it has no file other than {self._marker_name}")
+            hasher = blake3()
+            sample_count = max(_MIN_SAMPLES_PER_FILE, _SAMPLE_COUNT // len(files))
+            for file in files:
+                hasher.update(f"{file.name}\0{file.length}\0".encode())
+                sample = memoryview(bytearray(min(_SAMPLE_LENGTH, file.length)))
+                for index in range(sample_count):
+                    file.copy_to((file.length - len(sample)) * index // (sample_count - 1), sample)
+                    hasher.update(sample)
+            if quiet_seconds and input_files.get_newest_time_ns() > checkpoint.marker_time_ns:
+                time.sleep(quiet_seconds)
+                files_now = input_files.open_path(checkpoint.directory)
+                if Source(files_now).file_specs != source.file_specs:
+                    raise InvalidWeightsError("its files are still being written")
+            input_files.verify_unchanged()
+        return _Weights([file.name for file in files], hasher.hexdigest(16))
+
+    def _list_checkpoints(self) -> list[Checkpoint]:
+        """Ordered by the marker's time, because step numbers go backward after a restart."""
+        checkpoints = []
+        try:
+            with os.scandir(self._directory) as entries:
+                # A link such as `latest`, or a hidden directory that is about to be renamed, would
+                # repeat a checkpoint.
+                paths = [
+                    entry.path
+                    for entry in entries
+                    if entry.is_dir(follow_symlinks=False) and not entry.name.startswith(".")
+                ]
+        except OSError as error:
+            self._log_unreadable_path(str(self._directory), error)
+            return []
+        for path in paths:
+            try:
+                status = os.stat(os.path.join(path, self._marker_name))
+                checkpoints.append(Checkpoint(Path(path), status.st_mtime_ns))
+            except FileNotFoundError:
+                pass
+            except OSError as error:
+                self._log_unreadable_path(path, error)
+        return sorted(checkpoints, key=lambda item: (_get_sort_key(item), item.directory))
+
+    def _log_unreadable_path(self, path: str, error: OSError) -> None:
+        if path not in self._unreadable_paths:
+            self._unreadable_paths.add(path)
+            logger.warning("cannot read directory=%s error=%r", path, error.strerror)
+
+
+def _get_sort_key(checkpoint: Checkpoint) -> tuple[int, list[int]]:
+    numbers = [int(digits) for digits in re.findall("[0-9]+", checkpoint.directory.name)]
+    return checkpoint.marker_time_ns, numbers

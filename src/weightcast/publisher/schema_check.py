@@ -1,0 +1,119 @@
+"""Refuses a version that lacks or changes the tensors or the model files of the log's head."""
+
+import re
+from collections.abc import Container
+from typing import NamedTuple
+
+from weightcast.archive.reader import ArchiveReader
+from weightcast.errors import SchemaChangeError
+from weightcast.format.manifest import Manifest
+from weightcast.format.safetensors import Schema
+from weightcast.log.entry import LogEntry
+from weightcast.publisher.model_format import ModelFormat
+from weightcast.publisher.snapshot import Snapshot
+from weightcast.publisher.validation import format_names
+
+# What an engine needs beside the weights. The files of one entry are alternatives, because
+# releases of transformers save a tokenizer in different forms.
+_MODEL_FILE_PATTERNS = [
+    re.compile(pattern)
+    for pattern in (
+        r"config\.json",
+        r"adapter_config\.json",
+        r"tokenizer\.json|tekken\.json|vocab\.(json|txt)|[^/]*\.(model|tiktoken)",
+        r"tokenizer_config\.json",
+        r"(pre)?processor_config\.json",
+    )
+]
+_REMEDY = "If that is intended, pass allow_schema_change=True or --allow-schema-change"
+
+
+class _Head(NamedTuple):
+    digest: str
+    schema: Schema
+    manifest: Manifest
+
+
+class SchemaCheck:
+    """Remembers the head's schema, so that only a new publisher reads it from the origins."""
+
+    def __init__(self, archive: ArchiveReader) -> None:
+        self._archive = archive
+        self._head: _Head | None = None
+
+    def record_commit(self, digest: str, snapshot: Snapshot) -> None:
+        self._head = _Head(digest, snapshot.schema, snapshot.data.manifest)
+
+    async def check_snapshot(
+        self, snapshot: Snapshot, head: LogEntry, timeout_seconds: float
+    ) -> None:
+        if self._head is None or self._head.digest != head.digest:
+            schema = await self._archive.read_schema(head.update_id, timeout_seconds)
+            manifest = await self._archive.read_manifest(head.update_id)
+            self._head = _Head(head.digest, schema, manifest)
+        check_model_files(
+            [file.name for file in snapshot.data.manifest.files],
+            [file.name for file in self._head.manifest.files],
+            head.version,
+        )
+        check_schema(
+            snapshot.schema,
+            self._head.schema,
+            head.version,
+            snapshot.list_alias_names(),
+            snapshot.model_format,
+        )
+
+
+def check_model_files(names: list[str], head_names: list[str], head_version: int) -> None:
+    """Raise SchemaChangeError if only the head has a configuration or a tokenizer."""
+    if missing_names := [
+        name
+        for pattern in _MODEL_FILE_PATTERNS
+        if not any(map(pattern.fullmatch, names))
+        for name in filter(pattern.fullmatch, head_names)
+    ]:
+        raise SchemaChangeError(
+            f"version {head_version} has {format_names(missing_names)}, which this version lacks. "
+            f"A version inherits no files: pass extra_files=DIRECTORY with each publish. {_REMEDY}"
+        )
+
+
+def _format_type(dtype: str, shape: tuple[int, ...]) -> str:
+    return f"{dtype}{list(shape)}"
+
+
+def check_schema(
+    schema: Schema,
+    head_schema: Schema,
+    head_version: int,
+    alias_names: Container[str] = (),
+    model_format: ModelFormat | None = None,
+) -> None:
+    """Raise SchemaChangeError, naming the tensors, unless the schemas are equal.
+
+    A new name of a tied tensor is allowed: `state_dict` lists it, but `save_pretrained` omits it.
+    """
+    if schema is head_schema or schema == head_schema:
+        return
+    if model_format is not None:
+        schema, head_schema = model_format.align_schemas(schema, head_schema)
+    differences = {
+        "missing": [name for name in head_schema if name not in schema],
+        "unexpected": [
+            name for name in schema if name not in head_schema and name not in alias_names
+        ],
+        "changed": [
+            f"{name} from {_format_type(*head_schema[name])} to {_format_type(*tensor_type)}"
+            for name, tensor_type in schema.items()
+            if head_schema.get(name, tensor_type) != tensor_type
+        ],
+    }
+    summary = "; ".join(
+        f"{kind}: {format_names(names)}" for kind, names in differences.items() if names
+    )
+    if not summary:
+        return
+    raise SchemaChangeError(
+        f"the tensors differ from those of version {head_version} ({summary}). {_REMEDY}"
+    )

@@ -1,0 +1,145 @@
+"""Which checkpoints a watcher publishes. The log is simulated by a list."""
+
+import os
+import shutil
+import time
+from types import SimpleNamespace
+
+import numpy
+import pytest
+import safetensors.numpy
+
+from tests.publisher.test_publish_command import write_checkpoint
+from weightcast.publisher import checkpoint_queue, watch
+from weightcast.publisher.checkpoint_queue import CheckpointQueue
+from weightcast.publisher.watch import CheckpointWatcher
+
+
+class Trainer:
+    def __init__(self, directory):
+        self.directory = directory
+        self.entries = []
+        self.marker_seconds = 100
+        self.restart_watcher()
+
+    def restart_watcher(self):
+        queue = CheckpointQueue(self.directory, "STABLE")
+        queue.restore_history(self.entries)
+        self.watcher = CheckpointWatcher(queue, self.append_entry)
+
+    def append_entry(self, checkpoint, request_id):
+        entry = SimpleNamespace(request_id=request_id, metadata={"checkpoint": checkpoint.name})
+        if all(request_id != other.request_id for other in self.entries):
+            self.entries.append(entry)
+        return entry
+
+    def save_steps(self, *steps, value=None):
+        for step in steps:
+            self.marker_seconds += 1
+            path = self.directory / f"step_{step}"
+            shutil.rmtree(path, ignore_errors=True)
+            write_checkpoint(path, value or step, marker_seconds=self.marker_seconds)
+        return path
+
+    def publish_pending(self):
+        """Return the names of the new entries."""
+        entry_count = len(self.entries)
+        while self.watcher.publish_next():
+            pass
+        return [entry.metadata["checkpoint"] for entry in self.entries[entry_count:]]
+
+
+@pytest.fixture
+def trainer(tmp_path, monkeypatch):
+    """The watcher has started at step_2, and has then published step_3 and step_4."""
+    monkeypatch.setattr(checkpoint_queue, "QUIET_SECONDS", 0.001)
+    trainer = Trainer(tmp_path)
+    trainer.save_steps(1, 2)
+    (tmp_path / "latest").symlink_to("step_2")
+    assert trainer.publish_pending() == ["step_2"]
+    trainer.save_steps(3, 4)
+    assert trainer.publish_pending() == ["step_3", "step_4"]
+    return trainer
+
+
+def test_order_is_that_of_the_markers_then_of_the_numbers(trainer):
+    trainer.save_steps(11, 5)
+    (trainer.save_steps(6) / "STABLE").unlink()
+    assert trainer.publish_pending() == ["step_11", "step_5"]
+    for step in (9, 10):
+        write_checkpoint(trainer.directory / f"step_{step}", step, marker_seconds=200)
+    assert trainer.publish_pending() == ["step_9", "step_10"]
+
+
+def test_watcher_that_is_behind_skips_to_the_newest(trainer):
+    trainer.save_steps(*range(5, 10))
+    assert trainer.publish_pending() == ["step_9"]
+
+
+def copy_with_new_times(source, destination):
+    shutil.copytree(source, destination, copy_function=shutil.copy)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("name", ["step_1", "step_3"])  # Only the second was published.
+@pytest.mark.parametrize("duplicate", [os.rename, shutil.copytree, copy_with_new_times])
+def test_renamed_or_copied_checkpoint_is_not_published(trainer, duplicate, name, restarts):
+    duplicate(trainer.directory / name, trainer.directory / "best")
+    if restarts:
+        shutil.rmtree(trainer.directory / "step_4")
+        trainer.restart_watcher()
+    assert trainer.publish_pending() == []
+    trainer.save_steps(5)
+    assert trainer.publish_pending() == ["step_5"]
+
+
+def test_repeated_weights_of_the_trainer_are_published(trainer):
+    trainer.save_steps(5, value=4)  # A learning rate of zero.
+    trainer.save_steps(3)  # A restart from an earlier step.
+    assert trainer.publish_pending() == ["step_5", "step_3"]
+
+
+def test_change_outside_the_fingerprints_samples_is_published(trainer):
+    weights = numpy.zeros(4 << 20, numpy.uint8)
+    for step in (5, 6, 7):
+        weights[30_000] = step
+        directory = trainer.save_steps(step)
+        safetensors.numpy.save_file({"weight": weights}, directory / "model.safetensors")
+    assert trainer.publish_pending() == ["step_5", "step_6", "step_7"]
+
+
+def test_marker_from_the_future_neither_blocks_nor_reorders(trainer):
+    for step in range(5, 10):
+        marker_seconds = time.time() + 1000 * step
+        write_checkpoint(trainer.directory / f"step_{step}", step, marker_seconds=marker_seconds)
+    assert trainer.publish_pending() == ["step_9"]
+    write_checkpoint(trainer.directory / "step_10", 10, marker_seconds=time.time() + 1)
+    assert trainer.publish_pending() == ["step_10"]
+
+
+@pytest.mark.parametrize("is_superseded", [False, True])
+@pytest.mark.parametrize("visible_length", [None, 100])
+def test_checkpoint_that_is_completed_after_its_marker(
+    trainer, monkeypatch, visible_length, is_superseded
+):
+    path = trainer.save_steps(5) / "model.safetensors"
+    (path.parent / "config.json").write_text("{}")
+    content = path.read_bytes()
+    path.unlink()
+    if visible_length:
+        path.write_bytes(content[:visible_length])
+    assert trainer.publish_pending() == []
+    if is_superseded:
+        trainer.save_steps(6)
+        assert trainer.publish_pending() == ["step_6"]
+    path.write_bytes(content)
+    retry_time = time.monotonic() + 60
+    monkeypatch.setattr(watch, "time", SimpleNamespace(monotonic=lambda: retry_time))
+    assert trainer.publish_pending() == ([] if is_superseded else ["step_5"])
+
+
+def test_subdirectory_whose_marker_cannot_be_read_is_ignored(trainer):
+    (trainer.directory / "lost+found").mkdir()
+    (trainer.directory / "lost+found/STABLE").symlink_to("STABLE")  # It fails for root too.
+    trainer.save_steps(5)
+    assert trainer.publish_pending() == ["step_5"]
