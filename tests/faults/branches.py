@@ -94,14 +94,17 @@ def _assign_requests(history: History, branches: list[History]) -> None:
                 return index
         return current_index
 
-    sessions = {session.session_id: session for session in history.get_records(Session)}
-    for session in sessions.values():
-        index = find_owner(session.version, session.digest, session.end)
+    session_indexes = {}  # The last branch that has each session.
+    for session in history.get_records(Session):
+        index = session_indexes[session.session_id] = find_owner(
+            session.version, session.digest, session.end
+        )
         branches[index].add_record(session)
         for restore, later in zip(restores[index:], branches[index + 1 :], strict=True):
             if session.end > restore.backup_start:
                 break
             later.add_record(session)
+            session_indexes[session.session_id] += 1
     for completion in history.get_records(Completion):
         if completion.labels:
             index = find_owner(*completion.labels[0], completion.first_token_time)
@@ -111,27 +114,37 @@ def _assign_requests(history: History, branches: list[History]) -> None:
             )
         else:
             index = _find_branch_index(restores, completion.start)
+            index = min(index, session_indexes.get(completion.session_id, index))
         branches[index].add_record(completion)
 
 
 def check_lost_versions(history: History, branches: list[History]) -> Iterator[Violation]:
-    """P2: no new work on a lost version after one lease, and no token soon after that."""
+    """P2: no new work on a lost version after one lease. P6: its requests end soon after that."""
     setup, timeline = history.setup, FaultTimeline(history)
     lease_seconds = setup.lease_seconds * (1 + MAX_CLOCK_RATE_ERROR)
+    limit_seconds = lease_seconds + REVOCATION_SECONDS
     for restore, branch in zip(history.get_records(Restore), branches, strict=False):
-        for record in [*branch.get_records(Session), *branch.get_records(Completion)]:
-            if (record.version or 0) <= restore.head_version:
-                continue
-            is_new_work = isinstance(record, Session) or record.is_new_work
-            if is_new_work and record.start > restore.end + lease_seconds:
+        requests = branch.get_records(Completion)
+        for record in [*branch.get_records(Session), *(c for c in requests if c.is_new_work)]:
+            is_lost = (record.version or 0) > restore.head_version
+            if is_lost and record.start > restore.end + lease_seconds:
                 message = f"new work was admitted on the lost version {record.version}"
                 yield Violation("P2", message, (restore, record))
-            elif isinstance(record, Completion):
-                workers = [record.address] if record.address not in setup.gateways else None
-                impairments = timeline.quorum_outages + timeline.get_process_faults(record.address)
-                for worker in workers or setup.worker_hosts:
-                    impairments += timeline.get_worker_faults(worker)
-                seconds = find_longest_gap(impairments, restore.end, record.last_token_time or 0.0)
-                if seconds > lease_seconds + REVOCATION_SECONDS:
-                    message = f"the lost version {record.version} still ran after {seconds:.1f} s"
-                    yield Violation("P2", message, (restore, record))
+        session_versions = {s.session_id: s.version for s in branch.get_records(Session)}
+        for request in requests:
+            version = request.find_pinned_version(session_versions)
+            if (version or 0) <= restore.head_version or request.end < restore.end:
+                continue
+            impairments = timeline.quorum_outages + timeline.get_process_faults(request.address)
+            is_direct = request.address in setup.worker_hosts
+            for worker in [request.address] if is_direct else setup.worker_hosts:
+                impairments += timeline.get_worker_faults(worker)
+            last_token_time, start = request.last_token_time or 0.0, max(restore.end, request.start)
+            if (
+                seconds := find_longest_gap(impairments, restore.end, last_token_time)
+            ) > limit_seconds:
+                message = f"the lost {version=} still ran after {seconds:.1f} s"
+                yield Violation("P2", message, (restore, request))
+            elif (seconds := find_longest_gap(impairments, start, request.end)) > limit_seconds:
+                message = f"a request on the lost {version=} was not aborted for {seconds:.1f} s"
+                yield Violation("P6", message, (restore, request))

@@ -18,6 +18,7 @@ ROUNDS_PER_CONVERGENCE = 6
 BURST_VERSION_COUNT = 8
 HOST_FAILURE_SECONDS = 6.0  # Longer than a gateway takes to give up on a silent worker.
 STEADY_SECONDS = 4.0
+LONG_PAUSE_SECONDS = 27.0  # A publish has a timeout of 20 s, and a rank waits 5 s longer.
 
 
 class Campaign:
@@ -58,6 +59,8 @@ class Campaign:
                     self._run_round()
             if self._cluster.spec.zone_count > 1:
                 self._run_zone_outage()
+            if harness.history.setup.rank_count > 1:
+                self._run_rank_faults()
             if self._restores_origins:
                 self._run_restore()
             harness.recorder.stop_publishing()
@@ -103,6 +106,14 @@ class Campaign:
         processes = [process for agent in agents for process in injector.get_host_processes(agent)]
         with injector.kill(*processes, disk=generator.choice(["intact", "empty", "old"])):
             time.sleep(generator.uniform(0.1, 3.0))
+
+    def _run_rank_faults(self) -> None:
+        """Fail one rank at a time in mid-publish. Some pauses outlast the other ranks' timeout."""
+        injector, training = self._injector, self._harness.recorder.training
+        for inject_fault in (injector.pause_learner, injector.kill_learner) * 2:
+            self._harness.recorder.publish_versions()  # The job has then been restarted.
+            with inject_fault(training.learner):
+                time.sleep(self._overlay_generator.choice([0.1, 1.0, 3.0, LONG_PAUSE_SECONDS]))
 
     def _run_restore(self) -> None:
         """One host is paused, and one is down, until the new log has overtaken their versions."""

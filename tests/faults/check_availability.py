@@ -1,5 +1,7 @@
 """With a majority of origins, publishes, log reads and fetches succeed, and workers admit."""
 
+import math
+from bisect import bisect_left
 from collections.abc import Iterator
 
 from tests.faults.check_log import MAX_VERSION_LAG, ObservedLog, VersionObservations, Violation
@@ -18,6 +20,9 @@ from tests.faults.timeline import FaultTimeline, find_longest_gap, overlaps
 
 # A publish may wait for one lease, and then needs this long at most for the harness's models.
 MAX_PUBLISH_SECONDS = 15.0
+# A server that reloads in place admits nothing from the start of a drain until it has failed and
+# loaded the previous version again. Three versions in a row take the mock server about 4 s.
+MAX_RELOAD_ATTEMPT_SECONDS = 10.0
 
 
 def check_availability(
@@ -48,6 +53,10 @@ def check_previous_version(
     timeline: FaultTimeline,
 ) -> Iterator[Violation]:
     """While newer versions cannot load, a healthy worker serves its own as long as P5 allows."""
+    admission_times: dict[str, list[float]] = {worker: [-math.inf] for worker in workers}
+    for completion in sorted(history.get_records(Completion), key=lambda c: c.start):
+        if completion.address in workers and completion.labels:
+            admission_times[completion.address].append(completion.start)
     for refusal in history.get_records(Completion):
         if refusal.error_code not in REFUSAL_CODES or not refusal.is_new_work:
             continue
@@ -59,6 +68,10 @@ def check_previous_version(
             served_time = workers[worker].find_first_time(version)
             impairments = timeline.get_worker_faults(worker) + timeline.quorum_outages
             impairments += timeline.get_process_faults(refusal.address)
+            times = admission_times[worker]
+            refusal_seconds = refusal.start - times[bisect_left(times, refusal.start) - 1]
+            if history.setup.engine == "reload" and refusal_seconds < MAX_RELOAD_ATTEMPT_SECONDS:
+                continue
             if (
                 head_version - version <= MAX_VERSION_LAG
                 and served_time < refusal.start

@@ -150,9 +150,7 @@ def check_completion(
             yield Violation("P8", "no lack of slots can cause this abort", (completion,))
             continue
         head_version = log.begun.find_highest_before(end)[0]
-        version = (
-            completion.version or completion.resumed_version or session_versions.get(session_id)
-        )
+        version = completion.find_pinned_version(session_versions)
         if setup.engine == "reload" and (version or 1) < head_version:
             if evidence := _find_remaining_holder(history, completion, version, timeline):
                 message = f"aborted although {evidence.address} still ran {version=}"

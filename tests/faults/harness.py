@@ -46,7 +46,7 @@ MIN_DISTINCT_TOKEN_COUNT = 8  # Two versions of the mock server agree on one tok
 RESTORE_SECONDS = 1.0  # Every reply of the stopped origins has arrived after this time.
 LOAD_FAILURE_CAUSES = {
     "transformers": REQUIRED_TENSOR_NAME,
-    "process": "exited",
+    "process": "exit_status=1",
     "reload": "tensors",
 }
 
@@ -130,8 +130,8 @@ class Harness:
         cause = LOAD_FAILURE_CAUSES[self.history.setup.engine]
 
         def has_cause() -> bool:
-            lines = (self.recorder.run_command("status")[0] or "").splitlines()
-            return re.search(rf"\b{version}\b.*{re.escape(cause)}", " ".join(lines)) is not None
+            text = "".join((self.recorder.run_command("status")[0] or "").split())
+            return re.search(rf"version={version}:.*{re.escape(cause)}", text) is not None
 
         wait_until(has_cause, f"status gave {cause=} for {version=}", ACTIVATION_LIMIT_SECONDS)
 

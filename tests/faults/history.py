@@ -7,7 +7,7 @@ them. A history file is JSON Lines, one tagged record per line, starting with `S
 import math
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -81,6 +81,9 @@ class Completion(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
     @property
     def version(self) -> int | None:
         return self.labels[0][0] if self.labels else None
+
+    def find_pinned_version(self, session_versions: Mapping[str, int]) -> int | None:
+        return self.version or self.resumed_version or session_versions.get(self.session_id)
 
     @property
     def output_token_ids(self) -> list[int]:

@@ -34,9 +34,17 @@ def list_files(directory: Path) -> list[Path]:
 
 @contextmanager
 def open_keeping_metadata(path: Path) -> Iterator[BinaryIO]:
+    """Open `path` for changes that neither its metadata nor a watch on its version reveals."""
     status = path.stat()
-    path.chmod(status.st_mode | 0o200)
-    with path.open("r+b", buffering=0) as file:
+    files_directory = next((parent for parent in path.parents if parent.name == "files"), None)
+    with ExitStack() as stack:
+        if files_directory:  # inotify reports a write only to the directory of the opened name.
+            link = files_directory.parent / "test-link"
+            link.hardlink_to(path)
+            stack.callback(link.unlink)
+            path = link
+        path.chmod(status.st_mode | 0o200)
+        file = stack.enter_context(path.open("r+b", buffering=0))
         os.chmod(file.fileno(), status.st_mode)
         yield file
         os.utime(file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))

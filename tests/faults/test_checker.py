@@ -161,7 +161,7 @@ VIOLATING_CASES = {
     "P1 unloadable version is served": [UNLOADABLE[0], create_output(7, 8)],
     "P1 tokens of another seed": [replace(SEEDLESS, reported_seeds=[1])],
     "P2 new work on a lost version": [*RESTORE, create_output(5, 83)],
-    "P2 lost version keeps running": [*RESTORE, create_output(5, 8, last_token_time=95)],
+    "P2 lost version keeps running": [*RESTORE, create_output(5, 8, last_token_time=95, end=95)],
     "P2 restore loses a version of the backup": [*RESTORE, create_read(3, 22)],
     "P2 rank denies a published version": [RANK_FAILURE, RANK_FAULT, create_read(7, 8)],
     "P2 ranks disagree before a retry": [
@@ -171,6 +171,10 @@ VIOLATING_CASES = {
         create_publish(7, rank=1, start=8, end=9),
     ],
     "P4 host does not follow a restore": [*RESTORE[:2], create_output(4, 120, WORKER)],
+    "P6 request on a lost version hangs": [
+        *RESTORE,
+        replace(ABORT, end=95, error_code="pin_timeout"),
+    ],
     "P6 resumption switches to a reused number": [
         *RESTORE,
         replace(NEW_OUTPUT, resumed_version=5, resumed_digest="digest5"),

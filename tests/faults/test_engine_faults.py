@@ -12,7 +12,7 @@ PROFILE = LoadProfile(
     session_client_count=1,
     long_client_count=1,
     max_token_count=60,
-    omits_seeds=False,
+    omits_seeds=True,
 )
 
 
