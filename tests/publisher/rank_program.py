@@ -64,7 +64,8 @@ def publish_with_error(publisher, owner, method_name, **options):
 
 
 def train_one_step():
-    model(torch.arange(16)).float().square().mean().backward()
+    for parameter in model.parameters():  # torch 2.6 cannot run an FSDP2 model on a CPU.
+        parameter.grad = torch.ones_like(parameter)
     torch.optim.AdamW(model.parameters(), lr=1e-6).step()
 
 
