@@ -175,8 +175,11 @@ async def test_corrupt_chunk_revokes_the_version_before_any_write(host, versions
         relay.on_corruption = host.revoke_corrupt_version
         relay.serve(data)
         data.get_chunk(1)[7] ^= 1
-        swarm.start_download(await swarm.add_node(sources=[relay]), data)
-        await wait_until_async(lambda: not pin.is_valid())
+        receiver = await swarm.add_node(sources=[relay])
+        swarm.start_download(receiver, data)
+        await wait_until_async(lambda: not host.get_versions())
+        await receiver.withdraw(data.update_id)
+        assert not pin.is_valid()
         assert "chunk index=1 differs" in host.get_state().update_error
         assert not host.get_state().is_admitting
         assert not relay.is_downloading

@@ -136,6 +136,17 @@ SIMULATED_DEFECTS = {
         "P1",
         [Defect(SlotPool.recover_versions, "!= entry.digest", "is None")],
     ),
+    "host_compares_only_version_numbers": SimulatedDefect(
+        "restored_origins",
+        "P8",
+        [
+            Defect(
+                LogFollower._read_confirming_head,
+                "logged != known",
+                "get_version(head) < known.version",
+            )
+        ],
+    ),
     # Retention and resumption.
     "hosts_hand_a_version_to_each_other": SimulatedDefect(
         "handoff",

@@ -41,6 +41,7 @@ class Invariants(logging.Handler):
         self.counts: Counter[str] = Counter()
         self._cluster = cluster
         self._chosen_times: list[float] = []
+        self._lost_lease_end_seconds = 0.0
         wrap_function(Replica, "learn_entry", self._check_entry)
         wrap_function(LocalVersions, "check_admission", self._check_admission)
         wrap_function(ArchiveStore, "remove_packs", self._check_removal)
@@ -60,6 +61,13 @@ class Invariants(logging.Handler):
         expiry_seconds = kernel.now_seconds - MIN_CLOCK_RATIO * self._cluster.shape.max_pin_seconds
         expired_count = sum(seconds < expiry_seconds for seconds in self._chosen_times)
         return self.entries[max(expired_count - MAX_VERSION_LAG - 1, 0) :]
+
+    def discard_versions_after(self, version: int) -> None:
+        """For a restore of all origins. A disconnected host admits until its lease ends."""
+        del self.entries[version:], self._chosen_times[version:]
+        self.admitted_versions.clear()
+        lease_seconds = self._cluster.shape.lease_seconds / MIN_CLOCK_RATIO
+        self._lost_lease_end_seconds = kernel.now_seconds + lease_seconds
 
     def check_bytes(self, entry: LogEntry) -> None:
         origins = self._cluster.origins
@@ -85,8 +93,11 @@ class Invariants(logging.Handler):
         """The admission takes effect at some instant of the call, so its start gives the bounds."""
         name = kernel.process.name
         head_version, previous_version = len(self.entries), self.admitted_versions[name]
+        start_seconds = kernel.now_seconds
         check(versions, version)
         self.counts["admission"] += 1
+        if start_seconds < self._lost_lease_end_seconds:
+            return
         if version > len(self.entries):
             kernel.fail("P2", f"{name} admits {version=} at {head_version=}")
         if version < previous_version:

@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from functools import partial
 from typing import Any, NamedTuple
 
-from tests.faults.history import Completion, Publish
+from tests.faults.history import Completion, Publish, Restore, get_time
 from tests.simulation.campaign import Campaign, draw_shape
 from tests.simulation.cluster import ClusterShape, Server
 from tests.simulation.kernel import kernel
@@ -275,6 +275,32 @@ def replace_each_origin_in_turn(world: World) -> None:
         with world.injector.kill(origin, disk="empty"):
             pass
         world.wait_until(partial(world.read_health, origin), "liveness", "the origin is healthy")
+
+
+@add_schedule("restored_origins", origin_count=3, host_count=2, gateway_count=1, lease_seconds=1.0)
+def restore_every_origin(world: World) -> None:
+    """One host sees the log go back. The other is paused until the new log has the same head."""
+    cluster, injector, backup_start = world.cluster, world.injector, get_time()
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    for origin in cluster.origins:
+        injector.save_disk(origin)
+    world.advance_fleet()
+    requests = [world.start_request(worker, 20.0) for worker in cluster.workers]
+    world.advance_fleet()
+    with injector.pause(cluster.agents[1]):
+        with injector.kill(*cluster.origins, disk="old"):
+            kernel.sleep(0.1)
+            world.invariants.discard_versions_after(1)
+            restore_time = get_time()
+        world.history.add_record(
+            Restore(head_version=1, backup_start=backup_start, time=restore_time, end=get_time())
+        )
+        world.wait_until_admitted(1, cluster.workers[:1])
+        world.advance_fleet(2, cluster.workers[:1])
+    world.wait_until_admitted(3)
+    for server in (*cluster.workers, *cluster.gateways):
+        world.wait_for_outcome([world.start_request(server, 0.25)])
+    world.wait_for_outcome(requests, "version_evicted")
 
 
 @add_schedule("archive_limit", max_pin_seconds=1.0, archive_limit_bytes=5 * 72 * KIB)

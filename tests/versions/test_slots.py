@@ -130,6 +130,7 @@ async def test_restart_deletes_a_damaged_version_and_revokes_its_pins(tmp_path, 
             await install_version(host, 2)
             await asyncio.to_thread(versions.wait_for_version)
             pin = versions.pin_version(1)
+        (tmp_path / "versions/1/files/model.safetensors").chmod(0o600)
         damage(tmp_path / "versions/1")
         async with open_host(tmp_path) as host:
             assert host.get_versions() == [2]

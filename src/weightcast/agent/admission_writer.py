@@ -6,7 +6,6 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from weightcast.log.entry import LogEntry
 from weightcast.log.lease_table import exceeds_lag
 from weightcast.runtime import get_boot_seconds
 from weightcast.versions.admission import AdmissionRecord, write_admission_record
@@ -43,12 +42,12 @@ class AdmissionWriter:
         if self.descriptor >= 0:
             write_admission_record(self.descriptor, self.record)
 
-    def activate(self, entry: LogEntry) -> None:
-        assert entry.version >= self._highest_activated_version, (
-            f"{entry.version=} is below {self._highest_activated_version=}"
+    def activate(self, version: int, copy_id: int) -> None:
+        assert version >= self._highest_activated_version, (
+            f"{version=} is below {self._highest_activated_version=}"
         )
-        self._highest_activated_version = entry.version
-        self.update(current_version=entry.version, current_digest=entry.digest, refusal_cause="")
+        self._highest_activated_version = version
+        self.update(current_version=version, current_copy_id=copy_id, refusal_cause="")
 
     def observe_version(self, version: int) -> None:
         self._newest_known_version = max(self._newest_known_version, version)

@@ -263,7 +263,7 @@ class Host:
     def activate(self, version: int) -> None:
         """Direct new requests to `version`. In-flight requests keep their pins."""
         assert self.get_data(version) is not None, f"{version=} is not resident"
-        self._admission.activate(self._residents[version].entry)
+        self._admission.activate(version, self._residents[version].slot.copy_id)
 
     def set_admission(self, deadline_boot_seconds: float, refusal_code: str) -> None:
         """Once this returns, no worker admits a request after the deadline."""
@@ -303,7 +303,7 @@ class Host:
         resident.slot.set_header(RecordHeader(SlotState.REMOVED))
         if version == self.current_version:
             cause = truncate_cause(f"{version=} was revoked and is downloaded again: {cause}")
-            self._admission.update(refusal_cause=cause)
+            self._admission.update(current_version=0, refusal_cause=cause)
         self._start_eviction(resident, window_seconds=0.0, grace_seconds=0.0)
         return True
 

@@ -35,7 +35,7 @@ class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
     lease_version: int = 0  # The oldest version that the lease covers.
     deadline_boot_seconds: float = 0.0
     refusal_code: str = "not_ready"  # Applies after the deadline.
-    current_digest: str = ""
+    current_copy_id: int = 0  # Changes when a revoked number is activated again.
     refusal_cause: str = ""  # Why the last current version was revoked, until the next activation.
 
     def get_refusal_code(self, now_boot_seconds: float) -> str:

@@ -42,7 +42,7 @@ class LocalVersions:
         self._sequence_number = 0
         self._format_error = ""  # Set while the directory belongs to an incompatible release.
         self._highest_admitted_version = 0
-        self._announced_label = (0, "")  # The version and its digest.
+        self._announced_copy = (0, 0)  # The version and its `current_copy_id`.
         self._worker_report = WorkerReport()
         self._change_callbacks: list[Callable[[], object]] = []
         self._activation_callbacks: list[Callable[[int], object]] = []
@@ -209,14 +209,12 @@ class LocalVersions:
             for pin, announced_eviction in self._pins.items():
                 if (eviction := pin.get_eviction()) and eviction != announced_eviction:
                     self._pins[pin] = evictions[pin.version] = eviction
-                    if (pin.version, pin.digest) == self._announced_label:
-                        self._announced_label = (0, "")
             self._condition.notify_all()
         for change_callback in self._change_callbacks:
             change_callback()
         version = record.current_version
-        if version and (label := (version, record.current_digest)) != self._announced_label:
-            self._announced_label = label
+        if version and (copy := (version, record.current_copy_id)) != self._announced_copy:
+            self._announced_copy = copy
             for activation_callback in self._activation_callbacks:
                 activation_callback(version)
         for eviction in evictions.values():

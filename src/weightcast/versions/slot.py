@@ -64,6 +64,7 @@ class Slot:
         self._lock = threading.Lock()
         self._may_have_readers = False
         self.size = 0
+        self.copy_id = 0  # Changes with each refill, and stays when the agent restarts.
         self.is_corrupt = False  # Then `allocate` replaces the files.
 
     @property
@@ -175,6 +176,7 @@ class Slot:
                 self._files.popitem()[1].close()
 
     def _map_files(self, manifest: Manifest) -> VersionData:
+        self.copy_id = (self._path / layout.MANIFEST_FILE).stat().st_mtime_ns
         for spec in manifest.files:
             if spec not in self._files:
                 path = self._files_path / spec.name
@@ -195,9 +197,10 @@ class Slot:
     def _record_modification_times(self) -> None:
         """Set a past time, so that even a write in the same clock tick changes it."""
         nanoseconds = int(time.time() - _TIMESTAMP_RESOLUTION_SECONDS) * 10**9
+        directory = str(self._files_path)
         for name, status in self._statuses.items():
-            os.utime(f"{self._files_path}/{name}", ns=(nanoseconds, nanoseconds))
-            self._statuses[name] = status._replace(modification_nanoseconds=nanoseconds)
+            os.utime(f"{directory}/{name}", ns=(nanoseconds, nanoseconds))
+            self._statuses[name] = FileStatus(status.size, status.inode, nanoseconds)
 
     def _create_record(self) -> None:
         self._close_record()
