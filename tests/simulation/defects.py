@@ -20,7 +20,7 @@ from weightcast.fleet.sessions import SessionClient
 from weightcast.gateway.worker_link import WorkerLink
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.content_service import ContentService
-from weightcast.origin.process import report_health
+from weightcast.origin.health import get_health
 from weightcast.origin.session_service import SessionService
 from weightcast.publisher.log_writer import LogWriter
 from weightcast.versions.admission import AdmissionRecord
@@ -62,7 +62,7 @@ SIMULATED_DEFECTS = {
     "origin_is_healthy_before_its_refill": SimulatedDefect(
         "replaced_origins",
         "P2",
-        [Defect(report_health, "content_service.get_state().missing_version_count", "0")],
+        [Defect(get_health, "content.get_state().missing_version_count", "0")],
     ),
     "fenced_publisher_takes_another_epoch": SimulatedDefect(
         "two_learners",

@@ -89,15 +89,15 @@ class Invariants(logging.Handler):
             self._chosen_times.append(kernel.now_seconds)
         learn_entry(replica, entry)
 
-    def _check_admission(self, check: Callable, versions: LocalVersions, version: int) -> None:
+    def _check_admission(self, check: Callable, versions: LocalVersions, version: int) -> int:
         """The admission takes effect at some instant of the call, so its start gives the bounds."""
         name = kernel.process.name
         head_version, previous_version = len(self.entries), self.admitted_versions[name]
         start_seconds = kernel.now_seconds
-        check(versions, version)
+        current_version = check(versions, version)
         self.counts["admission"] += 1
         if start_seconds < self._lost_lease_end_seconds:
-            return
+            return current_version
         if version > len(self.entries):
             kernel.fail("P2", f"{name} admits {version=} at {head_version=}")
         if version < previous_version:
@@ -105,6 +105,7 @@ class Invariants(logging.Handler):
         if head_version - version > MAX_VERSION_LAG:
             kernel.fail("P5", f"{name} admits {version=} at {head_version=}")
         self.admitted_versions[name] = max(version, self.admitted_versions[name])
+        return current_version
 
     def _check_removal(
         self, remove: Callable, store: ArchiveStore, update_ids: Iterable[str]

@@ -206,6 +206,7 @@ class Host:
             ),
             workers=tuple(report.state for report in reports if report.state is not None),
             update_error=self._update_error or self._admission.record.refusal_cause,
+            local_client_count=sum(report.state is None for report in reports),
         )
 
     def set_update_error(self, cause: str) -> None:

@@ -10,6 +10,7 @@ import asyncio
 import logging
 import os
 import time
+from collections import deque
 from collections.abc import Callable, Iterable
 
 from weightcast.format.version_data import VersionData
@@ -65,11 +66,12 @@ class SlotMonitor:
             start_seconds = time.thread_time()
             return check(), time.thread_time() - start_seconds
 
-        cpu_seconds = 0.0
+        costs = deque([0.0], maxlen=2)  # The lower counts: a garbage collection can inflate one.
         while True:
-            await asyncio.sleep(max(interval_seconds, cpu_seconds / MAX_CHECK_CPU_SHARE))
+            await asyncio.sleep(max(interval_seconds, min(costs) / MAX_CHECK_CPU_SHARE))
             try:
                 causes, cpu_seconds = await asyncio.to_thread(run_check)
+                costs.append(cpu_seconds)
             except (OSError, RuntimeError) as error:  # No descriptor, memory or thread is free.
                 logger.warning("cannot check the slots, retrying: error=%r", str(error))
                 causes = {}

@@ -134,11 +134,11 @@ class LocalVersions:
             raise
         return pin
 
-    def check_admission(self, version: int) -> None:
+    def check_admission(self, version: int) -> int:
         """Admit a new request on `version`, which is already pinned, or raise RequestRefusedError.
 
         This serves a process that holds one pin for many requests. `version` must have been the
-        current version at some time since this object was created.
+        current version at some time since this object was created. Returns the current version.
         """
         with self._condition:
             record = self._read_admitting_record()
@@ -150,6 +150,7 @@ class LocalVersions:
                     "not_ready",
                 )
             self._highest_admitted_version = version
+            return record.current_version
 
     def read_admission_record(self) -> AdmissionRecord:
         with self._condition:
@@ -168,7 +169,7 @@ class LocalVersions:
         """Send `state` to the agent, for routing.
 
         A process that loads slowly passes the version that it serves or loads as `lease_version`.
-        `check_admission` then accepts that version until it is three behind the current one.
+        `check_admission` then accepts that version until it is more than three behind.
         """
         self._worker_report = WorkerReport(lease_version=lease_version, state=state)
         self._link.send_report()
@@ -198,8 +199,6 @@ class LocalVersions:
 
     def _handle_notice(self, agent_id: str) -> None:
         evictions = {}
-        if agent_id != self._agent_id:
-            self._link.send_report()  # The agent learns of this process before its first pin.
         with self._condition:
             if agent_id != self._agent_id:
                 self._agent_id, self._sequence_number = agent_id, 0

@@ -17,6 +17,7 @@ import msgspec
 
 from weightcast.config import KIB, MIB
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError
+from weightcast.format.control_group import get_core_count
 from weightcast.format.manifest import FileSpec, Manifest, validate_manifest
 from weightcast.format.mapped_file import MappedFile
 from weightcast.format.version_data import VersionData
@@ -124,7 +125,7 @@ class Slot:
 
     def prefault(self, stop: threading.Event) -> None:
         """Populate the page tables, so that a download writes at memory speed."""
-        busy_share = min(_PREFAULT_CPU_SHARE * len(os.sched_getaffinity(0)), 1.0)
+        busy_share = min(_PREFAULT_CPU_SHARE * get_core_count(), 1.0)
         with self._lock:
             for file in self._files.values():
                 for offset in range(0, file.size, _PREFAULT_RANGE_BYTES):

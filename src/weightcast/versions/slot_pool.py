@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import os
 import shutil
 import stat
 import threading
@@ -12,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError, WeightcastError
+from weightcast.format.control_group import get_core_count
 from weightcast.format.manifest import Manifest
 from weightcast.format.parallel import hash_all_chunks
 from weightcast.format.version_data import VersionData
@@ -37,7 +37,7 @@ class SlotPool:
         self._spare_slots: list[Slot] = []
         self._stop_prefault = threading.Event()
         self._allocation_lock = asyncio.Lock()
-        niceness = round(ALLOCATION_NICENESS / len(os.sched_getaffinity(0)) ** 0.5)
+        niceness = round(ALLOCATION_NICENESS / get_core_count() ** 0.5)
         self._allocator = ThreadPoolExecutor(
             1, "allocator", lambda: lower_thread_priority(niceness)
         )
