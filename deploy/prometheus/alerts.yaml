@@ -11,6 +11,14 @@ groups:
         for: 1m
         annotations:
           summary: "No agent reaches every origin; run `weightcast status`"
+      - alert: WeightcastOriginOutOfSpace
+        expr: weightcast_origin_out_of_space == 1
+        annotations:
+          summary: "{{ $labels.instance }} could not store a version; its /health names the cause"
+      - alert: WeightcastGatewayRosterStale
+        expr: weightcast_gateway_roster_age_seconds > 30
+        annotations:
+          summary: "{{ $labels.instance }} reaches no origin and learns of no new worker"
       - alert: WeightcastHostsLag
         expr: max(weightcast_origin_fleet_max_lag_versions) > 1
         for: 1m
@@ -24,11 +32,11 @@ groups:
           summary: "{{ $value }} hosts refuse new requests with {{ $labels.code }}"
       - alert: WeightcastNoWorkerAdmits
         expr: |
-          max(weightcast_origin_fleet_admitting_workers) == 0
-          and max(weightcast_origin_head_version) > 0
+          (max(weightcast_origin_fleet_admitting_workers) == 0 and max(weightcast_origin_head_version) > 0)
+          or (weightcast_gateway_admitting_workers == 0 and weightcast_gateway_head_version > 0)
         for: 2m
         annotations:
-          summary: "No worker admits new requests; run `weightcast status`"
+          summary: "No worker admits new requests; a gateway's /health names the cause"
       - alert: WeightcastEnginesFail
         expr: max(weightcast_origin_fleet_failing_workers) > 0
         for: 1m
@@ -46,7 +54,7 @@ groups:
       - alert: WeightcastRequestsAbort
         expr: |
           sum by (outcome) (rate(weightcast_gateway_requests_total{
-            outcome=~"version_.*|pin_timeout|worker_lost|internal_error"}[5m]))
+            outcome=~"version_.*|pin_timeout|.*_lost|not_resumable|internal_error"}[5m]))
           / scalar(sum(rate(weightcast_gateway_requests_total[5m]))) > 0.001
         annotations:
           summary: "Over 0.1% of requests end with {{ $labels.outcome }}"

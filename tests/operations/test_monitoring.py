@@ -5,22 +5,9 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tests.support.cluster import wait_until
 from tests.support.http_api import publish_version
-from tests.support.operations import is_healthy, send_request
+from tests.support.operations import is_healthy, read_metrics, send_request
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
-
-
-def read_metrics(cluster, server):
-    """Return each metric's sum over its labels, by the name that a query uses."""
-    status, text = send_request(cluster, server, "/metrics")
-    assert status == 200
-    metrics = {}
-    for family in text_string_to_metric_families(text):
-        assert family.documentation and family.type in ("counter", "gauge")
-        name = family.name + "_total" * (family.type == "counter")
-        assert name not in metrics
-        metrics[name] = sum(sample.value for sample in family.samples)
-    return metrics
 
 
 def test_metrics_count_real_work_and_match_the_documentation(start_cluster):
@@ -49,6 +36,14 @@ def test_metrics_count_real_work_and_match_the_documentation(start_cluster):
     assert [name for name in names if f"`{name.split('_', 2)[2]}" not in page] == []
     alerts = (REPOSITORY_DIRECTORY / "deploy/prometheus/alerts.yaml").read_text()
     assert set(re.findall(r"weightcast_\w+", alerts)) - names == set()
+    assert set(re.findall(r"Weightcast\w+", page)) <= set(re.findall(r"alert: (\w+)", alerts))
+
+
+def test_every_counter_has_its_series_before_its_first_increase(start_cluster):
+    cluster = start_cluster(origin_count=1, agent_count=1)
+    for process in cluster.processes:
+        for family in text_string_to_metric_families(send_request(cluster, process, "/metrics")[1]):
+            assert family.samples or family.type == "gauge", family.name
 
 
 def test_health_follows_initialization_publication_and_the_lease(start_cluster):

@@ -9,6 +9,7 @@ from pathlib import Path
 from subprocess import CompletedProcess, run
 
 import numpy as np
+from prometheus_client.parser import text_string_to_metric_families
 from safetensors.numpy import save_file
 
 from tests.support.http_api import create_weights
@@ -41,6 +42,19 @@ def send_request(
 
 def is_healthy(cluster: LocalCluster, server: ServerProcess) -> bool:
     return send_request(cluster, server, "/health")[0] == 200
+
+
+def read_metrics(cluster, server):
+    """Return each metric's sum over its labels, by the name that a query uses."""
+    status, text = send_request(cluster, server, "/metrics")
+    assert status == 200
+    metrics = {}
+    for family in text_string_to_metric_families(text):
+        assert family.documentation and family.type in ("counter", "gauge")
+        name = family.name + "_total" * (family.type == "counter")
+        assert name not in metrics
+        metrics[name] = sum(sample.value for sample in family.samples)
+    return metrics
 
 
 def create_release_command(module: str, constant: str, value: object) -> list[str]:

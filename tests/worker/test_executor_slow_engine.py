@@ -16,6 +16,8 @@ from tests.support.host import (
 from weightcast.engines.interface import Engine, GenerationRequest, Model
 from weightcast.engines.standin import StandinEngine
 from weightcast.errors import RequestRefusedError, WeightcastError
+from weightcast.versions.state import MAX_CAUSE_LENGTH
+from weightcast.worker import executor as executor_module
 
 
 class GatedEngine(Engine):
@@ -28,6 +30,8 @@ class GatedEngine(Engine):
         self.max_loaded_versions = max_loaded_versions
         self.load_gates: dict[int, asyncio.Event] = defaultdict(asyncio.Event)
         self.models: dict[int, GatedModel] = {}
+        self.invalid_versions: set[int] = set()
+        self.loaded_versions: list[int] = []  # Of every attempt.
         self.max_model_count = 0
         self.standin = StandinEngine(0.005)
 
@@ -45,6 +49,9 @@ class GatedModel(Model):
 
     async def load(self) -> None:
         await self._engine.load_gates[self._pin.version].wait()
+        self._engine.loaded_versions.append(self._pin.version)
+        if self._pin.version in self._engine.invalid_versions:
+            raise WeightcastError("config.json is missing")
         self._model = self._engine.standin.open_model(self._pin)
 
     def start(self, request, sink):
@@ -159,3 +166,68 @@ async def test_load_that_hangs_times_out(tmp_path, host):
     async with run_executor(tmp_path, engine) as executor:
         await wait_until_async(lambda: "load_timeout_seconds=0.05" in str(executor.get_refusal()))
         await serve_version(host, engine, executor, 1)
+
+
+async def test_in_place_engine_returns_to_the_previous_version(tmp_path, host, monkeypatch):
+    monkeypatch.setattr(executor_module, "_SERVICE_TO_RETRY_RATIO", 1e9)
+    engine = GatedEngine(max_loaded_versions=1)
+    engine.invalid_versions.add(2)
+    async with run_executor(tmp_path, engine) as executor:
+        await serve_version(host, engine, executor, 1)
+        await install_version(host, 2)
+        await wait_until_async(lambda: host.get_state().workers[0].loading_version == 2)
+        state = host.get_state()
+        assert (state.workers[0].serving_version, state.versions[0].is_in_service) == (1, True)
+        assert not state.workers[0].can_run_version(1)
+        engine.load_gates[2].set()
+        await wait_until_async(lambda: executor.get_state().engine_error)
+        await wait_for_serving_version(executor, 1)
+        await wait_until_async(lambda: executor._failures.is_retry_due(2))
+        await asyncio.sleep(0.5)  # A retry would begin now.
+        assert (start_request(executor)[0].version, engine.loaded_versions) == (1, [1, 2, 1])
+        assert "version=2: config.json is missing" in executor.get_state().engine_error
+        engine.invalid_versions.clear()
+        monkeypatch.undo()
+        await serve_version(host, engine, executor, 2)
+        assert executor.get_state().engine_error == ""
+
+
+async def test_serving_version_does_not_fall_to_an_older_loaded_version(tmp_path, host):
+    engine = GatedEngine()
+    async with run_executor(tmp_path, engine) as executor:
+        await serve_version(host, engine, executor, 1)
+        await install_version(host, 2)
+        await serve_version(host, engine, executor, 2)
+        engine.load_gates[2].clear()
+        engine.models[2].has_failed.set()
+        await wait_until_async(executor.get_refusal)
+        assert (1 in engine.models, executor.get_state().serving_version) == (True, 2)
+        await wait_until_async(lambda: host.get_state().get_service_refusal_code())
+
+
+async def test_engine_that_produces_no_token_gets_no_new_requests(tmp_path, host, monkeypatch):
+    monkeypatch.setattr(executor_module, "STALL_TIMEOUT_SECONDS", 0.0)
+    engine = GatedEngine()
+    async with run_executor(tmp_path, engine) as executor:
+        await serve_version(host, engine, executor, 1)
+        engine.models[1].start = lambda request, sink: lambda: None
+        generation, _ = start_request(executor)
+        await wait_until_async(lambda: "no token" in host.get_state().workers[0].engine_error)
+        with pytest.raises(RequestRefusedError, match="no token"):
+            start_request(executor)
+        generation.cancel()
+        await wait_for_serving_version(executor, 1)
+
+
+async def test_long_error_that_is_not_utf8_reaches_the_agent(tmp_path, host, caplog):
+    caplog.set_level("CRITICAL")  # pytest-xdist cannot transmit a captured surrogate.
+
+    class FailingEngine(Engine):
+        def open_model(self, pin) -> Model:
+            raise RuntimeError("first \udcff" + "x" * 100_000 + "last")
+
+    async with run_executor(tmp_path, FailingEngine()):
+        (error,) = await wait_until_async(
+            lambda: [w.engine_error for w in host.get_state().workers if w.engine_error]
+        )
+        assert "first ?" in error and error.endswith("last") and len(error) <= MAX_CAUSE_LENGTH

@@ -124,7 +124,8 @@ class Dispatcher:
         """Return why a new request would be refused, capacity aside, or None."""
         if self.is_draining or not self.table.admitting_count:
             return self.describe_refusal()
-        if self.view.is_stale:  # The workers' leases may have expired since, so ask one.
+        # The workers' leases may have expired since, or this gateway may be unable to reach them.
+        if self.view.is_stale or not self.links.has_connection:
             try:
                 await self._probe_admission()
             except GenerationError as error:

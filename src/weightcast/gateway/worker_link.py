@@ -52,7 +52,7 @@ class WorkerLink:
         self._attempt_ids = itertools.count()
         self._outbox: list[link.GatewayMessage] = []
         self._send_event = asyncio.Event()
-        self._is_connected = False
+        self.is_connected = False
         self._connection_task: asyncio.Task[None] | None = None
         # Counted per check instead of read from a clock, so a pause of this process is not blamed
         # on the worker.
@@ -121,7 +121,7 @@ class WorkerLink:
                 self._connection_task = None
             error = None if task.cancelled() else task.exception()
             cause = str(error or f"no answer for {self._pool.worker_timeout_seconds} s")
-            if self._is_connected:
+            if self.is_connected:
                 delay_seconds, previous_cause = 0.05, ""
             if cause != previous_cause and (self._worker.is_registered or self._attempts):
                 logger.warning(
@@ -138,18 +138,18 @@ class WorkerLink:
     def _fail_attempts(self, message: str) -> None:
         self._pool.table.set_reachable(self._worker, False)
         self._pool.last_connection_error = message
-        error = RequestAbortedError if self._is_connected else RequestRefusedError
+        error = RequestAbortedError if self.is_connected else RequestRefusedError
         for attempt_id in list(self._attempts):
             self._end_attempt(attempt_id, error(message, code="worker_lost"))
         self._outbox.clear()
-        self._is_connected = False
+        self.is_connected = False
 
     async def _use_connection(self) -> None:
         socket = await self._pool.open_socket(self._worker.address)
         sender = None
         try:
             channel = await self._pool.credentials.authenticate(socket, is_worker=False)
-            self._is_connected = True
+            self.is_connected = True
             self._record_answer()
             sender = create_logged_task(self._send_frames(channel))
             await self._receive_frames(channel)
@@ -254,6 +254,10 @@ class LinkPool:
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout()
         )
+
+    @property
+    def has_connection(self) -> bool:
+        return any(worker_link.is_connected for worker_link in self._links.values())
 
     def get_link(self, worker: WorkerRecord) -> WorkerLink:
         worker_link = self._links.get(worker)

@@ -17,7 +17,9 @@ def get_health(log: LogService, content: ContentService, fleet: FleetService) ->
         recovery_cause = f"the origin is refilling its archive: {missing_version_count=}"
     elif not fleet.sessions.has_caught_up.is_set():
         recovery_cause = CATCH_UP_REASON
-    return OriginHealth(fleet.get_summary(), recovery_cause, "", log.describe_lease_wait())
+    return OriginHealth(
+        fleet.get_summary(), recovery_cause, content.storage_error, log.describe_lease_wait()
+    )
 
 
 def report_health(log: LogService, content: ContentService, fleet: FleetService) -> HttpResponse:

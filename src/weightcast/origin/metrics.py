@@ -19,6 +19,7 @@ def report_metrics(log: LogService, content: ContentService, fleet: FleetService
         Metric("publisher_epoch", "Epoch of the newest publisher.", log.highest_epoch),
         Metric("leases", "Lag leases granted to hosts.", log.lease_count),
         Metric("publish_waiting", "1 while leases delay a publish.", int(is_publish_waiting)),
+        Metric("out_of_space", "1 if a version did not fit.", int(bool(content.storage_error))),
         Metric("archive_bytes", "Size of the archive.", archive.used_bytes),
         Metric("archive_limit_bytes", "Limit on the archive.", archive.limit_bytes),
         Metric("archive_first_version", "Oldest archived version.", archive.first_kept_version),

@@ -148,7 +148,7 @@ class Executor:
             abort_counts=dict(self._counters.abort_counts),
             is_single_version=self._engine.max_loaded_versions == 1,
             refusal_code=refusal.code if refusal else "",
-            engine_error=truncate_cause(self._stall_message or self._failures.unresolved_message),
+            engine_error=self._stall_message or self._failures.unresolved_message,
             loading_version=loading.version if loading else 0,
             loaded_version=serving.version if serving else 0,
         )
@@ -221,10 +221,11 @@ class Executor:
         pin = self._versions.pin_version(version, digest)
         try:
             served = ServedVersion(self._engine, pin, self._failures, self._wakeup.set)
-        except (WeightcastError, OSError) as error:
+        except Exception as error:
             pin.release()
-            message = f"the engine cannot open {version=}: {error}"
-            logger.error("%s", message)
+            cause = f"the engine cannot open {version=}: {error}"
+            message = truncate_cause(cause)
+            logger.error("%s", cause, exc_info=not isinstance(error, WeightcastError | OSError))
             self._failures.record_failure(version, message)
             raise RequestRefusedError(message, "version_unavailable") from error
         self._served.append(served)

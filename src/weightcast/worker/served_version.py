@@ -11,6 +11,7 @@ from weightcast.errors import GenerationError, OperationTimeoutError, Weightcast
 from weightcast.runtime import get_boot_seconds, run_until_stopped
 from weightcast.tasks import create_logged_task
 from weightcast.versions.pin import VersionPin
+from weightcast.versions.state import truncate_cause
 from weightcast.worker.generation import Generation, GenerationCounters
 from weightcast.worker.load_failures import LoadFailures
 
@@ -100,11 +101,12 @@ class ServedVersion:
         try:
             await run_until_stopped(self._is_drained, self._load_and_monitor())
         except Exception as error:
-            message = f"the engine failed on version={self.version}: {str(error) or repr(error)}"
+            cause = f"the engine failed on version={self.version}: {str(error) or repr(error)}"
+            message = truncate_cause(cause)
             self._failures.record_failure(self.version, message, self.load_seconds)
             self._on_change()
             is_expected = isinstance(error, WeightcastError) or not self.pin.is_valid()
-            logger.error("%s", message, exc_info=not is_expected)
+            logger.error("%s", cause, exc_info=not is_expected)
         finally:
             self.is_loaded = False
             self._handoff_deadline = 0.0
