@@ -6,8 +6,14 @@ from tests.support.cluster import wait_until_async
 from tests.support.fleet import SimulatedHost
 from weightcast.agent.retention import RetentionController
 from weightcast.errors import VersionUnavailableError
-from weightcast.fleet.eviction import MAX_HANDOFF_WINDOW_SECONDS, HandoffWindow
+from weightcast.fleet.eviction import (
+    MAX_HANDOFF_WINDOW_SECONDS,
+    HandoffWindow,
+    rank_eviction_candidates,
+    select_early_evictions,
+)
 from weightcast.fleet.messages import RetentionPlan
+from weightcast.versions.state import HostState, ResidentVersion, WorkerState
 
 
 @pytest.fixture
@@ -139,3 +145,20 @@ def test_burst_of_activations_shortens_the_handoff_window():
     assert window.get_remaining_seconds(250) == 10
     window.record_activation(181)
     assert window.get_remaining_seconds(181) == 0.5
+
+
+def test_versions_that_workers_admit_or_load_are_evicted_last():
+    plan, worker = RetentionPlan(retained_versions=(1,)), WorkerState("a:1", loading_version=3)
+    versions = [ResidentVersion(version, is_in_service=version == 2) for version in range(1, 6)]
+    state = HostState(5, max_resident_versions=5, versions=tuple(versions), workers=(worker,))
+    ranking = rank_eviction_candidates(state, plan, is_urgent=True)
+    assert [resident.version for _, resident in ranking] == [4, 1, 3, 2]
+    assert select_early_evictions(state, plan) == [4]
+
+
+def test_early_eviction_waits_until_a_fast_engine_has_opened_the_current_version():
+    for loaded_version, expected in ((1, []), (2, [1])):
+        workers = (WorkerState("a:1", loaded_version=loaded_version),)
+        versions = (ResidentVersion(1), ResidentVersion(2))
+        state = HostState(2, max_resident_versions=2, versions=versions, workers=workers)
+        assert select_early_evictions(state, RetentionPlan()) == expected

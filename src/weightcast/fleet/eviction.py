@@ -77,7 +77,9 @@ def select_early_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
         for cost, resident in rank_eviction_candidates(state, plan)
         if cost <= EvictionCost.HANDOFF and not resident.is_evicting
     ]
-    return versions[: max(excess_count, 0)]
+    # A worker reports within milliseconds of an activation whether it has opened the new version.
+    admitted_versions = {w.loaded_version for w in state.workers if not w.refusal_code}
+    return [v for v in versions[: max(excess_count, 0)] if v not in admitted_versions]
 
 
 def select_reload(state: HostState, plan: RetentionPlan) -> int | None:
