@@ -8,7 +8,7 @@ import pytest
 
 import weightcast
 from tests.support.cluster import wait_until
-from tests.support.http_api import publish_version
+from tests.support.http_api import get_token_ids, open_http_api, publish_version
 from tests.support.operations import is_healthy, read_metrics, send_request
 from weightcast.errors import (
     InsufficientSpaceError,
@@ -16,7 +16,10 @@ from weightcast.errors import (
     RequestRefusedError,
     WeightcastError,
 )
+from weightcast.fleet.sessions import SessionClient
 from weightcast.gateway.worker_link import LinkPool
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
 
 
 def read_status(cluster):
@@ -65,7 +68,8 @@ def test_version_that_no_engine_can_open(cluster):
             assert totals["admitting_host_count"] == totals["admitting_worker_count"] == is_served
             assert request_completion(cluster)[1].get("weight_version") == (is_served or None)
     http_status, response = request_completion(cluster)
-    assert (http_status, cause in response["error"]["message"]) == (503, True)
+    assert (http_status, response["error"]["code"]) == (503, "version_lag_exceeded")
+    assert cause in response["error"]["message"]
     assert f"worker {worker.address}: the engine cannot open {cause}" in read_status_text(cluster)
     assert cause in send_request(cluster, cluster.gateways[0], "/health")[1]
     assert read_metrics(cluster, origin)["weightcast_origin_fleet_failing_workers"] == 1
@@ -151,6 +155,21 @@ def test_origin_without_space(start_cluster):
     assert (status["state"], "bytes" in status["error"]) == ("out_of_space", True)
     assert "storage_error" in send_request(cluster, origin, "/health")[1]
     assert read_metrics(cluster, origin)["weightcast_origin_out_of_space"] == 1
+
+
+@pytest.mark.parametrize(("version", "cause"), [(1, "now has digest="), (2, "is not published")])
+async def test_session_on_weights_that_the_log_has_lost(cluster, version, cause):
+    async with OriginConnections(cluster.config, Role.FLEET) as origins:
+        session = await SessionClient(origins).create_session(version, "0" * 64)
+    async with weightcast.Client() as client, open_http_api(cluster) as api:
+        with pytest.raises(RequestAbortedError, match=f"no longer has its digest=0+: .*{cause}"):
+            await client.generate("a", session=session.session_id)
+        (event, *_) = await (await api.open_stream(prompt="a", max_tokens=1)).read()
+        resume = {"resume_token": event["resume_token"], "token_ids": get_token_ids([event])}
+        status, response = await api.complete(
+            session_id=session.session_id, prompt="a", max_tokens=1, resume=resume
+        )
+        assert (status, "session is pinned" in response["error"]["message"]) == (400, True)
 
 
 async def test_client_whose_routing_has_failed_ends_its_requests(cluster, monkeypatch):

@@ -27,10 +27,11 @@ from weightcast.fleet.messages import SessionRecord
 from weightcast.fleet.sessions import SessionClient
 from weightcast.fleet.view import FleetView
 from weightcast.gateway.limits import RoutingLimits
+from weightcast.gateway.placement import PlacementQueries
 from weightcast.gateway.worker_link import LinkPool
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 from weightcast.runtime import get_boot_seconds
-from weightcast.tasks import cancel_tasks, create_logged_task
+from weightcast.tasks import cancel_tasks
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
@@ -41,7 +42,7 @@ MAX_ATTEMPTS_PER_ROUND = 8
 MAX_FAILURES_WITHOUT_PROGRESS = 8
 MIN_RETRY_DELAY_SECONDS = 0.005
 MAX_RETRY_DELAY_SECONDS = 0.5
-PLACEMENT_INTERVAL_SECONDS = 1.0
+LOG_CHECK_DELAY_SECONDS = 1.0  # An ordinary hand-off finds its holder sooner.
 # Tokens are batched more as load grows, so the cost follows this rate and not the token rate.
 TARGET_BATCHES_PER_SECOND = 5000
 MIN_STREAM_INTERVAL_SECONDS = 0.005
@@ -72,8 +73,7 @@ class Dispatcher:
         self._limits = limits
         self._sessions = SessionClient(origins)
         self._tasks: dict[asyncio.Task[None], Trajectory] = {}
-        self._placement_tasks: dict[int, asyncio.Task[None]] = {}
-        self._unplaceable_causes: dict[int, str] = {}  # By version.
+        self._placement = PlacementQueries(origins, self.view)
         self.view.add_host_callback(self.table.update_host)
 
     async def run(self) -> None:
@@ -83,7 +83,8 @@ class Dispatcher:
 
     async def close(self) -> None:
         self.is_draining = True
-        await cancel_tasks([*self._tasks, *self._placement_tasks.values()])
+        await cancel_tasks(self._tasks)
+        await self._placement.close()
         await self.links.close()
 
     async def start(self, trajectory: Trajectory, session_id: str | None) -> Callable[[], object]:
@@ -244,7 +245,7 @@ class Dispatcher:
         elif is_overloaded:
             search.start_seconds = get_boot_seconds()  # A holder exists; wait for its capacity.
         else:
-            self._require_placement(pin.version, elapsed_seconds, last_error)
+            self._require_placement(pin, elapsed_seconds, last_error)
         self.waiting_count += 1
         try:
             await asyncio.sleep(search.delay_seconds * random.uniform(0.5, 1.0))
@@ -253,35 +254,25 @@ class Dispatcher:
         search.delay_seconds = min(2 * search.delay_seconds, MAX_RETRY_DELAY_SECONDS)
 
     def _require_placement(
-        self, version: int, elapsed_seconds: float, last_error: GenerationError | None
+        self, pin: TrajectoryPin, elapsed_seconds: float, last_error: GenerationError | None
     ) -> None:
-        """Ask the planner for a holder of `version`, or raise if none will come."""
+        """Ask the planner for a holder of the pinned version, or raise if none will come."""
         timeout_seconds = self._limits.resume_timeout_seconds
-        if version in self._unplaceable_causes and last_error is None:
-            cause = self._unplaceable_causes[version]
-        elif elapsed_seconds >= timeout_seconds:
+        planner_cause = self._placement.request_holder(pin.version)
+        cause = self._placement.check_log(pin) if elapsed_seconds >= LOG_CHECK_DELAY_SECONDS else ""
+        if not cause and last_error is None:
+            cause = planner_cause
+        if not cause and elapsed_seconds >= timeout_seconds:
             cause = f"no worker accepted it within resume_timeout_seconds={timeout_seconds}"
-        else:
-            if version not in self._placement_tasks:
-                self._placement_tasks[version] = create_logged_task(self._request_holder(version))
+        if not cause:
             return
         detail = f"; last error: {last_error}" if last_error else ""
         if not last_error and (reported_cause := self.table.get_reported_cause()):
             detail = f"; {reported_cause}"
         raise RequestAbortedError(
-            f"the request cannot continue on version {version}: {cause}{detail}",
+            f"the request cannot continue on version {pin.version}: {cause}{detail}",
             code="version_unavailable",
         )
-
-    async def _request_holder(self, version: int) -> None:
-        """One call per interval serves every request that waits for `version`."""
-        try:
-            if cause := await self.view.request_version(version):
-                self._unplaceable_causes[version] = cause
-            await asyncio.sleep(PLACEMENT_INTERVAL_SECONDS)
-        finally:
-            self._unplaceable_causes.pop(version, None)
-            del self._placement_tasks[version]
 
 
 @asynccontextmanager

@@ -196,7 +196,7 @@ class Executor:
             message = f"the engine keeps version={serving.version} for in-flight requests only"
             raise RequestRefusedError(message, "not_ready")
         message = self._failures.unresolved_message or f"the engine is loading {version=}"
-        is_behind = serving is not None and exceeds_lag(serving.version, version)
+        is_behind = self._admitted_version and exceeds_lag(self._admitted_version, version)
         raise RequestRefusedError(message, "version_lag_exceeded" if is_behind else "not_ready")
 
     def _select_pinned_version(self, version: int, digest: str | None) -> ServedVersion:

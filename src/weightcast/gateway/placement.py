@@ -1,0 +1,69 @@
+"""Asks the origins about the versions that requests wait for: whether a holder can still come."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Hashable
+
+from weightcast.api.trajectory import TrajectoryPin
+from weightcast.errors import VersionUnavailableError, WeightcastError
+from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
+from weightcast.fleet.view import FleetView
+from weightcast.log.client import LogClient
+from weightcast.tasks import cancel_tasks, start_task
+from weightcast.transport.persistent import OriginConnections
+
+logger = logging.getLogger(__name__)
+
+QUERY_INTERVAL_SECONDS = 1.0
+
+
+class PlacementQueries:
+    """One query per interval serves every request that waits for a version.
+
+    Each method returns at once with the cause that its last query found, or an empty string.
+    """
+
+    def __init__(self, origins: OriginConnections, view: FleetView) -> None:
+        self._origins = origins
+        self._view = view
+        self._causes: dict[Hashable, str] = {}  # By the key of each running task.
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def request_holder(self, version: int) -> str:
+        """Ask the planner for a holder of `version`; return why no host can be one."""
+        return self._poll_query(version, lambda: self._view.request_version(version))
+
+    def check_log(self, pin: TrajectoryPin) -> str:
+        """Return why the log lacks the pinned weights, as after a restore of the origins."""
+        return self._poll_query((pin.version, pin.digest), lambda: self._compare_entry(pin))
+
+    async def close(self) -> None:
+        await cancel_tasks(self._tasks)
+
+    def _poll_query(self, key: Hashable, query: Callable[[], Awaitable[str]]) -> str:
+        async def run_query() -> None:
+            try:
+                self._causes[key] = await query()
+                await asyncio.sleep(QUERY_INTERVAL_SECONDS)
+            finally:
+                del self._causes[key]
+
+        if key not in self._causes:
+            self._causes[key] = ""
+            start_task(self._tasks, run_query())
+        return self._causes[key]
+
+    async def _compare_entry(self, pin: TrajectoryPin) -> str:
+        cause = f"the log no longer has its digest={pin.digest}"
+        try:
+            entry = await LogClient(self._origins).read_entry(
+                pin.version, timeout_seconds=2 * ORIGIN_REPLY_TIMEOUT_SECONDS
+            )
+        except VersionUnavailableError as error:
+            return f"{cause}: {error}"
+        except WeightcastError as error:
+            logger.info("cannot read the log: version=%d error=%r", pin.version, str(error))
+            return ""
+        if entry.digest == pin.digest:
+            return ""
+        return f"{cause}: version {pin.version} now has digest={entry.digest}"
