@@ -108,6 +108,7 @@ class LinkServer:
             connection.setblocking(False)
             self.reports[connection] = WorkerReport()
             self._loop.add_reader(connection, self._receive_report, connection)
+            self._on_report()  # Before the notice, which permits the first pin.
             connection.send(self._notice, socket.MSG_NOSIGNAL)
 
     def _mark_silent_workers(self) -> None:

@@ -175,20 +175,20 @@ class Executor:
         if self._stall_message:
             raise RequestRefusedError(self._stall_message, "not_ready")
         with suppress(RequestRefusedError):
-            serving = self._check_serving_version()
-            current_version = self._versions.get_current_version()
+            serving, current_version = self._check_serving_version()
             if serving.version == current_version or self._engine.has_slow_load:
                 return serving
         self._update_served_versions()  # The notice of an activation may not have arrived yet.
-        return self._check_serving_version()
+        return self._check_serving_version()[0]
 
-    def _check_serving_version(self) -> ServedVersion:
+    def _check_serving_version(self) -> tuple[ServedVersion, int]:
+        """Return the version for a new request, and the host's current version."""
         serving = self._get_serving_version()
         if serving is not None and serving.pin.is_valid():
             try:
-                self._versions.check_admission(serving.version)
+                version = self._versions.check_admission(serving.version)
                 self._admitted_version, self._admitted_digest = serving.version, serving.pin.digest
-                return serving
+                return serving, version
             except RequestRefusedError:
                 pass
         version = self._versions.get_current_version()  # Raises the host's own refusal.
