@@ -35,7 +35,7 @@ LLAMA_ARGUMENTS = (
     "--threads 1 --parallel 16 --ctx-size 16384 --log-disable"
 )
 MOCK_ARGUMENTS = "{directory} --served-model-name {name} --port {port} --step-interval-seconds 0.02"
-SAMPLING = {"temperature": 0, "top_k": 0, "top_p": 1.0, "min_p": 0.0, "return_token_ids": True}
+SAMPLING = {"temperature": 0, "top_k": 0, "top_p": 1.0, "min_p": 0.0}
 
 
 class Workload(NamedTuple):
@@ -60,9 +60,12 @@ def read_cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-async def run_client(session: aiohttp.ClientSession, url: str, workload: Workload) -> list[bytes]:
+async def run_client(
+    session: aiohttp.ClientSession, url: str, workload: Workload, is_direct: bool
+) -> list[bytes]:
     """Return the raw responses, so that parsing is not timed."""
     body = SAMPLING | {"prompt": workload.prompt, "max_tokens": workload.max_tokens, "stream": True}
+    body["return_token_ids"] = is_direct  # A worker always returns those of the output.
     responses = []
     for _ in range(workload.request_count):
         async with session.post(url, json=body, raise_for_status=True) as response:
@@ -95,7 +98,10 @@ async def measure_routes(
             connector = aiohttp.TCPConnector(limit=0, force_close=route == "direct")
             async with aiohttp.ClientSession(connector=connector, headers=headers) as session:
                 start_seconds, start_cpu_seconds = time.perf_counter(), read_cpu_seconds(worker.pid)
-                clients = [run_client(session, url, workload) for _ in range(workload.concurrency)]
+                clients = [
+                    run_client(session, url, workload, route == "direct")
+                    for _ in range(workload.concurrency)
+                ]
                 results = await asyncio.gather(*clients)
             durations[route].append((time.perf_counter() - start_seconds) / token_count * 1e6)
             cpu_times[route] += (read_cpu_seconds(worker.pid) - start_cpu_seconds) * 1e6

@@ -4,6 +4,7 @@ import contextlib
 from pathlib import Path
 from typing import Any
 
+from tests.support.cluster import wait_until_async
 from tests.support.host import RecordingSink, run_executor
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.registry import EngineOptions, ServerOptions, create_engine
@@ -15,6 +16,16 @@ def run_external_executor(
 ) -> contextlib.AbstractAsyncContextManager[Executor]:
     server = ServerOptions(**{"stagger_seconds": 0.0, "drain_seconds": 0.05} | options)
     return run_executor(directory, create_engine("external", EngineOptions(server=server)))
+
+
+async def wait_for_engine_error(executor: Executor, cause: str = "") -> str:
+    """Return the message of a failed load, once it contains `cause`."""
+
+    def find_error() -> str:
+        message = executor.get_state().engine_error or ""
+        return message if cause in message else ""
+
+    return await wait_until_async(find_error)
 
 
 def start_request(

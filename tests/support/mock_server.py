@@ -3,13 +3,20 @@
 As in the real servers: a reload overwrites the weights under running requests, keeps tensors that
 the directory lacks and leaves the prefix cache and the label alone; the cache is keyed by salt,
 adapter name and tokens; an abort is a finish reason with status 200; a restart returns to the
-initial checkpoint. Run as a module, it serves one directory until it is terminated.
+initial checkpoint; a loader skips names that the model lacks.
+
+vLLM fills omitted sampling fields from generation_config.json, and refuses requests while paused.
+SGLang queues them, sends headers with the first token, randomizes buffers in a reset, takes the
+directory as its name after a reload, and by default reports logprobs after temperature.
+
+Run as a module, it serves one directory until it is terminated.
 """
 
 import argparse
 import asyncio
 import hashlib
 import json
+import os
 import random
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -23,6 +30,13 @@ from weightcast.versions.tensors import map_tensors
 NORM_NAME = "model.layers.0.input_layernorm.weight"
 TENSOR_NAMES = ("model.embed.weight", NORM_NAME, "model.layers.0.mlp.up.weight", "lm_head.weight")
 MERGED_TOKEN_ID = 256  # "ab"; the tokens 97, 98 are a non-canonical form of the same text.
+GENERATION_CONFIG = {"temperature": 0.6, "top_k": 20, "top_p": 0.95, "repetition_penalty": 1.1}
+ADAPTER_TENSOR_NAMES = tuple(
+    f"base_model.model.{module}.lora_{factor}.weight"
+    for module in ("lm_head", "model.layers.0.mlp.up")
+    for factor in "AB"
+)
+_BUFFERS = {"model.normalizer": b"\0\0\0\x41"}  # In no checkpoint, as in Gemma 2.
 _BLOCK_TOKEN_COUNT = 16
 
 Weights = Mapping[str, bytes]
@@ -34,9 +48,19 @@ def create_weights(seed: int) -> dict[str, bytes]:
     return {name: bytes(b & 0xBF for b in generator.randbytes(64)) for name in TENSOR_NAMES}
 
 
-def encode_files(weights: Weights, configuration_name: str = "config.json") -> dict[str, bytes]:
-    header = encode_header((name, "F32", (len(data) // 4,)) for name, data in weights.items())
-    return {"model.safetensors": header + b"".join(weights.values()), configuration_name: b"{}"}
+def encode_tensors(weights: Weights, aliases: Mapping[str, str] | None = None) -> bytes:
+    specs = ((name, "F32", (len(data) // 4,)) for name, data in weights.items())
+    return encode_header(specs, aliases) + b"".join(weights.values())
+
+
+def encode_files(weights: Weights) -> dict[str, bytes]:
+    return {"model.safetensors": encode_tensors(weights), "config.json": b"{}"}
+
+
+def encode_adapter_files(weights: Weights) -> dict[str, bytes]:
+    """Return an adapter with which a server gives the outputs of `create_weights`' result."""
+    factors = dict(zip(ADAPTER_TENSOR_NAMES, map(weights.get, sorted(weights)), strict=True))
+    return {"adapter_model.safetensors": encode_tensors(factors), "adapter_config.json": b"{}"}
 
 
 def tokenize_text(text: str) -> list[int]:
@@ -45,6 +69,10 @@ def tokenize_text(text: str) -> list[int]:
 
 def _hash_weights(weights: Weights) -> bytes:
     return hashlib.sha256(b"".join(weights[name] for name in sorted(weights))).digest()
+
+
+def _hash_tensors(tensors: Weights) -> dict[str, str]:
+    return {name: hashlib.sha256(data).hexdigest() for name, data in tensors.items()}
 
 
 def _advance_state(state: bytes, weights_digest: bytes, token_ids: Sequence[int]) -> bytes:
@@ -76,12 +104,24 @@ def _read_weights(directory: str) -> dict[str, bytes]:
     return {name: bytes(tensor.data) for name, tensor in map_tensors(Path(directory)).items()}
 
 
+def _create_initial_weights(directory: str) -> dict[str, bytes]:
+    """`parameters` in config.json lists the model's tensors. One that no file has is random."""
+    weights, path = _read_weights(directory), Path(directory, "config.json")
+    names = json.loads(path.read_bytes() if path.exists() else "{}").get("parameters", weights)
+    return {name: weights.get(name) or random.randbytes(64) for name in names}
+
+
 class MockServer:
     def __init__(self, server_type: str, initial_weights: Weights, name: str = "base") -> None:
         self.server_type = server_type
         self.name = name
         self.port = 0
-        # One of: nothing, uninitialized, partial, error, hang.
+        self.release = "0.36.0" if server_type == "vllm" else "1.0.1"
+        self.settings: dict[str, Any] = {"lora_strict_loading": True}  # SGLang's options.
+        self.reports_original_logprobs = True  # As the documentation says to start SGLang.
+        self.name_prefix = ""  # vLLM puts "language_model." before a multimodal model's names.
+        self.empty_names: list[str] = []  # vLLM's placeholders, and weights that a kernel hides.
+        # One of: nothing, uninitialized, partial, partial_tensor, error, hang.
         self.reload_fault: str | None = None
         self.can_clear_cache = True
         self.step_interval_seconds = 0.0
@@ -89,15 +129,21 @@ class MockServer:
         self.step_gate.set()
         self.reload_gate = asyncio.Event()  # Ends a hanging reload.
         self.completion_bodies: list[dict[str, Any]] = []
-        self.reload_count = self.abort_count = self.cache_hit_count = 0
+        self.sampling_parameters: dict[str, Any] = {}  # In effect for the last request.
+        self.pause_count = self.reload_count = self.abort_count = self.cache_hit_count = 0
         self.was_previous_directory_present: list[bool] = []  # At each failed reload.
         self.running_requests: dict[object, bool] = {}  # Whether each has been aborted.
         self._initial_weights = initial_weights
+        self._is_resumed = asyncio.Event()
         self._reset_state()
 
     @property
     def url(self) -> str:
         return f"http://127.0.0.1:{self.port}"
+
+    @property
+    def is_paused(self) -> bool:
+        return not self._is_resumed.is_set()
 
     async def start(self) -> None:
         application = web.Application()
@@ -124,7 +170,8 @@ class MockServer:
         self.weights = dict(self._initial_weights)
         self.adapters: dict[str, Weights] = {}
         self.label = "default"
-        self.is_paused = False
+        self.buffers = dict(_BUFFERS)
+        self._is_resumed.set()
         self._directory = ""
         self._prefix_cache: dict[tuple[object, ...], bytes] = {}
 
@@ -134,17 +181,41 @@ class MockServer:
         if route == "POST /v1/completions":
             return await self._stream_completion(request, body)
         if route == "GET /v1/models":
-            return web.json_response({"data": [{"id": n} for n in (self.name, *self.adapters)]})
+            name = self._directory if self.server_type == "sglang" else ""
+            names = (name or self.name, *self.adapters)
+            return web.json_response({"data": [{"id": name} for name in names]})
+        if route == "GET /health":
+            return web.Response()
         if route == "POST /tokenize":
-            messages = body.get("messages", ())
-            text = body.get("prompt") or "".join(f"<{m['role']}>{m['content']}" for m in messages)
+            text = body.get("prompt") or self._render_chat(body)
             return web.json_response({"tokens": tokenize_text(text)})
         if self.server_type == "vllm":
             return web.json_response(await self._run_vllm_route(route, request.query, body))
         return web.json_response(await self._run_sglang_route(route, body))
 
+    def _render_chat(self, body: Any) -> str:
+        """The generation prompt is empty, and an ended assistant message has a full stop."""
+        messages = [dict(message) for message in body["messages"]]
+        is_continued, adds_prompt = (
+            body.get("continue_final_message"),
+            body.get("add_generation_prompt"),
+        )
+        arguments = body.get("chat_template_kwargs", {})
+        if self.server_type == "sglang":
+            arguments = body | arguments
+            if not is_continued and adds_prompt is None and messages[-1]["role"] == "assistant":
+                messages[-1]["role"] = "user"
+        if is_continued and (adds_prompt is False) != (self.server_type == "vllm"):
+            raise web.HTTPBadRequest(text="continue_final_message conflicts with another field")
+        text = "".join(
+            f"<{m['role']}>{m['content']}{'.' * (m['role'] == 'assistant')}" for m in messages
+        )
+        return arguments.get("reasoning_effort", "") + (text[:-1] if is_continued else text)
+
     async def _run_vllm_route(self, route: str, query: Mapping[str, str], body: Any) -> Any:
         match route, body.get("action"):
+            case "GET /version", _:
+                return {"version": self.release}
             case "GET /weight_info", _:
                 return {"weight_version": self.label}
             case "POST /update_weight_version", _:
@@ -152,7 +223,7 @@ class MockServer:
             case "POST /pause", _:
                 self._pause_generation(query.get("mode", "abort"))
             case "POST /resume", _:
-                self.is_paused = False
+                self._is_resumed.set()
             case "POST /collective_rpc", _ if body["method"] == "reload_weights":
                 if not await self._reload_weights(body["kwargs"]["weights_path"]):
                     raise web.HTTPInternalServerError(text="reload_weights failed")
@@ -161,10 +232,9 @@ class MockServer:
             case "POST /weight_checker", "reset":
                 self.weights = {name: bytes(len(data)) for name, data in self.weights.items()}
             case "POST /weight_checker", "checksum":
-                checksums = {f"dp0:pp0:pcp0:tp0:{n}": c for n, c in self._hash_tensors().items()}
-                # The CPU build repacks linear weights and leaves an empty parameter.
-                empty_name = "dp0:pp0:pcp0:tp0:model.layers.0.self_attn.qkv_proj.weight"
-                return {"checksums": checksums | {empty_name: hashlib.sha256().hexdigest()}}
+                checksums = _hash_tensors(self.weights | dict.fromkeys(self.empty_names, b""))
+                prefix = f"dp0:pp0:pcp0:tp0:{self.name_prefix}"
+                return {"checksums": {prefix + name: c for name, c in checksums.items()}}
             case "POST /v1/load_lora_adapter" | "POST /v1/unload_lora_adapter", _:
                 self._update_adapters(body)
             case _:
@@ -173,6 +243,8 @@ class MockServer:
 
     async def _run_sglang_route(self, route: str, body: Any) -> Any:
         match route, body.get("action"):
+            case "GET /server_info", _:
+                return {"version": self.release} | self.settings
             case "GET /model_info", _:
                 return {"weight_version": self.label}
             case "POST /update_weight_version", _:
@@ -182,7 +254,7 @@ class MockServer:
             case "POST /pause_generation", _:
                 self._pause_generation(body.get("mode", "abort"))
             case "POST /continue_generation", _:
-                self.is_paused = False
+                self._is_resumed.set()
             case "POST /update_weights_from_disk", _:
                 if not await self._reload_weights(body["model_path"]):
                     raise web.HTTPBadRequest(text='{"success": false}')
@@ -190,12 +262,17 @@ class MockServer:
                 if not self._clear_cache():
                     raise web.HTTPBadRequest(text="Flush cache failed.")
             case "POST /weights_checker", "reset_tensors":
-                self.weights = {n: random.randbytes(len(data)) for n, data in self.weights.items()}
-            case "POST /weights_checker", "checksum":
-                checksums = {name: digest[-16:] for name, digest in self._hash_tensors().items()}
-                return {"success": True, "ranks": [{"checksums": checksums}]}
-            case "POST /weights_checker", "raw_checksum":
-                checksums = {name: self._hash_tensors()[name] for name in body["names"]}
+                for tensors in (self.weights, self.buffers):
+                    for name, data in tensors.items():
+                        if not any(text in name for text in body.get("skip_tensor_list") or ()):
+                            tensors[name] = random.randbytes(len(data))
+            case "POST /weights_checker", "checksum" | "raw_checksum" as action:
+                digests = _hash_tensors(self.weights | self.buffers)
+                if action == "checksum":
+                    checksums = {name: digest[-16:] for name, digest in digests.items()}
+                else:
+                    names = digests if body["names"] is None else body["names"]
+                    checksums = {name: digests[name] for name in names}
                 return {"success": True, "ranks": [{"checksums": checksums}]}
             case "POST /load_lora_adapter" | "POST /unload_lora_adapter", _:
                 self._update_adapters(body)
@@ -203,11 +280,13 @@ class MockServer:
                 raise web.HTTPNotFound
         return {"success": True}
 
-    def _hash_tensors(self) -> dict[str, str]:
-        return {name: hashlib.sha256(data).hexdigest() for name, data in self.weights.items()}
+    def _hash_model(self, adapter: Weights | None) -> bytes:
+        damaged_buffers = {} if self.buffers == _BUFFERS else self.buffers
+        return _hash_weights({**(adapter or self.weights), **damaged_buffers})
 
     def _pause_generation(self, mode: str) -> None:
-        self.is_paused = True
+        self._is_resumed.clear()
+        self.pause_count += 1
         if mode == "abort":
             self.abort_requests()
 
@@ -224,7 +303,11 @@ class MockServer:
 
     async def _reload_weights(self, directory: str) -> bool:
         fault, weights = self.reload_fault, _read_weights(directory)
+        weights = {name: weights[name] for name in self.weights if name in weights}
         self.reload_count += 1
+        if fault == "partial_tensor":
+            name = TENSOR_NAMES[2]
+            self.weights |= weights | {name: weights[name][:32] + self.weights[name][32:]}
         if fault == "uninitialized":
             self.weights = {name: random.randbytes(len(data)) for name, data in weights.items()}
         elif fault in ("partial", "error", "hang"):
@@ -262,26 +345,36 @@ class MockServer:
 
     async def _stream_completion(self, request: web.Request, body: Any) -> web.StreamResponse:
         self.completion_bodies.append(body)
-        if self.is_paused:
+        is_sglang = self.server_type == "sglang"
+        if self.is_paused and not is_sglang:
             raise web.HTTPServiceUnavailable
-        if body.get("temperature", 0) < 0:
-            raise web.HTTPBadRequest(text="temperature must be non-negative")
+        await self._is_resumed.wait()
+        self.sampling_parameters = body if is_sglang else GENERATION_CONFIG | body
+        temperature = self.sampling_parameters.get("temperature", 1)
+        if max(body["prompt"], default=0) >= 1 << 20:
+            raise web.HTTPBadRequest(text="a token ID is out of the vocabulary")
+        if is_sglang and body.get("top_k") == 0:
+            raise web.HTTPBadRequest(text="top_k must be -1 (disable) or at least 1")
+        logprob_scale = 1 if self.reports_original_logprobs else temperature or 1
         adapter_name = self._find_adapter_name(body.get("model"))
         adapter = self.adapters.get(adapter_name or "")
-        digest = _hash_weights(adapter or self.weights)
+        digest = self._hash_model(adapter)
         state = self._run_prefill(body["prompt"], digest, body.get("cache_salt"), adapter_name)
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
         self.running_requests[request_key := object()] = False
         try:
-            await response.prepare(request)
+            if not is_sglang:
+                await response.prepare(request)
             for token_count in range(1, body["max_tokens"] + 1):
                 await asyncio.sleep(self.step_interval_seconds)
                 await self.step_gate.wait()
+                await response.prepare(request)
                 if self.running_requests[request_key]:
                     await response.write(_encode_event(body, [], [], "abort"))
                     break
                 token_id, logprob = _select_token(state)
-                state = _advance_state(state, _hash_weights(adapter or self.weights), [token_id])
+                state = _advance_state(state, self._hash_model(adapter), [token_id])
+                logprob *= logprob_scale
                 finish_reason = "length" if token_count == body["max_tokens"] else None
                 await response.write(_encode_event(body, [token_id], [logprob], finish_reason))
             await response.write_eof(b"data: [DONE]\n\n")
@@ -311,9 +404,13 @@ async def _serve_directory() -> None:
     parser.add_argument("directory")
     parser.add_argument("--port", type=int, required=True)
     parser.add_argument("--served-model-name", required=True)
+    parser.add_argument("--server-type", default="vllm")
     parser.add_argument("--step-interval-seconds", type=float, default=0.0)
     arguments = parser.parse_args()
-    server = MockServer("vllm", _read_weights(arguments.directory), arguments.served_model_name)
+    weights = _create_initial_weights(arguments.directory)
+    server = MockServer(arguments.server_type, weights, arguments.served_model_name)
+    if arguments.server_type == "sglang":
+        server.reports_original_logprobs = os.environ.get("SGLANG_RETURN_ORIGINAL_LOGPROB") == "1"
     server.port, server.step_interval_seconds = arguments.port, arguments.step_interval_seconds
     await server.start()
     await asyncio.Event().wait()

@@ -65,11 +65,13 @@ def run_worker(
             "Reload only for versions equal to INDEX modulo COUNT.", metavar="INDEX/COUNT"
         ),
     ] = "0/1",
-    # Off, a reload saves a reset and two checksum passes, but one that silently loads nothing is
-    # served. Turn it off only for a server without a usable checker (journal/external-engines.md).
-    check_weights: Annotated[
-        bool, _create_server_option("Verify each reload with the server's weight checker.")
-    ] = True,
+    ignore_weights: Annotated[
+        list[str] | None,
+        _create_server_option(
+            "Tensors or files that the server need not use, such as 'v_head.*'. Repeatable.",
+            metavar="PATTERN",
+        ),
+    ] = None,
     advertise: AdvertiseOption = None,
     origins: OriginsOption = None,  # Accepted like every server's; only the agent dials origins.
 ) -> None:
@@ -96,7 +98,7 @@ def run_worker(
             stagger_seconds=reload_stagger_seconds,
             drain_seconds=reload_drain_seconds,
             reload_group=reload_group,
-            checks_weights=check_weights,
+            ignored_weights=tuple(ignore_weights or ()),
         ),
     )
 

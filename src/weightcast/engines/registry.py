@@ -31,7 +31,7 @@ class ServerOptions:
     stagger_seconds: float = 5.0
     drain_seconds: float = 10.0
     reload_group: str = "0/1"
-    checks_weights: bool = True
+    ignored_weights: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)

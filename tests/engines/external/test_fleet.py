@@ -65,7 +65,7 @@ async def test_b26_token_ids_and_extensions_pass_through_three_turns(start_fleet
     await fleet.publish_version(1, [1, 1])
     session_id = await fleet.create_session()
     prompt = [97, 98, 99]  # The tokenizer would merge the first two.
-    extensions = {"top_k": 5, "vllm_xargs": {"nested": [1, "two"]}}
+    extensions = {"top_k": 5, "stop_token_ids": [1, 2]}
     for next_version in (2, 3, 4):
         await fleet.publish_version(next_version, [next_version, 1])
         await asyncio.sleep(1.0)  # The three idle gaps exceed the retirement of an unused version.

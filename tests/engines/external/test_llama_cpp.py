@@ -10,18 +10,22 @@ import pytest
 
 import weightcast
 from tests.support.cluster import find_marked_processes, wait_until_async
-from tests.support.external_engine import complete_request, run_external_executor, start_request
+from tests.support.external_engine import (
+    complete_request,
+    run_external_executor,
+    start_request,
+    wait_for_engine_error,
+)
 from tests.support.host import install_version, open_host, wait_for_serving_version
 from tests.support.http_api import get_token_ids, open_http_api
 from tests.support.tiny_gguf import find_llama_server, write_tiny_gguf
+from weightcast.errors import InvalidRequestError
 
 LLAMA_SERVER = find_llama_server()
 ARGUMENTS = "--threads 1 --parallel 2 --ctx-size 8192 --log-disable"
 COMMAND = f"{LLAMA_SERVER} -m {{directory}}/model.gguf --alias {{name}} {ARGUMENTS}"
 SOCKET_COMMAND = f"{COMMAND} --host {{socket}}"
 PROMPT = [1, *(260 + index % 80 for index in range(299))]
-
-pytestmark = pytest.mark.skipif(LLAMA_SERVER is None, reason="llama-server is not installed")
 
 
 async def compute_reference(directory: Path, prompt: list[int], token_count: int, **fields):
@@ -116,6 +120,43 @@ async def test_text_chat_stop_strings_and_resumption(tmp_path, host, executor):
     stopped = await complete_request(executor, "", 30, messages=messages, stop=stop)
     assert (stopped.outcome, stopped.text) == ("stop", whole.text[: whole.text.index(stop)])
     assert (await complete_request(executor, [99999], 1)).outcome == "invalid_request"
+
+
+async def test_fields_are_applied_as_on_other_servers_or_refused(tmp_path, host, executor):
+    directory = write_tiny_gguf(tmp_path / "1", 1)
+    await install_model(host, executor, 1, directory)
+    reply = [{"role": "user", "content": "a"}, {"role": "assistant", "content": "b"}]
+    for name, value in {
+        "response_format": {"type": "json_object"},
+        "stop_token_ids": [300],
+        "min_tokens": 3,
+        "temperature": "0.5",
+        "messages": reply,
+    }.items():
+        with pytest.raises(InvalidRequestError, match=name):
+            start_request(executor, PROMPT, 4, **{name: value})
+    continued = await complete_request(executor, "", 8, messages=reply, continue_final_message=True)
+    assert continued.text == (await complete_request(executor, "<user>a<assistant>b", 8)).text
+
+    penalized = await complete_request(executor, PROMPT, 24, repetition_penalty=5)
+    reference = await compute_reference(directory, PROMPT, 24, repeat_penalty=5, repeat_last_n=-1)
+    assert penalized.token_ids == reference["tokens"]
+    assert penalized.token_ids != (await complete_request(executor, PROMPT, 24)).token_ids
+
+    sink = await complete_request(executor, PROMPT, 3, ignore_eos=True, logit_bias={"2": 100})
+    assert (sink.token_ids, len(sink.logprobs), sink.outcome) == ([2, 2, 2], 3, "length")
+
+    # Before the temperature, this min_p would leave only the most probable token or two.
+    fields = {"temperature": 100, "min_p": 0.9, "logit_bias": {str(i): -1e4 for i in range(259)}}
+    sink = await complete_request(executor, PROMPT, 16, **fields)
+    greedy = await complete_request(executor, PROMPT, 16)
+    assert min(sink.logprobs) < min(greedy.logprobs) - 3
+
+
+async def test_weight_file_that_the_server_does_not_load_is_refused(tmp_path, host, executor):
+    content = (write_tiny_gguf(tmp_path / "1", 1) / "model.gguf").read_bytes()
+    await install_version(host, 1, {"model.gguf": content, "adapter.gguf": content})
+    await wait_for_engine_error(executor, "['adapter.gguf']")
 
 
 async def test_tokens_that_the_stream_omits_are_recovered(tmp_path, host, executor):

@@ -6,7 +6,11 @@ from pathlib import Path
 import pytest
 
 from tests.support.cluster import find_marked_processes, wait_until_async
-from tests.support.external_engine import complete_request, run_external_executor
+from tests.support.external_engine import (
+    complete_request,
+    run_external_executor,
+    wait_for_engine_error,
+)
 from tests.support.host import install_version, open_host, wait_for_serving_version
 from tests.support.mock_server import compute_output, create_weights, encode_files
 from weightcast.engines.registry import EngineOptions, ServerOptions, create_engine, open_recomputer
@@ -62,6 +66,14 @@ async def test_server_processes_are_bounded_and_get_no_secret(tmp_path, monkeypa
             assert count_servers() == min(version, 2)
         assert count_servers("WEIGHTCAST_FLEET_TOKEN") == 0
     assert count_servers() == 0
+
+
+async def test_error_of_a_server_that_exits_has_its_last_output(tmp_path):
+    command = "sh -c 'seq 1000 >&2; echo out of memory >&2; exit 3' {directory} {name} {socket}"
+    options = {"server_type": "vllm", "command": command}
+    async with open_host(tmp_path) as host, run_external_executor(tmp_path, **options) as executor:
+        await install_version(host, 1)
+        assert "out of memory" in await wait_for_engine_error(executor, "exit_status=3")
 
 
 async def test_server_that_never_answers_is_killed_with_its_children(tmp_path, monkeypatch):

@@ -11,9 +11,9 @@ from weightcast.engines.external.request import ParsedRequest
 from weightcast.engines.external.server_api import Delta
 
 
-def create_buffer(stop_texts=(), has_logprobs=False, max_tokens=100):
+def create_buffer(stop_texts=(), has_logprobs=False, max_tokens=100, **parameters):
     sink = RecordingSink()
-    request = ParsedRequest(list(stop_texts), False, has_logprobs, "", True, None, {}, [])
+    request = ParsedRequest(list(stop_texts), False, has_logprobs, "", True, None, parameters, [])
     return OutputBuffer(sink, request, max_tokens), sink
 
 
@@ -53,6 +53,20 @@ def test_token_inside_a_character_waits_for_its_text():
     assert sink.token_ids == [1]
     output.add_deltas([Delta([3], "\u00e9")])
     assert (sink.token_ids, sink.text) == ([1, 2, 3], "a\u00e9")
+
+
+def test_stop_string_within_min_tokens_does_not_end_the_output():
+    output, sink = create_buffer(["b"], min_tokens=3)
+    output.add_deltas([Delta([index], text) for index, text in enumerate("abbcbd")])
+    output.finish(1)
+    assert (sink.token_ids, sink.text, sink.outcome) == ([0, 1, 2, 3, 4], "abbc", "stop")
+
+
+def test_detected_repetition_finishes_the_output():
+    output, sink = create_buffer()
+    output.add_deltas([Delta([1], "a", None, "repetition")])
+    output.finish(1)
+    assert (sink.token_ids, sink.outcome) == ([1], "stop")
 
 
 @pytest.mark.parametrize(

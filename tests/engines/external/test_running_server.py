@@ -5,13 +5,13 @@ import asyncio
 import pytest
 
 from tests.support.cluster import wait_until_async
-from tests.support.external_engine import complete_request, run_external_executor, start_request
-from tests.support.host import install_version, open_host, wait_for_serving_version
+from tests.support.external_engine import complete_request, start_request
+from tests.support.host import install_version, wait_for_serving_version
 from tests.support.mock_server import (
     TENSOR_NAMES,
-    MockServer,
     compute_output,
     create_weights,
+    encode_adapter_files,
     encode_files,
     tokenize_text,
 )
@@ -19,27 +19,8 @@ from weightcast.engines.external import model
 from weightcast.errors import InvalidRequestError, RequestRefusedError
 
 PROMPT = [index % 251 for index in range(300)]
-
-
-@pytest.fixture(params=["vllm", "sglang"])
-async def server(request):
-    server = MockServer(request.param, create_weights(0))
-    await server.start()
-    yield server
-    await server.close()
-
-
-@pytest.fixture
-async def host(tmp_path):
-    async with open_host(tmp_path, max_resident_versions=8) as host:
-        yield host
-
-
-@pytest.fixture
-def open_executor(tmp_path, server):
-    return lambda **options: run_external_executor(
-        tmp_path, server_type=server.server_type, url=server.url, **options
-    )
+PROBE_COUNT = 3  # Requests after each load.
+FIRST_RELOAD_COUNT = 2  # A worker's first version on a server is loaded twice.
 
 
 async def install_weights(host, version: int, seed: int | None = None) -> None:
@@ -102,12 +83,12 @@ async def test_b2_adapters_with_equal_file_names_stay_distinct(host, server, ope
     server.adapters["weightcast-v7-of-an-earlier-worker"] = create_weights(7)
     server.adapters["unrelated"] = create_weights(8)
     async with open_executor(loads_adapters=True) as executor:
-        await install_version(host, 1, encode_files(create_weights(1), "adapter_config.json"))
+        await install_version(host, 1, encode_adapter_files(create_weights(1)))
         await wait_for_serving_version(executor, 1)
         server.step_interval_seconds = 0.001
         _, sink = start_request(executor, PROMPT, 1 << 20)
         await wait_until_async(lambda: sink.token_ids)
-        await install_version(host, 2, encode_files(create_weights(2), "adapter_config.json"))
+        await install_version(host, 2, encode_adapter_files(create_weights(2)))
         await wait_for_serving_version(executor, 2)
         await check_output(executor, 2)
         await check_output(executor, 1, version=1)
@@ -141,30 +122,10 @@ async def test_b4_acknowledged_reload_is_verified(host, server, open_executor, f
         server.reload_fault = fault
         await install_weights(host, 2)
         await wait_for_refusal(executor, cause)
-        assert len(server.completion_bodies) == 1  # The probe of version 1.
+        assert len(server.completion_bodies) == PROBE_COUNT  # Those of version 1.
         server.reload_fault = None
         await wait_for_serving_version(executor, 2)
         await check_output(executor, 2)
-
-
-async def test_b4_without_the_weight_check_the_mock_serves_stale_weights(
-    host, server, open_executor
-):
-    server.reload_fault = "nothing"
-    async with open_executor(checks_weights=False) as executor:
-        await serve_weights(host, executor, 1)
-        await check_output(executor, 0)
-
-
-async def test_tied_output_head_on_a_server_that_repacks_it_is_refused(tmp_path, host):
-    weights = {name: data for name, data in create_weights(1).items() if name != "lm_head.weight"}
-    await install_version(host, 1, encode_files(weights))
-    await (server := MockServer("vllm", weights)).start()
-    try:
-        async with run_external_executor(tmp_path, server_type="vllm", url=server.url) as executor:
-            await wait_for_refusal(executor, "tie_word_embeddings=false")
-    finally:
-        await server.close()
 
 
 async def test_tensor_of_zeros_counts_as_loaded(host, open_executor):
@@ -200,7 +161,7 @@ async def test_b5_restart_between_health_checks_yields_no_token(
         later = [start_request(executor, PROMPT, 4)[1] for _ in range(8)]
         assert {await sink.wait_for_outcome() for sink in running + later} == {"worker_lost"}
         assert not any(sink.token_ids for sink in later)
-        await wait_until_async(lambda: server.reload_count == 2)
+        await wait_until_async(lambda: server.reload_count == 2 * FIRST_RELOAD_COUNT)
         await wait_for_serving_version(executor, 5)
         await check_output(executor, 5)
 
@@ -214,7 +175,7 @@ async def test_b5_idle_restart_is_noticed_by_the_first_request(
         server._reset_state()  # Keeps the connections, as a reverse proxy would.
         sink = await complete_request(executor, PROMPT, 4)
         assert (sink.outcome, sink.token_ids) == ("worker_lost", [])
-        assert server.completion_bodies[1]["prompt"] == PROMPT
+        assert server.completion_bodies[PROBE_COUNT]["prompt"] == PROMPT
 
 
 async def test_b5_restart_after_the_weight_check_fails_the_load(host, server, open_executor):
@@ -226,7 +187,7 @@ async def test_b5_restart_after_the_weight_check_fails_the_load(host, server, op
     server._clear_cache = restart_once
     async with open_executor() as executor:
         await serve_weights(host, executor, 5)
-        assert server.reload_count == 2
+        assert server.reload_count == 2 * FIRST_RELOAD_COUNT
         await check_output(executor, 5)
 
 
@@ -269,9 +230,9 @@ async def test_b20_failed_reload_serves_neither_version(host, server, open_execu
         await install_weights(host, 2)
         eviction = asyncio.create_task(host.evict(1, 0.01))
         await wait_for_refusal(executor, "returned status=")
-        await wait_until_async(lambda: server.reload_count >= 3)
+        await wait_until_async(lambda: len(server.was_previous_directory_present) >= 2)
         assert set(server.was_previous_directory_present) == {True}
-        assert len(server.completion_bodies) == 1
+        assert len(server.completion_bodies) == PROBE_COUNT
         server.reload_fault = None
         await wait_for_serving_version(executor, 2)
         await check_output(executor, 2)
@@ -328,7 +289,7 @@ async def test_reload_group_holds_its_version_until_its_next_turn(host, server, 
             await check_output(executor, 1, version=1)
         assert "in-flight requests only" in str(executor.get_refusal())
         await serve_weights(host, executor, 6)
-        assert server.reload_count == 2
+        assert server.reload_count == FIRST_RELOAD_COUNT + 1
 
 
 async def test_resumed_output_equals_the_uninterrupted_one(host, server, open_executor):
@@ -337,14 +298,19 @@ async def test_resumed_output_equals_the_uninterrupted_one(host, server, open_ex
     async with open_executor() as executor:
         await serve_weights(host, executor, 1)
         for count in (0, 7, 20):
-            fields = {"version": 1, "token_ids": tuple(token_ids[:count]), "min_tokens": 10}
+            fields = {"version": 1, "token_ids": tuple(token_ids[:count])}
             sink = await complete_request(executor, "", 20, seed=3, messages=messages, **fields)
             assert (sink.token_ids, sink.logprobs) == (token_ids[count:], logprobs[count:])
             assert sink.outcome == "length"
-        first, resumed = server.completion_bodies[1:]
-        assert (first["min_tokens"], resumed["min_tokens"]) == (10, 3)
+        first, resumed = server.completion_bodies[PROBE_COUNT:]
         assert first["seed"] == 3 != resumed["seed"]
-        sink = await complete_request(executor, "a", 9, token_ids=(97,), presence_penalty=1)
+        for count in (0, 7):
+            fields = {"token_ids": tuple(token_ids[:count]), "min_tokens": 10, "logprobs": False}
+            await complete_request(executor, "a", 20, **fields)
+            assert server.completion_bodies[-1]["min_tokens"] == 10 - count
+        sink = await complete_request(
+            executor, "a", 9, token_ids=(97,), presence_penalty=1, logprobs=False
+        )
         assert sink.outcome == "not_resumable"
 
 
@@ -355,7 +321,7 @@ async def test_invalid_requests_leave_the_server_in_service(host, server, open_e
         for fields in ({"echo": True}, {"session_id": "a"}, {"stop": [1]}, {"messages": image}):
             with pytest.raises(InvalidRequestError):
                 start_request(executor, PROMPT, 4, **fields)
-        sink = await complete_request(executor, PROMPT, 4, temperature=-1)
+        sink = await complete_request(executor, [1 << 20], 4)
         assert sink.outcome == "invalid_request"
         await check_output(executor, 1, echo=False, best_of=1)
-        assert server.reload_count == 1
+        assert server.reload_count == FIRST_RELOAD_COUNT

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import logging
+from pathlib import Path
 
+from weightcast.engines.external.adapter_files import check_adapter_modules, read_adapter_modules
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.model import ExternalModel
 from weightcast.engines.external.server_api import ReloadableServerApi
 from weightcast.engines.interface import Engine, Model
-from weightcast.errors import InvalidWeightsError
+from weightcast.engines.registry import ServerOptions
 from weightcast.versions.pin import VersionPin
 
 logger = logging.getLogger(__name__)
@@ -19,13 +21,22 @@ _UNLOAD_TIMEOUT_SECONDS = 5.0
 class AdapterEngine(Engine):
     has_slow_load = True
 
-    def __init__(self, api: ReloadableServerApi, server_type: str) -> None:
+    def __init__(self, api: ReloadableServerApi, options: ServerOptions) -> None:
         self.api = api
-        self.server_type = server_type
+        self.options = options
         self.open_names: set[str] = set()
+        self._base_names: set[str] = set()  # Of the base model's tensors.
 
     def open_model(self, pin: VersionPin) -> Model:
         return _AdapterModel(self, pin)
+
+    async def check_adapter(self, directory: Path) -> None:
+        api, patterns = self.api, self.options.ignored_weights
+        modules = await asyncio.to_thread(read_adapter_modules, directory, api, patterns)
+        await api.check_settings(loads_adapters=True)
+        if self.open_names.isdisjoint(await api.list_models()):  # It may have restarted.
+            self._base_names = {name for _, name in await api.read_checksums()}
+        await asyncio.to_thread(check_adapter_modules, modules, self._base_names, api, patterns)
 
     async def unload_unused_adapters(self) -> None:
         """Includes those of an earlier worker, and of loads that finished after their timeout."""
@@ -40,14 +51,13 @@ class AdapterEngine(Engine):
 
 class _AdapterModel(ExternalModel):
     def __init__(self, engine: AdapterEngine, pin: VersionPin) -> None:
-        super().__init__(pin, engine.server_type)
+        super().__init__(pin, engine.options.server_type)
         self.api = engine.api
         self.model_name = engine.api.select_adapter(self.name)
         self._engine = engine
 
     async def load_version(self) -> None:
-        if not (self.pin.directory / "adapter_config.json").is_file():
-            raise InvalidWeightsError("the version has no adapter_config.json")
+        await self._engine.check_adapter(self.pin.directory)
         self._engine.open_names.add(self.name)
         await self._engine.unload_unused_adapters()
         await self._engine.api.load_adapter(self.name, self.pin.directory)

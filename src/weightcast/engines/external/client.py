@@ -53,6 +53,9 @@ class ServerClient:
         with self._convert_errors(path):
             return msgspec.json.decode(content, type=reply_type)
 
+    async def check_health(self) -> None:
+        await self._call("GET", "/health", None, self.timeout_seconds)
+
     async def post(
         self, path: str, body: object, reply_type: type[ReplyT], *, has_timeout: bool = True
     ) -> ReplyT:

@@ -1,14 +1,15 @@
 """The external engine: serves versions through a llama.cpp, vLLM or SGLang server."""
 
-import os
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
+from weightcast.config import read_variable
 from weightcast.engines.external.adapter_mode import AdapterEngine
 from weightcast.engines.external.client import ServerClient
 from weightcast.engines.external.llama_cpp import LlamaCppApi
 from weightcast.engines.external.process_mode import ProcessEngine
+from weightcast.engines.external.reload_mode import ReloadEngine
 from weightcast.engines.external.server_api import ReloadableServerApi, ServerApi
 from weightcast.engines.external.sglang import SglangApi
 from weightcast.engines.external.vllm import VllmApi
@@ -59,11 +60,11 @@ def _connect_engine(api_class: type[ServerApi], server: ServerOptions) -> Engine
     if not is_valid:
         raise ConfigurationError(f"--server-url {server.url!r} is not http://HOST:PORT")
     url = server.url.rstrip("/").removesuffix("/v1")
-    api = api_class(ServerClient(url, server.timeout_seconds, os.environ.get(API_KEY_VARIABLE, "")))
+    api = api_class(
+        ServerClient(url, server.timeout_seconds, read_variable(API_KEY_VARIABLE) or "")
+    )
     if server.loads_adapters:
-        return AdapterEngine(api, server.server_type)
-    from weightcast.engines.external.reload_mode import ReloadEngine  # Imports numpy.
-
+        return AdapterEngine(api, server)
     return ReloadEngine(api, server)
 
 

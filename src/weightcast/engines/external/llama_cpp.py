@@ -5,7 +5,9 @@ the omission, and the tokens are then recovered from the same request without st
 """
 
 import contextlib
-from collections.abc import AsyncGenerator, Awaitable, Callable
+import re
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -13,15 +15,25 @@ import msgspec
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.request import derive_seed
 from weightcast.engines.external.server_api import (
+    NEUTRAL_SAMPLING,
     Completion,
     Delta,
     ServerApi,
     TokenizeReply,
     create_stream_error,
 )
+from weightcast.engines.external.tensor_names import refuse_unused_weights
+from weightcast.errors import InvalidRequestError
 
-# The server's defaults truncate the distribution, which biases a policy gradient.
-_OPENAI_SAMPLING_DEFAULTS = {"temperature": 1.0, "top_k": 0, "top_p": 1.0, "min_p": 0.0}
+# The command line and the model file can enable more samplers, and temperature is last by default.
+_SAMPLER_SETTINGS = {
+    "dynatemp_range": 0,
+    "mirostat": 0,
+    "repeat_last_n": -1,  # The whole context.
+    "samplers": ["penalties", "temperature", "min_p", "top_k", "top_p"],
+}
+_WEIGHT_SUFFIXES = (".gguf", ".safetensors")
+_SHARD_INDEX = re.compile(r"-\d{5}(?=-of-\d{5}\.gguf$)")
 _CANDIDATE_COUNTS = (256, 1 << 20)  # The server clamps the second to its vocabulary.
 
 
@@ -54,6 +66,15 @@ class _CandidatesReply(msgspec.Struct):
     completion_probabilities: list[_Candidates]
 
 
+class _Properties(msgspec.Struct):
+    model_path: str
+
+
+class _Adapter(msgspec.Struct):
+    path: str
+    scale: float
+
+
 class _TemplateReply(msgspec.Struct):
     prompt: str
 
@@ -62,9 +83,12 @@ _event_decoder = msgspec.json.Decoder(_Event)
 
 
 def _create_body(completion: Completion) -> dict[str, Any]:
+    parameters = NEUTRAL_SAMPLING | completion.parameters
     return {
-        **_OPENAI_SAMPLING_DEFAULTS,
-        **completion.parameters,
+        **_SAMPLER_SETTINGS,
+        **parameters,
+        "ignore_eos": False,  # The server would forbid the token, which the others generate.
+        "repeat_penalty": parameters["repetition_penalty"],
         "prompt": completion.prompt_ids,
         "n_predict": completion.max_tokens,
         "seed": completion.seed,
@@ -74,17 +98,33 @@ def _create_body(completion: Completion) -> dict[str, Any]:
 
 
 class LlamaCppApi(ServerApi):
-    reserved_fields = ServerApi.reserved_fields | {
-        "id_slot",
-        "lora",
-        "n_cmpl",
-        "n_predict",
-        "n_probs",
-        "post_sampling_probs",
-        "response_fields",
-        "return_progress",
-    }
-    stateful_fields = ServerApi.stateful_fields | {"grammar", "json_schema", "mirostat"}
+    server_name = "llama.cpp"
+    grammar_fields = frozenset({"grammar", "json_schema"})
+    passed_fields = ServerApi.passed_fields | grammar_fields
+
+    async def check_files(self, directory: Path, ignored_patterns: Sequence[str]) -> None:
+        """Require that the server has loaded every weight file. It fails on an unused tensor."""
+        adapters = await self.client.get("/lora-adapters", list[_Adapter])
+        paths = [adapter.path for adapter in adapters if adapter.scale]
+        paths.append((await self.client.get("/props", _Properties)).model_path)
+        loaded_paths = {Path(_SHARD_INDEX.sub("", path)).resolve() for path in paths}
+        unused_names = [
+            str(path.relative_to(directory))
+            for path in directory.rglob("*")
+            if path.suffix in _WEIGHT_SUFFIXES
+            and Path(_SHARD_INDEX.sub("", str(path))).resolve() not in loaded_paths
+        ]
+        refuse_unused_weights(unused_names, ignored_patterns)
+        if not any(path.is_relative_to(directory.resolve()) for path in loaded_paths):
+            raise ServerError(f"the server has loaded {paths}, and no file of the version")
+
+    def adapt_chat(self, chat: dict[str, Any], ends_with_reply: bool) -> dict[str, Any]:
+        if ends_with_reply and "continue_final_message" not in chat:
+            raise InvalidRequestError(
+                "llama.cpp continues a last message with role=assistant: set "
+                "continue_final_message, or end `messages` with another role"
+            )
+        return super().adapt_chat(chat, ends_with_reply)
 
     async def tokenize_text(self, text: str, add_special_tokens: bool) -> list[int]:
         body = {"content": text, "add_special": add_special_tokens}
@@ -97,6 +137,10 @@ class LlamaCppApi(ServerApi):
     async def stream_completion(
         self, completion: Completion, confirm_identity: Callable[[], Awaitable[None]]
     ) -> AsyncGenerator[list[Delta], None]:
+        parameters = completion.parameters
+        # A grammar's state would not survive a new request.
+        is_stateful = bool(parameters.keys() & (self.stateful_fields | self.grammar_fields))
+        ignores_eos = "ignore_eos" in parameters and not parameters.keys() & self.grammar_fields
         while True:
             streamed = Delta([], "")
             omission = None
@@ -110,19 +154,26 @@ class LlamaCppApi(ServerApi):
                     yield deltas
                     if omission is not None:
                         break
-            if omission is None:
-                return
-            # A grammar's state would not survive a new request, so the rest is not streamed.
-            is_stateful = any(map(completion.parameters.get, self.stateful_fields))
-            token_count = completion.max_tokens if is_stateful else omission.tokens_predicted
-            delta = await self._recover_tokens(completion, streamed, token_count)
-            await confirm_identity()
-            token_ids = streamed.token_ids + delta.token_ids
-            is_cut_short = len(token_ids) == token_count < completion.max_tokens
-            if is_cut_short and delta.finish_reason == "length":
-                delta.finish_reason = None
-            yield [delta]
-            if delta.finish_reason:
+            token_ids, finish_reason = streamed.token_ids, streamed.finish_reason
+            last_delta = Delta([], "")
+            if omission is not None:
+                token_count = completion.max_tokens if is_stateful else omission.tokens_predicted
+                last_delta = await self._recover_tokens(completion, streamed, token_count)
+                await confirm_identity()
+                token_ids, finish_reason = (
+                    token_ids + last_delta.token_ids,
+                    last_delta.finish_reason,
+                )
+                is_cut_short = len(token_ids) == token_count < completion.max_tokens
+                if is_cut_short and finish_reason == "length":
+                    finish_reason = None
+            elif finish_reason is None:
+                return  # The stream was truncated.
+            if finish_reason == "stop" and ignores_eos and token_ids:
+                finish_reason = "length" if len(token_ids) == completion.max_tokens else None
+            last_delta.finish_reason = finish_reason
+            yield [last_delta]
+            if finish_reason:
                 return
             completion = msgspec.structs.replace(
                 completion,
@@ -177,6 +228,6 @@ def _convert_events(events: list[_Event], streamed: Delta) -> tuple[list[Delta],
         streamed.token_ids += event.tokens
         streamed.text += event.content
         logprobs = [candidate.logprob for candidate in event.completion_probabilities] or None
-        finish_reason = event.finish_reason if event.stop else None
-        deltas.append(Delta(event.tokens, event.content, logprobs, finish_reason))
+        streamed.finish_reason = event.finish_reason if event.stop else None
+        deltas.append(Delta(event.tokens, event.content, logprobs))
     return deltas, None

@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import hashlib
 import logging
+import math
 import secrets
 import time
 from abc import abstractmethod
@@ -27,6 +28,10 @@ from weightcast.versions.pin import VersionPin
 logger = logging.getLogger(__name__)
 
 MONITOR_INTERVAL_SECONDS = 1.0
+# With this top_p each selects the most probable token. The logprob after a low temperature is
+# near 0, and a high one lowers a logprob that is near 0 already.
+_PROBE_TEMPERATURES = (0.05, 2.0)
+_PROBE_TOP_P = 1e-6
 _INVALID_REQUEST_STATUSES = (400, 413, 422)
 
 
@@ -60,7 +65,7 @@ class ExternalModel(Model):
 
     async def load(self) -> None:
         await self.load_version()
-        await self._run_probe()
+        await self._check_logprobs()
 
     def start(self, request: GenerationRequest, sink: GenerationSink) -> Callable[[], None]:
         parsed = parse_request(request, self.api)
@@ -95,15 +100,28 @@ class ExternalModel(Model):
                 await self.check_identity()
                 self._passed_check_number = self._identity_check_count
 
-    async def _run_probe(self) -> None:
-        """Require one token with its ID and logprob. JSON has no NaN, so that is finite."""
+    async def _check_logprobs(self) -> None:
+        """Require the model's own logprobs, which no sampling parameter changes."""
+        greedy, *others = [await self._run_probe(t) for t in (0.0, *_PROBE_TEMPERATURES)]
+        # The tolerance covers kernels that are not deterministic.
+        if greedy > 0 or not all(math.isclose(greedy, x, rel_tol=0.2, abs_tol=0.1) for x in others):
+            raise ServerError(
+                f"the server reports logprob={greedy} at temperature=0 but {others} at "
+                f"{_PROBE_TEMPERATURES}, expected logprobs before temperature: "
+                f"start it with {self.api.logprobs_setting}"
+            )
+
+    async def _run_probe(self, temperature: float = 0.0) -> float:
+        """Require one token with its ID, and return its logprob. JSON has no NaN."""
         prompt_ids = await self.api.tokenize_text("Hello", add_special_tokens=True)
-        parameters = {"temperature": 0, "ignore_eos": True}
+        parameters = {"temperature": temperature, "top_p": _PROBE_TOP_P, "ignore_eos": True}
         probe = Completion(self.model_name, prompt_ids, 1, 0, True, self.name, parameters)
         stream = self.api.stream_completion(probe, self._confirm_identity)
         deltas = [delta async for batch in stream for delta in batch]
-        if not any(delta.token_ids and delta.logprobs for delta in deltas):
-            raise ServerError(f"a probe request returned {deltas}, expected a token and a logprob")
+        for delta in deltas:
+            if delta.token_ids and delta.logprobs:
+                return delta.logprobs[0]
+        raise ServerError(f"a probe request returned {deltas}, expected a token and a logprob")
 
     async def _probe_after_failure(self, timeout_seconds: float) -> None:
         """Tell a failed server from a failed request. A busy server may leave the probe queued."""

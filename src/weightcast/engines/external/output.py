@@ -10,7 +10,8 @@ from weightcast.engines.external.request import ParsedRequest
 from weightcast.engines.external.server_api import Delta
 from weightcast.engines.interface import GenerationSink
 
-_FINISH_REASONS = ("length", "stop")
+# vLLM and SGLang also abort with status 200. Only repetition_detection gives "repetition".
+_FINISH_REASONS = {"length": "length", "repetition": "stop", "stop": "stop"}
 
 
 class OutputBuffer:
@@ -22,6 +23,8 @@ class OutputBuffer:
             stop[:length] for stop in request.stop_texts for length in range(1, len(stop))
         )
         self._remaining_count = max_tokens
+        # As in vLLM, a stop string counts only if it ends after the first min_tokens tokens.
+        self._stoppable_count = max_tokens - request.parameters.get("min_tokens", 0)
         self._finish_reason: str | None = None
         self._token_ids: list[int] = []
         self._logprobs: list[float] = []
@@ -31,8 +34,9 @@ class OutputBuffer:
         """Forward what is final. The last tokens wait for `finish`, so that they travel with it."""
         final_count = final_length = 0
         for delta in deltas:
+            previous_length = len(self._text)
             self._append_delta(delta)
-            if self._request.stop_texts and self._apply_stop_texts():
+            if self._request.stop_texts and self._apply_stop_texts(previous_length):
                 return
             if delta.text and not (self._finish_reason or self._text.endswith(self._stop_prefixes)):
                 final_count, final_length = len(self._token_ids), len(self._text)
@@ -48,9 +52,9 @@ class OutputBuffer:
 
     def _append_delta(self, delta: Delta) -> None:
         if (finish_reason := delta.finish_reason) is not None:
-            if finish_reason not in _FINISH_REASONS:  # vLLM and SGLang abort with status 200.
+            if finish_reason not in _FINISH_REASONS:
                 raise ServerError(f"the server ended the request with {finish_reason=}")
-            self._finish_reason = finish_reason
+            self._finish_reason = _FINISH_REASONS[finish_reason]
         self._token_ids += delta.token_ids
         self._text += delta.text
         self._remaining_count -= len(delta.token_ids)
@@ -61,9 +65,15 @@ class OutputBuffer:
             if len(self._logprobs) != len(self._token_ids):
                 raise ServerError("the server did not report one logprob per token")
 
-    def _apply_stop_texts(self) -> bool:
-        stop_texts, text = self._request.stop_texts, self._text
-        if matches := [(text.index(stop), len(stop)) for stop in stop_texts if stop in text]:
+    def _apply_stop_texts(self, previous_length: int) -> bool:
+        if self._remaining_count >= self._stoppable_count:
+            return False
+        text = self._text
+        if matches := [
+            (index, len(stop))
+            for stop in self._request.stop_texts
+            if (index := text.find(stop, max(0, previous_length - len(stop) + 1))) >= 0
+        ]:
             index, length = min(matches)
             self._text = text[: index + length * self._request.includes_stop_text]
             self._finish_reason, self.has_stop_text = "stop", True

@@ -10,12 +10,18 @@ import shutil
 import socket
 import subprocess
 import tempfile
+import threading
 import time
+from collections import deque
 from pathlib import Path
+from typing import IO
 
 from weightcast.engines.external.client import ServerClient, ServerError
+from weightcast.engines.external.llama_cpp import LlamaCppApi
 from weightcast.engines.external.model import ExternalModel
-from weightcast.engines.external.server_api import ServerApi
+from weightcast.engines.external.server_api import ReloadableServerApi, ServerApi
+from weightcast.engines.external.verification import ExpectedWeights
+from weightcast.engines.external.weight_check import WeightCheck, pause_server
 from weightcast.engines.interface import Engine, Model
 from weightcast.engines.registry import ServerOptions
 from weightcast.errors import ConfigurationError
@@ -25,9 +31,16 @@ logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.02
 _TERMINATION_TIMEOUT_SECONDS = 3.0
+_OUTPUT_TIMEOUT_SECONDS = 0.5
+_MAX_LINE_BYTES = 4096
+_REPORTED_LINE_COUNT = 4
 # Leads the server's process group. Its input ends when the worker closes it or dies, so no server
 # outlives its worker and keeps an accelerator.
 _WATCHDOG_SCRIPT = 'trap "" HUP INT TERM; read -r line; rm -rf -- "$0"; kill -s KILL 0'
+_SERVER_VARIABLES = {
+    "SGLANG_RETURN_ORIGINAL_LOGPROB": "1",  # Logprobs before temperature, as on the other servers.
+    "VLLM_SERVER_DEV_MODE": "1",  # Adds the route of the weight checker.
+}
 
 
 def parse_command_template(template: str) -> list[str]:
@@ -58,6 +71,14 @@ async def _wait_for_exit(process: subprocess.Popen[bytes]) -> None:
         await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
 
+def _copy_output(stream: IO[bytes], last_lines: deque[bytes]) -> None:
+    with stream:
+        while line := stream.readline(_MAX_LINE_BYTES):
+            last_lines.append(line)
+            with contextlib.suppress(OSError):
+                os.write(2, line)
+
+
 class ProcessEngine(Engine):
     has_slow_load = True
 
@@ -65,6 +86,7 @@ class ProcessEngine(Engine):
         self.api_class = api_class
         self.options = options
         self.command_template = parse_command_template(options.command)
+        self.verified_configuration_digest = ""  # A server has loaded all of such a version.
 
     def open_model(self, pin: VersionPin) -> Model:
         return _ProcessModel(self, pin)
@@ -74,17 +96,21 @@ class _ProcessModel(ExternalModel):
     def __init__(self, engine: ProcessEngine, pin: VersionPin) -> None:
         super().__init__(pin, engine.options.server_type)
         self._engine = engine
+        self._served_names = {self.name}
         self._watchdog: subprocess.Popen[bytes] | None = None
         self._server: subprocess.Popen[bytes] | None = None
 
     async def load_version(self) -> None:
-        server = self._start_server()
-        while (exit_status := server.poll()) is None:
-            with contextlib.suppress(ServerError):
-                await self.check_identity()
-                return
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-        raise ServerError(f"the server ended with {exit_status=}; see its output in this log")
+        await self._wait_for_server(self._start_server())
+        if isinstance(self.api, LlamaCppApi):
+            await self.api.check_files(self.pin.directory, self._engine.options.ignored_weights)
+        elif isinstance(self.api, ReloadableServerApi):
+            await self._check_weights(self.api)
+
+    async def check_identity(self) -> None:
+        model_names = await self.api.list_models()
+        if self._served_names.isdisjoint(model_names):
+            raise ServerError(f"the server has {model_names=}, expected {self.name!r}")
 
     async def close(self) -> None:
         try:
@@ -98,6 +124,41 @@ class _ProcessModel(ExternalModel):
                 self._watchdog.stdin.close()
         for process in filter(None, (self._watchdog, self._server)):
             await _wait_for_exit(process)
+
+    async def _wait_for_server(self, server: subprocess.Popen[bytes]) -> None:
+        last_lines: deque[bytes] = deque(maxlen=_REPORTED_LINE_COUNT)
+        reader = threading.Thread(
+            target=_copy_output, args=(server.stderr, last_lines), daemon=True
+        )
+        reader.start()
+        while (exit_status := server.poll()) is None:
+            with contextlib.suppress(ServerError):
+                await self.check_identity()
+                await self.api.client.check_health()  # SGLang answers during its warm-up.
+                return
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        await asyncio.to_thread(reader.join, _OUTPUT_TIMEOUT_SECONDS)  # A child may hold the pipe.
+        last_output = b"".join(last_lines).decode(errors="replace").strip()
+        raise ServerError(f"the server ended with {exit_status=} and {last_output=}")
+
+    async def _check_weights(self, api: ReloadableServerApi) -> None:
+        engine = self._engine
+        await api.check_settings()
+        expected = await asyncio.to_thread(
+            ExpectedWeights, self.pin.directory, engine.options.ignored_weights
+        )
+        checksums = await api.read_checksums()
+        check = WeightCheck(api, expected, checksums)
+        await check.check_names()
+        # What a loader skips depends only on the configuration and the tensor names.
+        is_verified = expected.configuration_digest == engine.verified_configuration_digest
+        if api.skips_unknown_tensors and not is_verified:
+            self._served_names.add(str(self.pin.directory))  # SGLang's name after a reload.
+            async with pause_server(api):
+                await check.reset_and_reload(checksums)
+            engine.verified_configuration_digest = expected.configuration_digest
+        else:
+            await check.check_content(checksums)
 
     def _start_server(self) -> subprocess.Popen[bytes]:
         options = self._engine.options
@@ -121,14 +182,18 @@ class _ProcessModel(ExternalModel):
         # llama.cpp and vLLM read the key, which keeps other local users from generating.
         api_key = secrets.token_hex(16)
         environment = {k: v for k, v in os.environ.items() if not k.startswith("WEIGHTCAST_")}
-        environment |= {"LLAMA_API_KEY": api_key, "VLLM_API_KEY": api_key}
+        environment |= _SERVER_VARIABLES | {"LLAMA_API_KEY": api_key, "VLLM_API_KEY": api_key}
         url = f"http://127.0.0.1:{port}" if port else "http://localhost"
         client = ServerClient(url, options.timeout_seconds, api_key, socket_path)
         self.api = self._engine.api_class(client)
         logger.info("starting a server version=%d command=%r", self.pin.version, command)
         try:
             self._server = subprocess.Popen(
-                command, env=environment, stdin=subprocess.DEVNULL, process_group=self._watchdog.pid
+                command,
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stderr=subprocess.PIPE,
+                process_group=self._watchdog.pid,
             )
         except OSError as error:
             raise ServerError(f"cannot start {command[0]!r}: {error}") from error

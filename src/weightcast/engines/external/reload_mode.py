@@ -9,8 +9,13 @@ import re
 
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.model import ExternalModel, create_load_name
-from weightcast.engines.external.server_api import ReloadableServerApi
+from weightcast.engines.external.server_api import Checksums, ReloadableServerApi
 from weightcast.engines.external.verification import ExpectedWeights, check_output_head
+from weightcast.engines.external.weight_check import (
+    UnrepeatableLoadError,
+    WeightCheck,
+    pause_server,
+)
 from weightcast.engines.interface import Engine, Model
 from weightcast.engines.registry import ServerOptions
 from weightcast.errors import ConfigurationError, InvalidWeightsError, RequestRefusedError
@@ -18,6 +23,7 @@ from weightcast.versions.pin import VersionPin
 
 # The label records the configuration that the server has run, so a new worker knows it too.
 _LABEL_PATTERN = re.compile(r"weightcast-v\d+-\w+-configuration-(\w+)")
+_DAMAGE_PREFIX = "weightcast-damaged: "  # Only a restart of the server clears such a label.
 
 
 def _format_label(name: str, configuration_digest: str) -> str:
@@ -40,6 +46,7 @@ class ReloadEngine(Engine):
         self.max_loaded_versions = 1
         self._group_index, self._group_count = parse_reload_group(options.reload_group)
         self._reload_task: asyncio.Task[str] | None = None
+        self._initial_checksums: Checksums | None = None  # Set by the first verified reload.
         # SGLang answers a failed reload by reading the previous directory again.
         self._rollback_pin: VersionPin | None = None
 
@@ -79,42 +86,52 @@ class ReloadEngine(Engine):
             self._rollback_pin = None
 
     async def _run_reload(self, pin: VersionPin, name: str) -> str:
-        match = _LABEL_PATTERN.fullmatch(await self.api.read_label())
-        expected = await asyncio.to_thread(ExpectedWeights, pin.directory)
+        api = self.api
+        expected = await asyncio.to_thread(
+            ExpectedWeights, pin.directory, self.options.ignored_weights
+        )
         pin.check()
-        if match is not None and match[1] != expected.configuration_digest:
+        is_known_server = await self._check_server(expected)
+        checksums = self._initial_checksums or await api.read_checksums()
+        check_output_head(checksums)
+        check = WeightCheck(api, expected, checksums)
+        await check.check_names()
+        # The label precedes the weights: a restart at any later point then removes it.
+        label = _format_label(name, expected.configuration_digest)
+        await api.write_label(label)
+        try:
+            async with pause_server(api):
+                first_checksums = None
+                if self._initial_checksums is None:
+                    await api.reload_weights(pin.directory)
+                    first_checksums = await api.read_checksums()
+                await check.reset_and_reload(first_checksums)
+        except ServerError as error:
+            with contextlib.suppress(ServerError):
+                if isinstance(error, UnrepeatableLoadError):
+                    await api.write_label(f"{_DAMAGE_PREFIX}{error}")
+                elif (
+                    not is_known_server
+                ):  # A version that never ran must not fix the configuration.
+                    await api.write_label(create_load_name(0))
+            raise
+        self._initial_checksums = checksums
+        return label
+
+    async def _check_server(self, expected: ExpectedWeights) -> bool:
+        """Change nothing on the server, and return whether it has run a version since its start."""
+        await self.api.check_settings()
+        label = await self.api.read_label()
+        if label.startswith(_DAMAGE_PREFIX):
+            raise ServerError(f"{label.removeprefix(_DAMAGE_PREFIX)}; restart the server")
+        if (match := _LABEL_PATTERN.fullmatch(label)) is None:
+            self._initial_checksums = None
+        elif match[1] != expected.configuration_digest:
             raise InvalidWeightsError(
                 "the version changes the configuration, the tokenizer or the set of tensors, "
                 "which a reload cannot apply: restart the server on a copy of this version"
             )
-        # The label precedes the weights: a restart at any later point then removes it.
-        label = _format_label(name, expected.configuration_digest)
-        await self.api.write_label(label)
-        try:
-            await self._replace_weights(pin, expected)
-        except ServerError:
-            if match is None:  # A version that never ran must not fix the configuration.
-                with contextlib.suppress(ServerError):
-                    await self.api.write_label(create_load_name(0))
-            raise
-        return label
-
-    async def _replace_weights(self, pin: VersionPin, expected: ExpectedWeights) -> None:
-        api = self.api
-        await api.pause_generation()
-        if self.options.checks_weights:
-            await api.reset_weights()
-            reset_checksums = await api.read_checksums()
-            check_output_head(reset_checksums)
-            await api.reload_weights(pin.directory)
-            checksums = await api.read_checksums()
-            expected.check_overwritten(reset_checksums, checksums)
-            names = set(expected.reference_digests)
-            expected.check_content(await api.read_sha256_digests(checksums, names))
-        else:
-            await api.reload_weights(pin.directory)
-        await api.clear_prefix_cache()
-        await api.resume_generation()
+        return match is not None
 
 
 class _ReloadedModel(ExternalModel):

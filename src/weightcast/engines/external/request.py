@@ -4,29 +4,54 @@ import hashlib
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
+from msgspec import Meta
 
-from weightcast.engines.external.server_api import CHAT_FIELDS, ServerApi
+from weightcast.engines.chat import normalize_messages
+from weightcast.engines.external.server_api import ServerApi
+from weightcast.engines.fields import (
+    CHAT_TEMPLATE_FIELDS,
+    check_fields,
+    parse_options,
+    refuse_fields,
+    select_active_fields,
+)
 from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import InvalidRequestError
 
 _MAX_STOP_COUNT = 16
 _SEED_LIMIT = 1 << 31  # Every server takes these, and none reads one as "random".
-# Values with which a field changes nothing. 0 and False compare equal, as do 1 and True.
-_NEUTRAL_VALUES: dict[str, object] = {
-    "best_of": 1,
-    "repetition_penalty": 1,
-    "response_format": {"type": "text"},
-}
 
-_StopText = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
+_StopText = Annotated[str, Meta(min_length=1, max_length=256)]
+_TokenIdText = Annotated[str, Meta(pattern=r"^\d+$")]
 
 
 class _Options(msgspec.Struct, frozen=True):
-    stop: _StopText | Annotated[list[_StopText], msgspec.Meta(max_length=_MAX_STOP_COUNT)] = []
+    """The fields that the engine applies for every server."""
+
+    stop: _StopText | Annotated[list[_StopText], Meta(max_length=_MAX_STOP_COUNT)] = []
     include_stop_str_in_output: bool = False
     logprobs: bool | int = False  # Any integer asks for the sampled tokens' logprobs.
     cache_salt: str = ""
     add_special_tokens: bool = True
+
+
+class _CheckedOptions(_Options, frozen=True):
+    """llama.cpp replaces a value of the wrong type or range with its default, without an error."""
+
+    temperature: Annotated[float, Meta(ge=0)] = 1.0
+    top_k: Annotated[int, Meta(ge=0, lt=1 << 31)] = 0
+    top_p: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    min_p: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    repetition_penalty: Annotated[float, Meta(gt=0)] = 1.0
+    presence_penalty: float = 0.0
+    frequency_penalty: float = 0.0
+    logit_bias: dict[_TokenIdText, float] = {}
+    ignore_eos: bool = False
+    min_tokens: Annotated[int, Meta(ge=0)] = 0
+    grammar: str = ""
+    add_generation_prompt: bool = True
+    continue_final_message: bool = False
+    chat_template_kwargs: dict[str, Any] = {}
 
 
 class ParsedRequest(NamedTuple):
@@ -52,45 +77,41 @@ def derive_seed(seed: int, token_count: int) -> int:
     return int.from_bytes(digest[:4], "little") % _SEED_LIMIT
 
 
-def _find_active_fields(parameters: dict[str, Any], names: frozenset[str]) -> list[str]:
-    return sorted(
-        name
-        for name in names.intersection(parameters)
-        if parameters[name] not in (_NEUTRAL_VALUES.get(name, False), "")
-    )
-
-
-def _check_text_only(messages: list[dict[str, Any]]) -> None:
-    for message in messages:
-        content = message.get("content")
-        for part in content if isinstance(content, list) else ():
-            if (part_type := part.get("type")) != "text":
-                raise InvalidRequestError(f"a message has content of type={part_type!r}, not text")
+def _create_chat(fields: dict[str, Any], api: ServerApi) -> dict[str, Any]:
+    if "add_special_tokens" in fields:
+        raise InvalidRequestError("a chat request does not support 'add_special_tokens'")
+    chat = {name: fields[name] for name in CHAT_TEMPLATE_FIELDS if name in fields}
+    chat["messages"] = normalize_messages(fields["messages"])
+    ends_with_reply = chat["messages"][-1]["role"] == "assistant"
+    if "continue_final_message" in chat and not ends_with_reply:
+        raise InvalidRequestError("continue_final_message needs a last message with role=assistant")
+    return api.adapt_chat(chat, ends_with_reply)
 
 
 def parse_request(request: GenerationRequest, api: ServerApi) -> ParsedRequest:
-    fields = request.parameters
-    if reserved_fields := _find_active_fields(fields, api.reserved_fields):
-        raise InvalidRequestError(f"the external engine does not support {reserved_fields}")
-    try:
-        options = msgspec.convert(fields, _Options)
-    except msgspec.ValidationError as error:
-        raise InvalidRequestError(f"invalid parameter: {error}") from error
-    consumed_fields = {*_Options.__struct_fields__, *CHAT_FIELDS, *api.reserved_fields}
-    parameters = {name: value for name, value in fields.items() if name not in consumed_fields}
-    if isinstance(min_tokens := parameters.get("min_tokens"), int):
-        parameters["min_tokens"] = max(0, min_tokens - len(request.token_ids))
-    chat = None
-    if "messages" in fields:
-        _check_text_only(fields["messages"])
-        chat = {name: fields[name] for name in CHAT_FIELDS if name in fields}
+    applied_fields = {*_Options.__struct_fields__, *CHAT_TEMPLATE_FIELDS, *api.passed_fields}
+    check_fields(request.parameters, applied_fields, api.server_name)
+    fields = select_active_fields(request.parameters)
+    options = parse_options(fields, _CheckedOptions)
+    parameters = {name: value for name, value in fields.items() if name in api.passed_fields}
+    if has_logprobs := options.logprobs is not False:
+        names = sorted(api.logprob_changing_fields.intersection(parameters))
+        refuse_fields(names, f"with logprobs, {api.server_name}")
+    if len(names := sorted(api.grammar_fields.intersection(parameters))) > 1:
+        raise InvalidRequestError(f"{api.server_name} applies only one of {names}")
+    if options.min_tokens:
+        parameters["min_tokens"] = max(0, options.min_tokens - len(request.token_ids))
+    stop_texts = [options.stop] if isinstance(options.stop, str) else options.stop
+    stateful_fields = sorted((api.stateful_fields | api.grammar_fields).intersection(parameters))
+    if stop_texts:
+        parameters |= api.create_stop_fields(stop_texts, parameters)
     return ParsedRequest(
-        stop_texts=[options.stop] if isinstance(options.stop, str) else options.stop,
+        stop_texts=stop_texts,
         includes_stop_text=options.include_stop_str_in_output,
-        has_logprobs=options.logprobs is not False,
+        has_logprobs=has_logprobs,
         cache_salt=options.cache_salt,
         add_special_tokens=options.add_special_tokens,
-        chat=chat,
+        chat=_create_chat(fields, api) if "messages" in fields else None,
         parameters=parameters,
-        stateful_fields=_find_active_fields(parameters, api.stateful_fields),
+        stateful_fields=stateful_fields,
     )

@@ -1,8 +1,9 @@
 """The routes that the engine needs from a server, with the defaults that vLLM and SGLang share."""
 
 import contextlib
+import re
 from abc import ABC, abstractmethod
-from collections.abc import AsyncGenerator, Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Collection
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -10,7 +11,19 @@ import msgspec
 
 from weightcast.engines.external.client import ServerClient, ServerError
 
-CHAT_FIELDS = ("messages", "tools", "chat_template_kwargs")
+Checksums = dict[tuple[str, str], str]  # By rank and tensor name.
+
+# Servers fill an omitted field from the checkpoint or their own defaults, which mostly truncate
+# the distribution. That would bias a policy gradient.
+NEUTRAL_SAMPLING: dict[str, Any] = {
+    "frequency_penalty": 0.0,
+    "min_p": 0.0,
+    "presence_penalty": 0.0,
+    "repetition_penalty": 1.0,
+    "temperature": 1.0,
+    "top_k": -1,
+    "top_p": 1.0,
+}
 
 
 class Completion(msgspec.Struct, frozen=True, gc=False):
@@ -22,7 +35,7 @@ class Completion(msgspec.Struct, frozen=True, gc=False):
     seed: int
     has_logprobs: bool
     cache_salt: str
-    parameters: dict[str, Any]  # Passed through unchanged.
+    parameters: dict[str, Any]  # Of the server's own protocol.
 
 
 class Delta(msgspec.Struct, gc=False):
@@ -72,13 +85,20 @@ def create_stream_error(error: Any) -> ServerError:
 
 
 class ServerApi:
-    # Request fields that select other weights or cached state, or that break the token count.
-    reserved_fields: ClassVar[frozenset[str]] = frozenset({"best_of", "echo", "suffix"})
-    # Request fields whose state depends on the output so far. A server starts that state anew
-    # when the output is part of the prompt, so such a request cannot resume.
-    stateful_fields: ClassVar[frozenset[str]] = frozenset(
-        {"frequency_penalty", "presence_penalty", "response_format"}
+    server_name: ClassVar[str]
+    # The request fields that the server applies, and those of them with these properties.
+    passed_fields: ClassVar[frozenset[str]] = frozenset(
+        {*NEUTRAL_SAMPLING, "ignore_eos", "logit_bias"}
     )
+    # Its state depends on the output so far. A server starts that state anew when the output is
+    # part of the prompt, so such a request cannot resume.
+    stateful_fields: ClassVar[frozenset[str]] = frozenset({"frequency_penalty", "presence_penalty"})
+    # It constrains the output, which is stateful too. A server applies only one.
+    grammar_fields: ClassVar[frozenset[str]]
+    # The server would report logprobs after applying it, instead of the model's own.
+    logprob_changing_fields: ClassVar[frozenset[str]] = frozenset()
+    # Makes the server report the model's own logprobs.
+    logprobs_setting: ClassVar[str] = "its default settings"
 
     def __init__(self, client: ServerClient) -> None:
         self.client = client
@@ -90,15 +110,38 @@ class ServerApi:
         body = {"prompt": text, "add_special_tokens": add_special_tokens}
         return (await self.client.post("/tokenize", body, TokenizeReply)).tokens
 
+    def adapt_chat(self, chat: dict[str, Any], ends_with_reply: bool) -> dict[str, Any]:
+        """Return the body for `tokenize_chat`, or raise InvalidRequestError.
+
+        `chat` has `messages` and those of CHAT_TEMPLATE_FIELDS that are not neutral.
+        """
+        if "reasoning_effort" in chat:
+            arguments = {"reasoning_effort": chat.pop("reasoning_effort")}
+            chat["chat_template_kwargs"] = arguments | chat.get("chat_template_kwargs", {})
+        if "continue_final_message" in chat:
+            chat["add_generation_prompt"] = False
+        return chat
+
+    def create_stop_fields(
+        self, stop_texts: list[str], parameters: dict[str, Any]
+    ) -> dict[str, Any]:
+        """Return fields that end a stream at a stop string and keep its text, if any can.
+
+        A busy server merges tokens into one event, in which the engine can only cut the text.
+        """
+        return {}
+
     async def tokenize_chat(self, chat: dict[str, Any]) -> list[int]:
-        """`chat` has some of CHAT_FIELDS."""
         return (await self.client.post("/tokenize", chat, TokenizeReply)).tokens
 
     async def stream_completion(
         self, completion: Completion, confirm_identity: Callable[[], Awaitable[None]]
     ) -> AsyncGenerator[list[Delta], None]:
         """Await `confirm_identity` between each response's headers and the use of its content."""
-        body = completion.parameters | {
+        body = {
+            **NEUTRAL_SAMPLING,
+            "skip_special_tokens": True,
+            **completion.parameters,
             "prompt": completion.prompt_ids,
             "max_tokens": completion.max_tokens,
             "seed": completion.seed,
@@ -132,6 +175,25 @@ class ReloadableServerApi(ServerApi, ABC):
     """A server that replaces its weights, or adds adapters, while it runs."""
 
     adapter_route_prefix: ClassVar[str]
+    minimum_release: ClassVar[tuple[int, ...]]
+    # The optional settings of adapter_config.json that the server applies.
+    lora_settings: ClassVar[frozenset[str]] = frozenset()
+    # It finds an adapter's modules by their whole path, not by the layer index and the module.
+    matches_adapter_prefixes: ClassVar[bool] = False
+    # Its loaders skip a tensor name that they do not know, instead of failing.
+    skips_unknown_tensors: ClassVar[bool] = False
+
+    @abstractmethod
+    async def check_settings(self, *, loads_adapters: bool = False) -> None:
+        """Raise ServerError for a release or a setting that would give wrong results."""
+
+    def check_release(self, release: str) -> None:
+        numbers = tuple(map(int, re.findall(r"\d+", release)[:3]))
+        if numbers < self.minimum_release:
+            minimum = ".".join(map(str, self.minimum_release))
+            raise ServerError(
+                f"{self.server_name} has {release=}; upgrade it to {minimum} or later"
+            )
 
     @abstractmethod
     async def read_label(self) -> str:
@@ -154,18 +216,19 @@ class ReloadableServerApi(ServerApi, ABC):
     async def clear_prefix_cache(self) -> None: ...
 
     @abstractmethod
-    async def reset_weights(self) -> None:
-        """Overwrite every parameter with zeros or random values."""
+    async def reset_weights(self, constant_names: Collection[str]) -> None:
+        """Overwrite each tensor with zeros or random values, except `constant_names`."""
 
     @abstractmethod
-    async def read_checksums(self) -> dict[str, str]:
-        """Return a checksum of each parameter on each rank, by `RANK:NAME`."""
+    async def read_checksums(self) -> Checksums: ...
 
-    async def read_sha256_digests(
-        self, checksums: dict[str, str], names: set[str]
-    ) -> dict[str, str]:
+    async def read_sha256_digests(self, checksums: Checksums, names: set[str]) -> Checksums:
         """Return the SHA-256 digests of at least `names`, given the current `checksums`."""
         return checksums
+
+    def find_buffer_names(self, checksums: Checksums) -> set[str]:
+        """Return the tensors in `checksums` that are not parameters."""
+        return set()
 
     async def load_adapter(self, name: str, directory: Path) -> None:
         body = {"lora_name": name, "lora_path": str(directory)}

@@ -1,10 +1,23 @@
 """SGLang's routes. Each reports a failure with status 400."""
 
+from collections.abc import Collection
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
-from weightcast.engines.external.server_api import ReloadableServerApi, ServerApi
+from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.server_api import Checksums, ReloadableServerApi, ServerApi
+from weightcast.engines.external.tensor_names import find_buffer_names
+
+
+class _ServerInfo(msgspec.Struct):
+    version: str
+    allow_auto_truncate: bool = False
+    enable_deterministic_inference: bool = False
+    lora_strict_loading: bool = False
+    speculative_algorithm: str | None = None
+    tokenizer_worker_num: int = 1
 
 
 class _ModelInfo(msgspec.Struct):
@@ -20,24 +33,60 @@ class _ChecksumReply(msgspec.Struct):
 
 
 class SglangApi(ReloadableServerApi):
+    server_name = "SGLang"
+    minimum_release = (1, 0, 1)
     adapter_route_prefix = ""
-    reserved_fields = ServerApi.reserved_fields | {
-        "bootstrap_host",
-        "bootstrap_port",
-        "bootstrap_room",
-        "custom_logit_processor",
-        "lora_path",
-        "rid",
-        "session_id",
-        "session_params",
+    skips_unknown_tensors = True
+    logprobs_setting = "SGLANG_RETURN_ORIGINAL_LOGPROB=1"
+    grammar_fields = frozenset({"ebnf", "json_schema", "regex", "response_format"})
+    stateful_fields = ServerApi.stateful_fields | {"repetition_penalty", "stop_regex"}
+    logprob_changing_fields = (
+        (stateful_fields - {"stop_regex"}) | grammar_fields | {"logit_bias", "min_tokens"}
+    )
+    passed_fields = (ServerApi.passed_fields | stateful_fields | grammar_fields) | {
+        "min_tokens",
+        "priority",
+        "skip_special_tokens",
+        "stop_token_ids",
     }
-    stateful_fields = ServerApi.stateful_fields | {
-        "ebnf",
-        "json_schema",
-        "regex",
-        "repetition_penalty",
-        "stop_regex",
-    }
+
+    def adapt_chat(self, chat: dict[str, Any], ends_with_reply: bool) -> dict[str, Any]:
+        if "continue_final_message" in chat:
+            chat.pop("add_generation_prompt", None)  # The server reopens the turn with it.
+        elif ends_with_reply:  # Without the field, the server gives that message to the user.
+            chat.setdefault("add_generation_prompt", True)
+        return chat
+
+    def create_stop_fields(
+        self, stop_texts: list[str], parameters: dict[str, Any]
+    ) -> dict[str, Any]:
+        # It would stop before min_tokens, or keep the text of the other kinds of stop as well.
+        if parameters.keys() & {
+            "min_tokens",
+            "skip_special_tokens",
+            "stop_regex",
+            "stop_token_ids",
+        }:
+            return {}
+        return {"stop": stop_texts, "no_stop_trim": True}
+
+    async def check_settings(self, *, loads_adapters: bool = False) -> None:
+        info = await self.client.get("/server_info", _ServerInfo)
+        self.check_release(info.version)
+        faults = {
+            "--tokenizer-worker-num above 1 gives each process its own weight version": (
+                info.tokenizer_worker_num > 1
+            ),
+            "--allow-auto-truncate shortens prompts": info.allow_auto_truncate,
+            "--speculative-algorithm without --enable-deterministic-inference ignores seeds": (
+                info.speculative_algorithm and not info.enable_deterministic_inference
+            ),
+            "an adapter can be applied in part without --lora-strict-loading": (
+                loads_adapters and not info.lora_strict_loading
+            ),
+        }
+        if causes := [cause for cause, is_present in faults.items() if is_present]:
+            raise ServerError(f"restart SGLang with other options: {'; '.join(causes)}")
 
     async def read_label(self) -> str:
         return (await self.client.get("/model_info", _ModelInfo)).weight_version or ""
@@ -58,28 +107,38 @@ class SglangApi(ReloadableServerApi):
     async def clear_prefix_cache(self) -> None:
         await self.client.run_command("/flush_cache")
 
-    async def reset_weights(self) -> None:
-        await self.client.run_command("/weights_checker", {"action": "reset_tensors"})
+    async def reset_weights(self, constant_names: Collection[str]) -> None:
+        # A reload does not restore a draft model of another checkpoint.
+        body = {"action": "reset_tensors", "selector": "target"}
+        await self.client.run_command(
+            "/weights_checker", body | {"skip_tensor_list": sorted(constant_names)}
+        )
 
-    async def read_checksums(self) -> dict[str, str]:
+    async def read_checksums(self) -> Checksums:
         return await self._check_weights({"action": "checksum"})
 
-    async def read_sha256_digests(
-        self, checksums: dict[str, str], names: set[str]
-    ) -> dict[str, str]:
-        # A name that one rank lacks is an error, as under pipeline parallelism.
-        rank_indexes = {key.partition(":")[0] for key in checksums}
-        common_names = [n for n in names if all(f"{i}:{n}" in checksums for i in rank_indexes)]
-        return await self._check_weights({"action": "raw_checksum", "names": common_names})
+    async def read_sha256_digests(self, checksums: Checksums, names: set[str]) -> Checksums:
+        # A name that one rank lacks is an error, as under pipeline parallelism. None means all.
+        ranks = {rank for rank, _ in checksums}
+        is_common = all((rank, name) in checksums for rank in ranks for name in names)
+        return await self._check_weights(
+            {"action": "raw_checksum", "names": sorted(names) if is_common else None}
+        )
+
+    def find_buffer_names(self, checksums: Checksums) -> set[str]:
+        names_by_rank: dict[str, list[str]] = {}
+        for rank, name in checksums:
+            names_by_rank.setdefault(rank, []).append(name)
+        return set().union(*map(find_buffer_names, names_by_rank.values()))
 
     def select_adapter(self, name: str) -> str:
         return f"default:{name}"  # The server ignores the part before the colon.
 
-    async def _check_weights(self, body: dict[str, object]) -> dict[str, str]:
+    async def _check_weights(self, body: dict[str, object]) -> Checksums:
         body = body | {"selector": "target"}
         reply = await self.client.post("/weights_checker", body, _ChecksumReply, has_timeout=False)
         return {
-            f"{rank_index}:{name}": checksum
+            (str(rank_index), name): checksum
             for rank_index, rank in enumerate(reply.ranks)
             for name, checksum in rank.checksums.items()
         }

@@ -1,11 +1,18 @@
-"""vLLM's routes. Those for reloading exist only with VLLM_SERVER_DEV_MODE=1."""
+"""vLLM's routes. Those that check or reload weights need VLLM_SERVER_DEV_MODE=1."""
 
+import contextlib
+from collections.abc import Collection, Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from weightcast.engines.external.client import ServerError
-from weightcast.engines.external.server_api import ReloadableServerApi, ServerApi
+from weightcast.engines.external.server_api import Checksums, ReloadableServerApi, ServerApi
+
+
+class _Release(msgspec.Struct):
+    version: str
 
 
 class _WeightInfo(msgspec.Struct):
@@ -20,26 +27,51 @@ class _ChecksumReply(msgspec.Struct):
     checksums: dict[str, str]
 
 
+@contextlib.contextmanager
+def _explain_missing_route() -> Iterator[None]:
+    try:
+        yield
+    except ServerError as error:
+        if error.status == 404:
+            raise ServerError(f"{error}; start vLLM with VLLM_SERVER_DEV_MODE=1") from error
+        raise
+
+
 class VllmApi(ReloadableServerApi):
+    server_name = "vLLM"
+    minimum_release = (0, 32, 0)
     adapter_route_prefix = "/v1"
-    reserved_fields = ServerApi.reserved_fields | {
-        "ec_transfer_params",
-        "kv_transfer_params",
-        "prompt_embeds",
-        "request_id",
-        "session_id",
-        "truncate_prompt_tokens",
-        "use_beam_search",
+    lora_settings = frozenset({"alpha_pattern", "rank_pattern", "use_rslora"})
+    matches_adapter_prefixes = True
+    logprobs_setting = "--logprobs-mode raw_logprobs"
+    grammar_fields = frozenset({"response_format", "structured_outputs"})
+    stateful_fields = ServerApi.stateful_fields | {
+        "bad_words",
+        "repetition_detection",
+        "thinking_token_budget",
     }
-    stateful_fields = ServerApi.stateful_fields | {"structured_outputs", "thinking_token_budget"}
+    passed_fields = (ServerApi.passed_fields | stateful_fields | grammar_fields) | {
+        "allowed_token_ids",
+        "min_tokens",
+        "priority",
+        "skip_special_tokens",
+        "spaces_between_special_tokens",
+        "stop_token_ids",
+    }
+
+    def create_stop_fields(
+        self, stop_texts: list[str], parameters: dict[str, Any]
+    ) -> dict[str, Any]:
+        if parameters.keys() & {"skip_special_tokens", "stop_token_ids"}:
+            return {}  # The server would keep the text of a stop token as well.
+        return {"stop": stop_texts, "include_stop_str_in_output": True}
+
+    async def check_settings(self, *, loads_adapters: bool = False) -> None:
+        self.check_release((await self.client.get("/version", _Release)).version)
 
     async def read_label(self) -> str:
-        try:
+        with _explain_missing_route():
             return (await self.client.get("/weight_info", _WeightInfo)).weight_version
-        except ServerError as error:
-            if error.status == 404:
-                raise ServerError(f"{error}; start vLLM with VLLM_SERVER_DEV_MODE=1") from error
-            raise
 
     async def write_label(self, label: str) -> None:
         await self.client.run_command("/update_weight_version", {"new_version": label})
@@ -59,10 +91,11 @@ class VllmApi(ReloadableServerApi):
         if not (await self.client.post(path, None, _ResetReply)).success:
             raise ServerError(f"{path} returned success=false")
 
-    async def reset_weights(self) -> None:
+    async def reset_weights(self, constant_names: Collection[str]) -> None:
         await self.client.run_command("/weight_checker", {"action": "reset"})
 
-    async def read_checksums(self) -> dict[str, str]:
-        body = {"action": "checksum"}
-        reply = await self.client.post("/weight_checker", body, _ChecksumReply, has_timeout=False)
-        return reply.checksums
+    async def read_checksums(self) -> Checksums:
+        path, body = "/weight_checker", {"action": "checksum"}
+        with _explain_missing_route():
+            reply = await self.client.post(path, body, _ChecksumReply, has_timeout=False)
+        return {key.rpartition(":")[::2]: checksum for key, checksum in reply.checksums.items()}

@@ -1,0 +1,121 @@
+"""Relates the tensor names in a checkpoint to those of a server's model, which renames and fuses.
+
+Both are reduced to keys. `model.language_model.layers.0.self_attn.q_proj.weight` in a file has the
+key `layers.0.self_attn.q_proj.weight`, which is one of the three keys of the server's
+`language_model.model.layers.0.self_attn.qkv_proj.weight`.
+"""
+
+import fnmatch
+import re
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
+
+from weightcast.errors import InvalidWeightsError
+
+# Modules that only contain the model, or a layer's original weights.
+WRAPPER_MODULES = frozenset(
+    {"backbone", "base_layer", "language_model", "model", "routed_experts", "transformer"}
+)
+_MODULE_PARTS = {
+    "qkv_proj": ("q_proj", "k_proj", "v_proj"),
+    "gate_up_proj": ("gate_proj", "up_proj"),
+    "w13": ("gate_proj", "up_proj"),
+    "w1": ("gate_proj",),
+    "w2": ("down_proj",),
+    "w3": ("up_proj",),
+}
+_EXPERT_INDEX = re.compile(r"(?<=\.experts)\.\d+(?=\.)")
+# All experts in one tensor, such as `experts.w13_weight_scale` or `experts.gate_up_proj`.
+_FUSED_EXPERTS = re.compile(r"experts\.(w13|w2|gate_up_proj|down_proj)(?:_(\w+))?$")
+# A quantized weight is several tensors, and each format and kernel has other names for them.
+_WEIGHT_PARAMETER = re.compile(r"weight|scale|zero|_zp|g_idx|blocks")
+# Constants that old checkpoints store, and draft heads, which do not change the distribution.
+_INERT_TENSOR = re.compile(r"rotary_emb\.|\.attn\.(masked_)?bias$|(^|\.)mtp\.|\.[kv]_scale$")
+_LISTED_NAME_COUNT = 5
+
+
+def format_names(names: Iterable[str]) -> str:
+    sorted_names = sorted(names)
+    return f"{len(sorted_names)} tensors, such as {sorted_names[:_LISTED_NAME_COUNT]}"
+
+
+def is_ignored(name: str, ignored_patterns: Iterable[str]) -> bool:
+    return any(fnmatch.fnmatchcase(name, pattern) for pattern in ignored_patterns)
+
+
+def refuse_unused_weights(names: Iterable[str], ignored_patterns: Sequence[str]) -> None:
+    """Raise InvalidWeightsError for published tensors or files that the server would not use."""
+    if unused_names := sorted(name for name in names if not is_ignored(name, ignored_patterns)):
+        raise InvalidWeightsError(
+            f"the server does not use {len(unused_names)} of the version's tensors or files, "
+            f"such as {unused_names[:_LISTED_NAME_COUNT]}: publish the version without them, "
+            "or name them in --ignore-weights if they do not affect generation"
+        )
+
+
+def split_name(name: str) -> tuple[list[str], str]:
+    """Return the paths of the modules that the tensor `name` belongs to, and its parameter."""
+    name = ".".join(part for part in name.split(".") if part not in WRAPPER_MODULES)
+    name = _FUSED_EXPERTS.sub(lambda match: f"experts.{match[1]}.{match[2] or 'weight'}", name)
+    path, _, parameter = _EXPERT_INDEX.sub("", name).rpartition(".")
+    module = path.rpartition(".")[2]
+    parts = _MODULE_PARTS.get(module, (module,))
+    return [path.removesuffix(module) + part for part in parts], parameter
+
+
+def derive_keys(name: str) -> frozenset[str]:
+    paths, parameter = split_name(name)
+    if _WEIGHT_PARAMETER.search(parameter):
+        parameter = "weight"
+    return frozenset(f"{path}.{parameter}" for path in paths)
+
+
+def _find_layer_index(name: str) -> str | None:
+    return next((part for part in name.split(".") if part.isdigit()), None)
+
+
+def find_unmatched_names(names: Iterable[str], other_names: Iterable[str]) -> set[str]:
+    """Return those of `names` that have a part which none of `other_names` has."""
+    other_keys = set().union(*map(derive_keys, other_names))
+    return {
+        name
+        for name in names
+        if not (derive_keys(name) <= other_keys or _INERT_TENSOR.search(name))
+    }
+
+
+def exclude_renamed(names: Iterable[str], other_names: Iterable[str]) -> set[str]:
+    """Of unmatched `names`, return those whose layer has none of the unmatched `other_names`.
+
+    The rest may be one tensor under two names, in an architecture that this module does not know.
+    """
+    layer_indexes = set(map(_find_layer_index, other_names))
+    return {name for name in names if _find_layer_index(name) not in layer_indexes}
+
+
+def find_incomplete_experts(names: Iterable[str]) -> set[str]:
+    """Return the expert tensors, without their index, that some experts have and others lack."""
+    counts = Counter(_EXPERT_INDEX.sub(".*", name) for name in names if _EXPERT_INDEX.search(name))
+    expert_counts: dict[str, int] = {}
+    for name, count in counts.items():
+        module = name.partition("*")[0]
+        expert_counts[module] = max(count, expert_counts.get(module, 0))
+    return {name for name, count in counts.items() if count < expert_counts[name.partition("*")[0]]}
+
+
+def find_buffer_names(names: Collection[str]) -> list[str]:
+    """Return the buffers, given a model's `named_parameters` followed by its `named_buffers`.
+
+    Each of the two visits the modules in preorder, so a return to a module begins the buffers.
+    """
+    visited_paths: set[tuple[str, ...]] = set()
+    previous_path: tuple[str, ...] = ()
+    for index, name in enumerate(names):
+        path = tuple(name.split(".")[:-1])
+        prefixes = [path[:length] for length in range(len(path) + 1)]
+        entered_paths = [prefix for prefix in prefixes if prefix != previous_path[: len(prefix)]]
+        if path != previous_path and (not entered_paths or entered_paths[0] in visited_paths):
+            return list(names)[index:]
+        visited_paths.update(entered_paths)
+        previous_path = path
+    return []

@@ -1,0 +1,96 @@
+"""A request field is applied with the same meaning on vLLM and SGLang, or refused by name."""
+
+import pytest
+
+from tests.support.external_engine import complete_request, start_request, wait_for_engine_error
+from tests.support.host import RecordingSink, install_version, wait_for_serving_version
+from tests.support.mock_server import (
+    GENERATION_CONFIG,
+    create_weights,
+    encode_files,
+    tokenize_text,
+)
+from weightcast.engines.interface import GenerationRequest
+from weightcast.errors import InvalidRequestError
+
+QUESTION = [{"role": "user", "content": "q"}]
+REPLY = [*QUESTION, {"role": "assistant", "content": "r"}]
+
+
+@pytest.fixture
+async def executor(host, open_executor):
+    await install_version(host, 1, encode_files(create_weights(1)))
+    async with open_executor() as executor:
+        await wait_for_serving_version(executor, 1)
+        yield executor
+
+
+async def test_omitted_sampling_fields_are_neutral(server, executor):
+    executor.start(GenerationRequest([1], 2), sink := RecordingSink())
+    assert await sink.wait_for_outcome() == "length"
+    expected = {"temperature": 1, "top_k": -1, "top_p": 1, "repetition_penalty": 1}
+    assert {name: server.sampling_parameters[name] for name in GENERATION_CONFIG} == expected
+    assert (await complete_request(executor, [1], 2, top_k=0, top_p=0.5)).outcome == "length"
+    assert server.sampling_parameters["top_p"] == 0.5
+
+
+async def test_server_that_reports_logprobs_after_temperature_is_refused(
+    host, server, open_executor
+):
+    server.reports_original_logprobs = False
+    await install_version(host, 1, encode_files(create_weights(1)))
+    async with open_executor() as executor:
+        setting = "--logprobs-mode" if server.server_type == "vllm" else "RETURN_ORIGINAL_LOGPROB=1"
+        await wait_for_engine_error(executor, setting)
+        assert executor.get_refusal() is not None
+
+
+async def test_fields_that_the_server_would_ignore_are_refused(server, executor):
+    unsupported = {
+        "tool_choice": {"type": "function", "function": {"name": "search"}},
+        "prompt_logprobs": 1,
+        "return_token_ids": True,
+        "top_logprobs": 2,
+        "lora_path": "other",
+        "temprature": 0.5,
+        "add_special_tokens": True,
+        "continue_final_message": True,
+        "regex" if server.server_type == "vllm" else "allowed_token_ids": [1],
+    }
+    for name, value in unsupported.items():
+        with pytest.raises(InvalidRequestError, match=name):
+            start_request(executor, "", 4, messages=QUESTION, **{name: value})
+
+
+@pytest.mark.parametrize("server_type", ["sglang"])
+async def test_fields_that_change_the_logprobs_of_sglang_are_refused_with_logprobs(executor):
+    for fields in ({"logit_bias": {"97": 1}}, {"min_tokens": 2}, {"regex": "a+"}):
+        with pytest.raises(InvalidRequestError, match=f"with logprobs.*{next(iter(fields))}"):
+            start_request(executor, [1], 4, **fields)
+        sink = await complete_request(executor, [1], 4, logprobs=False, **fields)
+        assert sink.outcome == "length"
+    with pytest.raises(InvalidRequestError, match="only one of"):
+        start_request(executor, [1], 4, logprobs=False, regex="a+", ebnf='root ::= "b"')
+
+
+async def test_chat_template_gets_the_requested_conversation(server, executor):
+    parts = [{"role": "developer", "content": [{"type": "text", "text": "q"}]}]
+    for fields, expected_prompt in [
+        ({"messages": REPLY}, "<user>q<assistant>r."),
+        ({"messages": REPLY, "continue_final_message": True}, "<user>q<assistant>r"),
+        (
+            {"messages": REPLY, "continue_final_message": True, "add_generation_prompt": False},
+            "<user>q<assistant>r",
+        ),
+        ({"messages": QUESTION, "reasoning_effort": "low"}, "low<user>q"),
+        ({"messages": parts}, "<system>q"),
+    ]:
+        assert (await complete_request(executor, "", 1, **fields)).outcome == "length"
+        assert server.completion_bodies[-1]["prompt"] == tokenize_text(expected_prompt)
+
+
+async def test_server_is_told_to_stop_at_a_stop_string_and_to_keep_it(server, executor):
+    await complete_request(executor, [1], 4, stop="end")
+    body = server.completion_bodies[-1]
+    name = "include_stop_str_in_output" if server.server_type == "vllm" else "no_stop_trim"
+    assert (body["stop"], body[name]) == (["end"], True)

@@ -1,0 +1,244 @@
+"""A vLLM or SGLang server gets requests only if it has exactly the tensors of a version."""
+
+import json
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import wait_until_async
+from tests.support.external_engine import (
+    complete_request,
+    run_external_executor,
+    wait_for_engine_error,
+)
+from tests.support.host import install_version, wait_for_serving_version
+from tests.support.mock_server import (
+    ADAPTER_TENSOR_NAMES,
+    NORM_NAME,
+    TENSOR_NAMES,
+    compute_output,
+    create_weights,
+    encode_adapter_files,
+    encode_files,
+    encode_tensors,
+)
+
+EMBEDDING_NAME, _, MLP_NAME, HEAD_NAME = TENSOR_NAMES
+WEIGHTS = create_weights(1)
+OTHER_DATA = create_weights(9)[MLP_NAME]
+
+
+def remove_tensor(weights, removed_name: str) -> dict[str, bytes]:
+    return {name: data for name, data in weights.items() if name != removed_name}
+
+
+TIED_WEIGHTS = remove_tensor(WEIGHTS, HEAD_NAME)
+with_tied_model = pytest.mark.parametrize(
+    "initial_weights", [remove_tensor(create_weights(0), HEAD_NAME)], ids=["tied"]
+)
+on_vllm = pytest.mark.parametrize("server_type", ["vllm"])
+on_sglang = pytest.mark.parametrize("server_type", ["sglang"])
+
+
+async def check_served(executor, weights, version: int = 1) -> None:
+    await wait_for_serving_version(executor, version)
+    sink = await complete_request(executor, [1], 8)
+    assert (sink.token_ids, sink.logprobs) == compute_output(weights, [1], 8)
+
+
+@pytest.fixture
+def check_refused(host, open_executor):
+    async def check_refused(files, cause: str, **options) -> None:
+        await install_version(host, 1, files)
+        async with open_executor(**options) as executor:
+            assert cause in await wait_for_engine_error(executor)
+            assert executor.get_refusal() is not None
+
+    return check_refused
+
+
+@pytest.mark.parametrize(
+    "name", ["v_head.weight", "model.layers.0.mlp.up.bias", "model.layers.0.mlp.up.lora_A.weight"]
+)
+async def test_unused_tensor_is_named_before_the_server_is_touched(server, check_refused, name):
+    await check_refused(encode_files(WEIGHTS | {name: OTHER_DATA}), name)
+    assert (server.pause_count, server.label) == (0, "default")
+
+
+async def test_ignored_tensor_may_be_unused(host, open_executor):
+    await install_version(host, 1, encode_files(WEIGHTS | {"v_head.weight": OTHER_DATA}))
+    async with open_executor(ignored_weights=("v_head.*",)) as executor:
+        await check_served(executor, WEIGHTS)
+
+
+@on_vllm
+async def test_missing_tensor_that_the_server_hides_is_named(server, check_refused):
+    server.empty_names = [name := "model.layers.0.self_attn.o_proj.weight"]
+    await check_refused(encode_files(WEIGHTS), name)
+
+
+@with_tied_model
+async def test_tied_server_takes_only_an_output_head_that_is_a_copy(host, open_executor):
+    async with open_executor() as executor:
+        await install_version(host, 1, encode_files(WEIGHTS | {HEAD_NAME: WEIGHTS[EMBEDDING_NAME]}))
+        await check_served(executor, TIED_WEIGHTS)
+        await install_version(host, 2, encode_files(WEIGHTS))
+        await wait_for_engine_error(executor, HEAD_NAME)
+
+
+@with_tied_model
+async def test_embedding_that_is_only_an_alias_is_named(check_refused):
+    content = encode_tensors(remove_tensor(WEIGHTS, EMBEDDING_NAME), {EMBEDDING_NAME: HEAD_NAME})
+    await check_refused(
+        {"model.safetensors": content}, f"server's 1 tensors, such as ['{EMBEDDING_NAME}"
+    )
+
+
+@on_vllm
+@with_tied_model
+async def test_tied_output_head_that_the_server_repacks_is_refused_untouched(server, check_refused):
+    server.empty_names = [MLP_NAME]
+    await check_refused(encode_files(TIED_WEIGHTS), "tie_word_embeddings=false")
+    assert server.pause_count == 0
+
+
+@on_vllm
+@with_tied_model
+async def test_tied_model_with_an_empty_zero_point_is_served(host, server, open_executor):
+    server.empty_names = ["model.layers.0.mlp.up.w_zp"]
+    await install_version(host, 1, encode_files(TIED_WEIGHTS))
+    async with open_executor() as executor:
+        await check_served(executor, TIED_WEIGHTS)
+
+
+@on_vllm
+async def test_content_of_renamed_tensors_is_compared(host, server, open_executor):
+    server.name_prefix = "language_model."
+    async with open_executor() as executor:
+        await install_version(host, 1, encode_files(WEIGHTS))
+        await check_served(executor, WEIGHTS)
+        server.reload_fault = "uninitialized"
+        await install_version(host, 2, encode_files(create_weights(2)))
+        await wait_for_engine_error(executor, f"language_model.{NORM_NAME}")
+
+
+@pytest.mark.parametrize("initial_weights", [remove_tensor(create_weights(0), NORM_NAME)])
+async def test_content_check_that_compares_nothing_fails(check_refused):
+    await check_refused(encode_files(remove_tensor(WEIGHTS, NORM_NAME)), "no normalization weight")
+
+
+async def test_partly_loaded_tensor_is_refused_until_the_server_restarts(
+    host, server, open_executor
+):
+    server.reload_fault = "partial_tensor"
+    await install_version(host, 1, encode_files(WEIGHTS))
+    async with open_executor() as executor:
+        assert MLP_NAME in await wait_for_engine_error(executor, "restart the server")
+        server.reload_fault = None
+        server.restart()
+        await check_served(executor, WEIGHTS)
+
+
+@pytest.mark.parametrize("fault", ["error", "nothing"])
+async def test_failed_reload_does_not_leave_the_server_paused(host, server, open_executor, fault):
+    server.reload_fault = fault
+    await install_version(host, 1, encode_files(WEIGHTS))
+    async with open_executor() as executor:
+        await wait_for_engine_error(executor)
+    assert server.pause_count and not server.is_paused
+
+
+async def test_stopped_worker_does_not_leave_the_server_paused(host, server, open_executor):
+    server.reload_fault = "hang"
+    await install_version(host, 1, encode_files(WEIGHTS))
+    async with open_executor():
+        await wait_until_async(lambda: server.reload_count)
+    assert not server.is_paused
+
+
+async def test_old_release_is_refused_before_it_is_paused(server, check_refused):
+    server.release = {"vllm": "0.28.0+cpu", "sglang": "0.5.23.post1"}[server.server_type]
+    await check_refused(encode_files(WEIGHTS), f"release='{server.release}'; upgrade it")
+    assert (server.pause_count, server.label) == (0, "default")
+
+
+@on_sglang
+@pytest.mark.parametrize(
+    ("settings", "cause"),
+    [
+        ({"tokenizer_worker_num": 2}, "--tokenizer-worker-num"),
+        ({"allow_auto_truncate": True}, "--allow-auto-truncate"),
+        ({"speculative_algorithm": "EAGLE"}, "ignores seeds"),
+        ({"lora_strict_loading": False}, "--lora-strict-loading"),
+    ],
+)
+async def test_setting_that_gives_wrong_results_is_named(server, check_refused, settings, cause):
+    server.settings |= settings
+    await check_refused(encode_adapter_files(WEIGHTS), cause, loads_adapters=True)
+
+
+def encode_adapter(*names: str) -> dict[str, bytes]:
+    return {"adapter_model.safetensors": encode_tensors(dict.fromkeys(names, OTHER_DATA))}
+
+
+@pytest.mark.parametrize(
+    ("files", "cause"),
+    [
+        (encode_files(WEIGHTS), "['model.safetensors']"),
+        ({"adapter_config.json": b"["}, "adapter_config.json is malformed"),
+        ({"adapter_config.json": b'{"use_dora": true}'}, "use_dora"),
+        (encode_adapter(*ADAPTER_TENSOR_NAMES[:3]), ADAPTER_TENSOR_NAMES[2]),
+        (encode_adapter(*ADAPTER_TENSOR_NAMES, "a.lora_A.default.weight"), "lora_A.default"),
+        (encode_adapter(*(f"module.{name}" for name in ADAPTER_TENSOR_NAMES)), "module."),
+    ],
+)
+async def test_adapter_that_would_be_applied_in_part_is_named(check_refused, files, cause):
+    await check_refused(encode_adapter_files(WEIGHTS) | files, cause, loads_adapters=True)
+
+
+@on_vllm
+async def test_adapter_for_a_model_without_the_multimodal_wrapper_is_named(server, check_refused):
+    server.name_prefix = "language_model."
+    await check_refused(encode_adapter_files(WEIGHTS), MLP_NAME, loads_adapters=True)
+
+
+@on_sglang
+async def test_adapter_scaling_that_sglang_ignores_is_named(check_refused):
+    files = encode_adapter_files(WEIGHTS) | {"adapter_config.json": b'{"use_rslora": true}'}
+    await check_refused(files, "use_rslora", loads_adapters=True)
+
+
+async def test_version_that_is_no_adapter_leaves_the_old_one_under_its_own_version(
+    host, open_executor
+):
+    async with open_executor(loads_adapters=True) as executor:
+        await install_version(host, 1, encode_adapter_files(WEIGHTS))
+        await wait_for_serving_version(executor, 1)
+        files = encode_files(create_weights(2)) | {"adapter_config.json": b"{}"}
+        await install_version(host, 2, files)
+        assert "version=2" in await wait_for_engine_error(executor, "no adapter_model.safetensors")
+        await check_served(executor, WEIGHTS, version=1)
+
+
+async def test_server_process_that_skips_a_tensor_gets_no_request(
+    tmp_path, host, server_type, monkeypatch
+):
+    """SGLang's loader skips fused experts. vLLM's would fail, so it is given no such tensor."""
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[3]))
+    arguments = f"--server-type {server_type} --port {{port}} --served-model-name {{name}}"
+    command = f"{sys.executable} -m tests.support.mock_server {{directory}} {arguments}"
+    experts_name = "model.layers.0.mlp.experts.w2_weight"
+    configuration = {"parameters": [*TENSOR_NAMES[:3], experts_name, HEAD_NAME]}
+    experts = (
+        {"model.layers.0.mlp.experts.down_proj": OTHER_DATA} if server_type == "sglang" else {}
+    )
+    files = encode_files(WEIGHTS | experts) | {"config.json": json.dumps(configuration).encode()}
+    async with run_external_executor(
+        tmp_path, server_type=server_type, command=command
+    ) as executor:
+        await install_version(host, 1, encode_files(WEIGHTS))
+        await check_served(executor, WEIGHTS)
+        await install_version(host, 2, files)
+        await wait_for_engine_error(executor, experts_name)
+        await check_served(executor, WEIGHTS, version=1)
