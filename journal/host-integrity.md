@@ -56,7 +56,8 @@ Measured on a shared 32-vCPU virtual machine, with three resident versions on tm
 | 30 | 0.7 ms | 0.8 ms | 1.5 ms |
 | 4,096 | 84 ms | 52 ms | 42 ms |
 
-Reading one process's maps takes 1 to 2 ms. Each check is limited to 1% of a core, so 4,096 files are scanned every 8 s.
+Reading one process's maps takes 1 to 2 ms. Each check is limited to 0.5% of a core, because pacing takes no baseline while the
+agent uses 2%. So the interval grows above about 50 files per version, to 17 s for 4,096.
 
 A changed version is revoked and downloaded into new files. Deleting only a stray file would be cheaper, but a loader may have
 read it. A revoked number can return, so the admission record identifies the copy. Deriving that in the worker from its

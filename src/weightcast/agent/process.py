@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from weightcast.agent.fleet_reporter import FleetReporter
@@ -21,6 +22,18 @@ from weightcast.transport.router import Role, Router
 from weightcast.transport.server import Server
 
 logger = logging.getLogger(__name__)
+
+OPTIONAL_STEP_RETRY_SECONDS = 1.0
+
+
+async def run_optional_step(run: Callable[[], Awaitable[None]]) -> None:
+    """Restart `run` after a failed system call, instead of ending the agent."""
+    while True:
+        try:
+            return await run()
+        except OSError as error:
+            logger.warning("optional step failed, retrying: error=%r", str(error))
+            await asyncio.sleep(OPTIONAL_STEP_RETRY_SECONDS)
 
 
 async def serve_agent(
@@ -89,7 +102,7 @@ async def serve_agent(
             await run_until_stopped(
                 stop,
                 node.run(),
-                WorkerDelayMonitor(node, host.get_worker_process_ids).run(),
+                run_optional_step(WorkerDelayMonitor(node, host.get_worker_process_ids).run),
                 host.run(),
                 follow_each_log(stored_versions),
             )

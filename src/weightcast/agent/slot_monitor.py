@@ -24,7 +24,9 @@ logger = logging.getLogger(__name__)
 
 FILE_CHECK_INTERVAL_SECONDS = 0.25
 MAPPING_CHECK_INTERVAL_SECONDS = 1.0
-MAX_CHECK_CPU_SHARE = 0.01  # Of one core. It lengthens the interval for thousands of files.
+# Of one core, for each check: pacing takes an agent above 2% for one that is relaying. It lengthens
+# the interval for versions of more than about 50 files.
+MAX_CHECK_CPU_SHARE = 0.005
 
 _Causes = dict[VersionData, str]
 
