@@ -9,12 +9,14 @@ import time
 
 import numpy
 
+from weightcast.codec.base_ranges import copy_bytes
+from weightcast.codec.chunk_decoder import decode_and_hash_chunk, decode_chunk
+from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.config import KIB, MIB
-from weightcast.format.codec import copy_bytes, decode_and_hash_chunk, decode_chunk, encode_chunk
 from weightcast.format.digest import hash_chunk
-from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import FileSpec, Manifest
 from weightcast.format.parallel import MAX_THREAD_COUNT, get_thread_count, run_in_parallel
+from weightcast.publisher.file_pool import FilePool
 
 PATTERN_WORD_COUNT = 8 * MIB
 

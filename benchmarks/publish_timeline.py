@@ -14,9 +14,9 @@ from collections import defaultdict
 from typing import Any
 
 import numpy
+from weightcast.broadcast.supply import Supply
 
 import weightcast
-from weightcast.broadcast.supply import Supply
 from weightcast.cluster.local import ClusterSpec, LocalCluster
 from weightcast.config import MIB
 from weightcast.publisher.log_writer import LogWriter

@@ -11,9 +11,10 @@ import numpy
 import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-from weightcast.format.codec import decode_chunk, encode_chunk
-from weightcast.format.file_pool import FilePool
+from weightcast.codec.chunk_decoder import decode_chunk
+from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.format.manifest import FileSpec, Manifest
+from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE
 
 PROMPTS = ["Describe a river.", "What is a prime number?", "Name a good book.", "Why is ice cold?"]

@@ -10,7 +10,8 @@ from multiprocessing.synchronize import Barrier
 import numpy
 
 from benchmarks.large_models.weights import PATTERN_SIZE, apply_sparse_step, generate_pattern
-from weightcast.format.delta import encode_sparse_delta, rebuild_content
+from weightcast.codec.delta_decoder import rebuild_content
+from weightcast.codec.delta_encoder import encode_sparse_delta
 from weightcast.format.digest import LEAF_SIZE, hash_chunk
 from weightcast.format.manifest import MAX_CHUNK_SIZE
 from weightcast.format.mapped_file import MappedFile

@@ -12,6 +12,9 @@ from typing import Any
 
 import msgspec
 import numpy
+from weightcast.broadcast.payload_cache import PayloadCache
+from weightcast.broadcast.pipes import Arrival, Outcome
+from weightcast.broadcast.supply import Supply
 
 from weightcast.archive.messages import PackSummary
 from weightcast.archive.pack import ChunkRecord, PackFile, encode_index
@@ -20,9 +23,6 @@ from weightcast.broadcast.links import Interest
 from weightcast.broadcast.masks import iterate_indexes, unpack_mask
 from weightcast.broadcast.messages import RequestChunks, SourceRank
 from weightcast.broadcast.pacing import Pacer
-from weightcast.broadcast.payload_cache import PayloadCache
-from weightcast.broadcast.pipes import Arrival, Outcome
-from weightcast.broadcast.supply import Supply
 from weightcast.config import MIB
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding

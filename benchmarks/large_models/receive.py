@@ -20,14 +20,14 @@ from weightcast.broadcast import node as node_module
 from weightcast.broadcast import payload_cache
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.cluster.network import LoopbackNetwork
+from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.config import MIB, ClusterConfig
-from weightcast.format.codec import encode_chunk
 from weightcast.format.encoding import EncodedChunk
-from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import MAX_VERSION_SIZE, FileSpec, Manifest
 from weightcast.format.mapped_file import MappedFile
 from weightcast.format.parallel import hash_all_chunks
 from weightcast.format.version_data import VersionData
+from weightcast.publisher.file_pool import FilePool
 from weightcast.transport.router import Router
 from weightcast.transport.server import Server
 

@@ -8,12 +8,13 @@ from types import SimpleNamespace
 from typing import Any, cast
 from unittest import mock
 
+from weightcast.broadcast.pipes import SMALL_DELTA_RATIO, Arrival, Outcome
+
 from benchmarks.projection.events import EventQueue
 from benchmarks.projection.machine import GB, DecoderPool, Machine
 from weightcast.broadcast import decoders, download, download_pacing, node, pacing, supply
 from weightcast.broadcast.links import Interest
 from weightcast.broadcast.messages import SourceRank
-from weightcast.broadcast.pipes import SMALL_DELTA_RATIO, Arrival, Outcome
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.parallel import MAX_THREAD_COUNT
 

@@ -4,11 +4,11 @@ from concurrent.futures import Executor
 
 import msgspec
 from msgspec.structs import replace
+from weightcast.agent.worker_delay import MIN_WAIT_WEIGHT
 
 from benchmarks.projection.machine import GB
 from benchmarks.projection.scenario import Costs, Faults, MachineSpec, Result, Scenario
 from benchmarks.projection.simulation import simulate_update
-from weightcast.agent.worker_delay import MIN_WAIT_WEIGHT
 from weightcast.config import KIB, MIB
 from weightcast.format.manifest import MAX_CHUNK_SIZE, FileSpec
 from weightcast.publisher.planning import plan_dense_upload

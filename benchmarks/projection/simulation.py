@@ -8,12 +8,13 @@ import statistics
 from types import SimpleNamespace
 from typing import Any
 
+from weightcast.agent.worker_delay import TRANSFER_SAMPLE_SECONDS
+
 from benchmarks.projection.events import EventQueue, SharedResource
 from benchmarks.projection.links import Connection, Process, open_link, replace_io
 from benchmarks.projection.machine import GB
 from benchmarks.projection.scenario import MachineSpec, Result, Scenario
 from weightcast.agent.updater import RESCUE_IDLE_SECONDS
-from weightcast.agent.worker_delay import TRANSFER_SAMPLE_SECONDS
 from weightcast.broadcast.link_set import MAX_RESCUE_LINK_COUNT, NodeKind
 from weightcast.broadcast.messages import SourceRank
 from weightcast.broadcast.topology import Topology

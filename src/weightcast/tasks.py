@@ -45,6 +45,14 @@ def start_task(
     return task
 
 
+def call_on_loop(
+    loop: asyncio.AbstractEventLoop, callback: Callable[..., object], *arguments: object
+) -> None:
+    """Schedule `callback` from any thread, unless the loop is closed: the process is ending."""
+    with contextlib.suppress(RuntimeError):
+        loop.call_soon_threadsafe(callback, *arguments)
+
+
 async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
     """Cancel every task and wait for its end, ignoring its result."""
     tasks = list(tasks)

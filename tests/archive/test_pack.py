@@ -20,6 +20,7 @@ from weightcast.archive.pack import ArchivedChunk, PackFile
 from weightcast.archive.repair import scrub_pack, write_full_copy
 from weightcast.archive.retention import PinHorizon, select_packs_to_drop
 from weightcast.archive.store import ArchiveStore
+from weightcast.codec.chunk_decoder import decode_chunk
 from weightcast.config import MIB
 from weightcast.errors import (
     ChecksumMismatchError,
@@ -27,7 +28,6 @@ from weightcast.errors import (
     InsufficientSpaceError,
     NotReadyError,
 )
-from weightcast.format.codec import decode_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.parallel import hash_all_chunks
 from weightcast.format.version_data import VersionData

@@ -4,12 +4,12 @@ import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from weightcast.origin.resident_versions import ResidentVersions
 
 from tests.support.weights import create_version_data
 from weightcast.archive.messages import BeginUpload
 from weightcast.archive.store import ArchiveStore
 from weightcast.errors import NotReadyError, WeightcastError
-from weightcast.origin.resident_versions import ResidentVersions
 from weightcast.origin.upload_receiver import UploadReceiver
 from weightcast.transport.router import Router
 

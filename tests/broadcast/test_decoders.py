@@ -9,8 +9,8 @@ from tests.support.swarm import Swarm, assert_downloaded, upload_chunks
 from weightcast.broadcast import chunk_store, decoders
 from weightcast.broadcast.node import NodeKind
 from weightcast.config import MIB
-from weightcast.format.codec_pool import CodecPool
 from weightcast.format.manifest import FileSpec, Manifest
+from weightcast.publisher.encoder_pool import EncoderPool
 
 PROCESS_COUNT = 4
 
@@ -25,7 +25,7 @@ async def test_large_version_is_rebuilt_by_processes_or_else_by_threads(killed_c
         return decode(chunk, target, index, base)
 
     monkeypatch.setattr(chunk_store, "decode_and_hash_chunk", decode_on_thread)
-    monkeypatch.setattr(decoders, "decoder_processes", pool := CodecPool(is_background=True))
+    monkeypatch.setattr(decoders, "decoder_processes", pool := EncoderPool(is_background=True))
     monkeypatch.setattr(decoders, "get_thread_count", lambda: PROCESS_COUNT)
     monkeypatch.setattr(decoders, "MIN_SIZE_FOR_PROCESSES", 4 * MIB)
     async with Swarm() as swarm:

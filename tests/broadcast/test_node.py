@@ -13,9 +13,9 @@ from weightcast.broadcast import node as node_module
 from weightcast.broadcast import pipes
 from weightcast.broadcast.link_set import MAX_RESCUE_LINK_COUNT
 from weightcast.broadcast.node import NodeKind
+from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.config import ClusterConfig, TlsConfig
 from weightcast.errors import VersionUnavailableError
-from weightcast.format.codec import encode_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.parallel import hash_all_chunks
 

@@ -4,11 +4,14 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from weightcast.broadcast.chunk_store import ChunkStore
+from weightcast.broadcast.payload_cache import PayloadCache
+from weightcast.broadcast.seeding import GROUP_WINDOW, MAX_HOST_WINDOW
+from weightcast.broadcast.supply import Supply
 
 from tests.support.cluster import wait_until_async
 from tests.support.swarm import Swarm, assert_downloaded, upload_chunks
 from weightcast.broadcast import download_pacing
-from weightcast.broadcast.chunk_store import ChunkStore
 from weightcast.broadcast.links import ZONE_GROUP_PREFIX, Interest
 from weightcast.broadcast.messages import SourceRank
 from weightcast.broadcast.pacing import (
@@ -19,9 +22,6 @@ from weightcast.broadcast.pacing import (
     PROBE_CHUNK_COUNT,
     Pacer,
 )
-from weightcast.broadcast.payload_cache import PayloadCache
-from weightcast.broadcast.seeding import GROUP_WINDOW, MAX_HOST_WINDOW
-from weightcast.broadcast.supply import Supply
 from weightcast.config import KIB, MIB
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import MAX_CHUNK_COUNT

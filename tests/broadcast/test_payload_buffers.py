@@ -5,9 +5,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from weightcast.broadcast.payload_buffers import MIN_LIMITED_LENGTH, receive_payload
 
 from weightcast.broadcast import payload_buffers
-from weightcast.broadcast.payload_buffers import MIN_LIMITED_LENGTH, receive_payload
 
 LARGE_LENGTH = MIN_LIMITED_LENGTH + 1
 

@@ -1,6 +1,6 @@
 import pytest
-
 from weightcast.broadcast.payload_cache import MAX_CHAIN_LENGTH, MAX_UPDATE_COUNT, PayloadCache
+
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
 

@@ -64,6 +64,7 @@ def corrupt_deltas() -> AbstractContextManager:
     The payload's own digest is computed later, so only the rebuilt content reveals either.
     """
     from weightcast.broadcast.upload import Upload
+
     from weightcast.format.encoding import Encoding
 
     original_add_chunk = Upload.add_chunk

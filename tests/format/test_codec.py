@@ -8,10 +8,11 @@ import pytest
 import zstandard
 
 from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
+from weightcast.codec.chunk_decoder import decode_and_hash_chunk, decode_chunk
+from weightcast.codec.chunk_encoder import encode_chunk
+from weightcast.codec.delta_encoder import encode_sparse_delta
 from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError
-from weightcast.format.codec import decode_and_hash_chunk, decode_chunk, encode_chunk
-from weightcast.format.delta import encode_sparse_delta
 from weightcast.format.digest import ChunkHasher, hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import Extent

@@ -9,9 +9,9 @@ import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
+from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.config import MIB
 from weightcast.format import codec_pool
-from weightcast.format.codec import encode_chunk
 from weightcast.format.digest import hash_chunk
 
 PROCESS_COUNT = 3
@@ -20,7 +20,7 @@ PROCESS_COUNT = 3
 @pytest.fixture
 def pool(monkeypatch):
     monkeypatch.setattr(codec_pool, "REPLY_TIMEOUT_SECONDS", 2)
-    with contextlib.closing(codec_pool.CodecPool()) as pool:
+    with contextlib.closing(codec_pool.EncoderPool()) as pool:
         pool.start_processes(PROCESS_COUNT)
         wait_until(lambda: pool.count_ready_processes() == PROCESS_COUNT)
         yield pool
@@ -54,8 +54,8 @@ def pause_process(pid):
 
 def test_pool_without_processes_declines(versions):
     base, source, target = versions
-    assert codec_pool.CodecPool().encode_chunk(source, 0, base) is None
-    assert codec_pool.CodecPool().rebuild_chunk(b"", target, 0, base) is None
+    assert codec_pool.EncoderPool().encode_chunk(source, 0, base) is None
+    assert codec_pool.EncoderPool().rebuild_chunk(b"", target, 0, base) is None
 
 
 def test_encoding_agrees_with_the_thread_when_processes_die_or_hang(pool, versions):
@@ -76,7 +76,7 @@ def test_encoding_agrees_with_the_thread_when_processes_die_or_hang(pool, versio
 
 def test_error_in_a_process_is_printed_and_sys_path_may_hold_paths(versions, monkeypatch, capfd):
     monkeypatch.setattr(sys, "path", [Path(), *sys.path])
-    with contextlib.closing(codec_pool.CodecPool()) as pool:
+    with contextlib.closing(codec_pool.EncoderPool()) as pool:
         pool.start_processes(1)
         wait_until(pool.count_ready_processes)
         os.ftruncate(versions[0].files[0].descriptor, 0)

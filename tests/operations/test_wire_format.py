@@ -5,9 +5,9 @@ import importlib
 from pathlib import Path
 
 import msgspec
+from weightcast.broadcast.pipes import _HEADER
 
 import weightcast
-from weightcast.broadcast.pipes import _HEADER
 from weightcast.transport.handshake import PROTOCOL_VERSION
 
 FINGERPRINTS = {2: "de015e5023091be7"}  # By protocol version.

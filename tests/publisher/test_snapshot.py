@@ -5,7 +5,7 @@ import sys
 PROGRAM = """
 import resource
 import numpy
-from weightcast.format.file_pool import FilePool
+from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.input_files import InputFiles
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.source import Source

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import pytest
+from weightcast.broadcast.chunk_store import ChunkStore
 
 from tests.support import log_defects
 from tests.support.log_defects import Defect
@@ -12,7 +13,6 @@ from weightcast.agent.log_follower import LogFollower
 from weightcast.agent.updater import Updater
 from weightcast.api.trajectory import Trajectory
 from weightcast.archive import retention
-from weightcast.broadcast.chunk_store import ChunkStore
 from weightcast.broadcast.link_set import LinkSet
 from weightcast.fleet.eviction import HandoffWindow
 from weightcast.fleet.planner import RetentionPlanner, _PlanningRound

@@ -11,8 +11,8 @@ from tests.support.cluster import wait_until_async
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.broadcast.topology import Topology
 from weightcast.cluster.network import LoopbackNetwork
+from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.config import KIB, ClusterConfig
-from weightcast.format.codec import encode_chunk
 from weightcast.format.manifest import FileSpec, Manifest
 from weightcast.format.mapped_file import MappedFile
 from weightcast.format.parallel import hash_all_chunks

@@ -35,7 +35,7 @@ class ReportedHost(Protocol):
 
 
 class FleetReporter:
-    """`on_sources` and `on_plan` are called only with changes. Both stay valid without origins."""
+    """`on_parents` and `on_plan` are called only with changes. Both stay valid without origins."""
 
     def __init__(
         self,
@@ -43,7 +43,7 @@ class FleetReporter:
         address: str,
         zone: str,
         host: ReportedHost,
-        on_sources: Callable[[tuple[str, ...]], object],
+        on_parents: Callable[[tuple[str, ...]], object],
         on_plan: Callable[[RetentionPlan], object],
         get_failed_reload_versions: Callable[[], tuple[int, ...]] = tuple,
     ) -> None:
@@ -51,10 +51,10 @@ class FleetReporter:
         self._address = address
         self._zone = zone
         self._host = host
-        self._on_sources = on_sources
+        self._on_parents = on_parents
         self._on_plan = on_plan
         self._get_failed_reload_versions = get_failed_reload_versions
-        self._sources: tuple[str, ...] | None = None
+        self._parents: tuple[str, ...] | None = None
         self._plan = RetentionPlan()
         self._summaries: list[RosterSummary | None] = [None] * len(origins)
         self._selected_index: int | None = None
@@ -157,9 +157,9 @@ class FleetReporter:
         index = self._selected_index
         if index is None or connection is not self._origins[index].connection:
             return
-        if assignment.sources != self._sources:
-            self._sources = assignment.sources
-            self._on_sources(assignment.sources)
+        if assignment.parents != self._parents:
+            self._parents = assignment.parents
+            self._on_parents(assignment.parents)
         if assignment.plan != self._plan:
             self._plan = assignment.plan
             self._on_plan(assignment.plan)

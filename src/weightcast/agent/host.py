@@ -53,13 +53,17 @@ class _Resident:
 
 
 class Host:
-    """Awaits `release_data(data)` before it reuses the files of `data`."""
+    """Awaits `release_data(data)` before it reuses the files of `data`.
+
+    Threads call `wait_for_budget()` before each few milliseconds of background work.
+    """
 
     def __init__(
         self,
         directory: Path,
         max_resident_versions: int,
         release_data: Callable[[VersionData], Awaitable[None]],
+        wait_for_budget: Callable[[], None] = lambda: None,
     ) -> None:
         if max_resident_versions < MIN_RESIDENT_VERSIONS:
             raise ConfigurationError(
@@ -69,8 +73,8 @@ class Host:
         self.revocation_count = 0
         self._directory = directory
         self._release_data = release_data
-        self._pool = SlotPool(directory, max_resident_versions)
-        self._monitor = SlotMonitor(self.revoke_corrupt_version)
+        self._pool = SlotPool(directory, max_resident_versions, wait_for_budget)
+        self._monitor = SlotMonitor(self.revoke_corrupt_version, wait_for_budget)
         self._residents: dict[int, _Resident] = {}
         self._filling_slots: dict[VersionData, Slot] = {}
         self._evictions: set[asyncio.Task[None]] = set()
@@ -178,9 +182,6 @@ class Host:
     def get_data(self, version: int) -> VersionData | None:
         resident = self._residents.get(version)
         return resident.data if resident and resident.is_adopted else None
-
-    def get_worker_process_ids(self) -> list[int]:
-        return self._link.get_process_ids() if self._link else []
 
     def get_state(self) -> HostState:
         reports = self._get_reports()
@@ -290,6 +291,10 @@ class Host:
         """Remove a version that must not be served, revoking its pins at once."""
         await self._remove_version(version, window_seconds=0.0, grace_seconds=0.0)
 
+    def recheck_versions(self) -> None:
+        """Compare the resident versions with their checksums now, rather than when it is due."""
+        self._monitor.is_recheck_due.set()
+
     def revoke_corrupt_version(self, data: VersionData, cause: str) -> bool:
         """If `data` is committed, revoke its pins, start to remove it, and return True.
 
@@ -387,7 +392,7 @@ class Host:
         return list(self._link.reports.values()) if self._link else []
 
     def _handle_report(self) -> None:
-        self._monitor.add_processes(self.get_worker_process_ids())
+        self._monitor.add_processes(self._link.get_process_ids() if self._link else [])
         self._eviction_wakeup.set()
         self._admission.update()
         self._announce_change()

@@ -5,13 +5,14 @@ import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+from weightcast.agent.cpu_load import monitor_cpu_load
 from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.health import report_health
 from weightcast.agent.host import Host, StoredVersions
 from weightcast.agent.log_follower import LogDivergedError, LogFollower
 from weightcast.agent.metrics import report_metrics
+from weightcast.agent.relay import Relay
 from weightcast.agent.updater import Updater
-from weightcast.agent.worker_delay import WorkerDelayMonitor
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.log.entry import LogEntry
@@ -46,16 +47,18 @@ async def serve_agent(
     stop: asyncio.Event,
 ) -> None:
     lower_thread_priority(0)  # Workers keep their time slice, and the loop gets events in batches.
-    node = BroadcastNode(config, NodeKind.AGENT, advertised_address, zone)
-    host = Host(data_directory, max_resident_versions, lambda data: node.withdraw(data.update_id))
+    node = BroadcastNode(config, NodeKind.AGENT, advertised_address)
+    relay = Relay(node, lambda data, cause: host.revoke_corrupt_version(data, cause))
+    host: Host = Host(
+        data_directory, max_resident_versions, relay.withdraw_version, node.pacer.wait_for_budget
+    )
     server = Server(config, listen_address, Router())
-    node.attach(server)
+    node.attach_server(server)
     server.http_routes["/health"] = lambda: report_health(host)
-    node.on_corruption = host.revoke_corrupt_version
     config.require_origins()
 
     async def follow_log(origins: OriginConnections, stored_versions: StoredVersions) -> None:
-        updater = Updater(origins, node, host)
+        updater = Updater(origins, relay, host)
 
         def handle_head(entry: LogEntry) -> None:
             assert follower.settings is not None
@@ -76,7 +79,7 @@ async def serve_agent(
             advertised_address,
             zone,
             host,
-            updater.set_sources,
+            node.set_parents,
             updater.retention.set_plan,
             updater.retention.get_failed_reload_versions,
         )
@@ -101,8 +104,8 @@ async def serve_agent(
             logger.info("agent started: address=%s zone=%r", advertised_address, zone)
             await run_until_stopped(
                 stop,
-                node.run(),
-                run_optional_step(WorkerDelayMonitor(node, host.get_worker_process_ids).run),
+                relay.run(),
+                run_optional_step(lambda: monitor_cpu_load(node.pacer)),
                 host.run(),
                 follow_each_log(stored_versions),
             )

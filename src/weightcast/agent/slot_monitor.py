@@ -3,10 +3,12 @@
 File modes stop neither root nor the creation of files. A file lease would report every writable
 open, but the kernel grants none while the agent keeps a writable mapping for the slot's reuse.
 A write through a mapping need not change the modification time, so mappings have their own checks:
-in /proc while they exist, and through inotify when they end.
+in /proc while they exist, and through inotify when they end. Any other change, such as a bit flip
+in memory, is found by comparing the content with its checksums.
 """
 
 import asyncio
+import contextlib
 import logging
 import os
 import time
@@ -14,6 +16,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 
 from weightcast.format.version_data import VersionData
+from weightcast.runtime import wait_for_event
 from weightcast.tasks import run_all
 from weightcast.versions.integrity import describe_difference, read_writable_mappings, scan_files
 from weightcast.versions.layout import FILES_DIRECTORY
@@ -24,9 +27,9 @@ logger = logging.getLogger(__name__)
 
 FILE_CHECK_INTERVAL_SECONDS = 0.25
 MAPPING_CHECK_INTERVAL_SECONDS = 1.0
-# Of one core, for each check: pacing takes an agent above 2% for one that is relaying. It lengthens
-# the interval for versions of more than about 50 files.
-MAX_CHECK_CPU_SHARE = 0.005
+MAX_CHECK_CPU_SHARE = 0.005  # Of one core. It lengthens the interval above about 50 files.
+MIN_RECHECK_INTERVAL_SECONDS = 5.0
+RECHECK_CPU_SHARE = 0.002  # Of one core: a pass over 1 GiB about every 25 s.
 
 _Causes = dict[VersionData, str]
 
@@ -34,7 +37,13 @@ _Causes = dict[VersionData, str]
 class SlotMonitor:
     """`on_corruption(data, cause)` may also get a version that has just been removed."""
 
-    def __init__(self, on_corruption: Callable[[VersionData, str], object]) -> None:
+    def __init__(
+        self,
+        on_corruption: Callable[[VersionData, str], object],
+        wait_for_budget: Callable[[], None],
+    ) -> None:
+        self.is_recheck_due = asyncio.Event()
+        self._wait_for_budget = wait_for_budget
         self._on_corruption = on_corruption
         self._versions: dict[VersionData, CommittedFiles] = {}
         self._process_ids: set[int] = set()
@@ -45,7 +54,7 @@ class SlotMonitor:
         self._watcher.add_files(data, files.directory, files.statuses)
 
     def remove_version(self, data: VersionData) -> None:
-        del self._versions[data]
+        self._versions.pop(data, None)
         self._watcher.remove_files(data)
 
     def add_processes(self, process_ids: Iterable[int]) -> None:
@@ -57,10 +66,12 @@ class SlotMonitor:
             [
                 self._repeat_check(self._find_changed_files, FILE_CHECK_INTERVAL_SECONDS),
                 self._repeat_check(self._find_mapped_files, MAPPING_CHECK_INTERVAL_SECONDS),
+                self._repeat_recheck(),
             ]
         )
 
     def close(self) -> None:
+        self._versions.clear()
         self._watcher.close()
 
     async def _repeat_check(self, check: Callable[[], _Causes], interval_seconds: float) -> None:
@@ -81,6 +92,32 @@ class SlotMonitor:
                 causes.setdefault(data, f"file {name!r} was opened for writing")
             for data, cause in causes.items():
                 self._on_corruption(data, cause)
+
+    async def _repeat_recheck(self) -> None:
+        cpu_seconds = 0.0
+        while True:
+            interval_seconds = max(MIN_RECHECK_INTERVAL_SECONDS, cpu_seconds / RECHECK_CPU_SHARE)
+            await wait_for_event(self.is_recheck_due, interval_seconds)
+            self.is_recheck_due.clear()
+            cpu_seconds = 0.0
+            for data in list(self._versions):
+                with contextlib.suppress(RuntimeError):  # No thread is free; the next pass retries.
+                    cause, seconds = await asyncio.to_thread(self._recheck_content, data)
+                    cpu_seconds += seconds
+                    if cause:
+                        self._on_corruption(data, cause)
+
+    def _recheck_content(self, data: VersionData) -> tuple[str, float]:
+        """Return how `data` has changed, if it has, and the CPU time that this took."""
+        start_seconds, cause = time.thread_time(), ""
+        with contextlib.suppress(ValueError):  # The version was removed, and its files closed.
+            for index in range(data.layout.chunk_count):
+                self._wait_for_budget()
+                if cause or data not in self._versions:
+                    break
+                if not data.table.get_row(index).matches_content(data.get_chunk(index)):
+                    cause = f"chunk {index=} differs from its checksum"
+        return cause, time.thread_time() - start_seconds
 
     def _find_changed_files(self) -> _Causes:
         return {

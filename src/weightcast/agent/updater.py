@@ -7,11 +7,11 @@ import random
 import time
 
 from weightcast.agent.host import Host
+from weightcast.agent.relay import Relay
 from weightcast.agent.retention import RetentionController
 from weightcast.agent.staging import StagedUploads
 from weightcast.archive.reader import ArchiveReader
-from weightcast.broadcast.node import BroadcastNode, Download
-from weightcast.broadcast.pacing import MAX_PACED_SECONDS
+from weightcast.broadcast.node import Download
 from weightcast.errors import (
     ChecksumMismatchError,
     InsufficientSpaceError,
@@ -30,36 +30,38 @@ logger = logging.getLogger(__name__)
 
 POLL_SECONDS = 0.1
 RETRY_SECONDS = 1.0
-LOG_TIMEOUT_SECONDS = 10.0
+ORIGIN_TIMEOUT_SECONDS = 10.0
 # The notice of the next upload can overtake the commit notice of the one being staged.
 SUPERSEDED_GRACE_SECONDS = 0.3
 STAGED_IDLE_SECONDS = 30.0  # Then a staged version that neither progresses nor commits is dropped.
 OUTDATED_IDLE_SECONDS = 1.0  # Then a stalled download yields to a newer version.
-RESCUE_IDLE_SECONDS = (2.0, 4.0)  # Then a stalled download of the head also asks an origin.
-# After this many downloads in a row have yielded, the next is read from the archive, which keeps
-# it however fast versions are published. Seed hosts do so first, and relay it to the others.
-MAX_SEED_YIELD_COUNT = 2
-MAX_YIELD_COUNT = 6
+FALLBACK_IDLE_SECONDS = 2.0  # Then a stalled download also asks the origins.
+# After this many downloads in a row have yielded, the next does not: the origins keep its version
+# however fast others are published.
+MAX_ABANDONED_DOWNLOAD_COUNT = 2
+# Pacing yields to the steady rate that catches up within this time of the oldest missed commit.
+MAX_PACED_SECONDS = 22.0
 REMEMBERED_ENTRY_COUNT = 64
 
 
 class Updater:
     """Works on one version at a time, and always skips to the newest."""
 
-    def __init__(self, origins: OriginConnections, node: BroadcastNode, host: Host) -> None:
+    def __init__(self, origins: OriginConnections, relay: Relay, host: Host) -> None:
         self.retention = RetentionController(host, self._reload_version)
-        self._origin_addresses = origins.config.origins
-        self._node = node
+        self._relay = relay
+        self._node = relay.node
         self._host = host
         self._log = LogClient(origins)
-        self._archive = ArchiveReader(origins)
+        self._archive = ArchiveReader(origins, pacer=self._node.pacer)
         self._changed = asyncio.Event()
         self._staged = StagedUploads(origins, self._changed.set)
         self._head: LogEntry | None = None
         self._recent_entries: dict[str, LogEntry] = {}
         self._commit_times: dict[int, float] = {}  # By version: when this agent learned of it.
-        self._is_seed = False
-        self._yield_count = 0
+        self._download: Download | None = None
+        self._abandoned_download_count = 0
+        self._node.pacer.is_urgent = self._is_update_urgent
         host.add_change_callback(self._changed.set)
 
     def set_head(self, entry: LogEntry) -> None:
@@ -71,17 +73,13 @@ class Updater:
         self._staged.set_head_version(entry.version)
         self._changed.set()
 
-    def set_sources(self, addresses: tuple[str, ...]) -> None:
-        self._is_seed = self._origin_addresses[0] in addresses
-        self._node.set_sources(addresses)
-
     async def run(self, stored_versions: list[tuple[LogEntry, VersionData]]) -> None:
         previous_error = ""
         async with asyncio.TaskGroup() as self._background_tasks:
             while True:
                 try:
                     await self._adopt_versions(stored_versions)
-                    await self._advance()
+                    await self._run_next_step()
                     previous_error = ""
                     self._host.set_update_error("")
                 except (WeightcastError, OSError) as error:
@@ -97,26 +95,32 @@ class Updater:
             entry, data = stored_versions[0]
             try:
                 logged = await self._log.read_entry(
-                    entry.version, timeout_seconds=LOG_TIMEOUT_SECONDS
+                    entry.version, timeout_seconds=ORIGIN_TIMEOUT_SECONDS
                 )
             except VersionUnavailableError:
                 logged = None
             if logged == entry and self._host.adopt(entry):
-                self._node.serve(data)
+                await self._serve_stored_version(entry, data)
             else:
                 logger.warning("dropping a stored version: version=%d", entry.version)
                 await self._host.drop(entry.version)
             del stored_versions[0]
 
-    async def _advance(self) -> None:
+    async def _serve_stored_version(self, entry: LogEntry, data: VersionData) -> None:
+        """Receivers need the rows that the entry binds, which only the origins have stored."""
+        try:
+            data.table = await self._archive.read_table(data.manifest, entry.digests)
+        except WeightcastError as error:
+            logger.warning("not relaying: version=%d error=%r", entry.version, str(error))
+        else:
+            if self._host.get_data(entry.version) is data:
+                self._relay.serve_version(data)
+
+    async def _run_next_step(self) -> None:
         self._changed.clear()
         head, staged = self._head, self._staged.expected
         if head is not None and head.version > self._host.current_version:
             if self._host.get_data(head.version) is not None:
-                self._activate(head)
-            elif self._yield_count >= (MAX_SEED_YIELD_COUNT if self._is_seed else MAX_YIELD_COUNT):
-                self._yield_count = 0
-                await self._read_from_archive(head, await self._acquire_committed_slot(head))
                 self._activate(head)
             else:
                 await self._download_version(await self._acquire_committed_slot(head))
@@ -129,7 +133,7 @@ class Updater:
 
     def _is_committed(self, update_id: str) -> bool:
         """A lagging origin may announce a version that this agent adopted and never saw as head."""
-        return update_id in self._recent_entries or self._node.find_store(update_id) is not None
+        return update_id in self._recent_entries or self._node.has_version(update_id)
 
     async def _acquire_staging_slot(self, manifest: Manifest) -> VersionData | None:
         """Staging takes only a free slot, so an upload that never commits aborts nothing."""
@@ -150,22 +154,26 @@ class Updater:
 
     async def _download_version(self, data: VersionData) -> None:
         """Fill `data` and activate it if it turns out to be a committed version."""
+        rejected_chunk_count = self._node.rejected_chunk_count
         try:
-            download = self._node.start_download(data, self._select_base(data.manifest))
-            download.on_complete = self._changed.set
+            download = self._relay.start_download(data, self._select_base(data.manifest))
+            download.on_end, self._download = self._changed.set, download
             for attempt in ("unchecked table", "trusted table"):
                 entry = await self._wait_for_content_and_commit(download)
                 if entry is None:
                     return
-                if data.compute_digest() == entry.digest:
+                if data.table.compute_digests() == entry.digests:
                     self._host.commit(data, entry)
                     self._activate(entry)
                     return
                 logger.error("relays sent other content: version=%d %s", entry.version, attempt)
-                download.require_digests(await self._archive.read_chunk_digests(entry.update_id))
+                download.require_table(await self._archive.read_table(data.manifest, entry.digests))
             raise ChecksumMismatchError(f"update_id={data.update_id} does not match its log entry")
         finally:
-            self._node.set_rescue_sources(())
+            self._download = None
+            self._node.set_origin_fallback(False)
+            if self._node.rejected_chunk_count != rejected_chunk_count:
+                self._host.recheck_versions()  # The base may be at fault.
             await self._host.discard(data)  # Does nothing once `data` is committed.
 
     def _select_base(self, manifest: Manifest) -> VersionData | None:
@@ -176,15 +184,15 @@ class Updater:
 
     async def _wait_for_content_and_commit(self, download: Download) -> LogEntry | None:
         """Return the upload's entry once it is complete and committed, or None to abandon it."""
-        update_id = download.store.data.update_id
+        update_id = download.update_id
         expected_seconds = time.monotonic()
-        rescue_seconds = commit_seconds = 0.0
+        commit_seconds = 0.0
         while True:
             self._changed.clear()
             now_seconds = time.monotonic()
             entry = self._recent_entries.get(update_id)
-            download.pacing.advance_deadline(self._get_pacing_deadline())
-            if entry is not None and not download.missing_count:
+            download.raise_if_failed()
+            if entry is not None and download.ended.is_set():
                 return entry
             if entry is None:
                 if self._staged.is_expected(update_id) and not self._is_behind():
@@ -197,36 +205,38 @@ class Updater:
             else:
                 commit_seconds = commit_seconds or now_seconds
                 idle_seconds = now_seconds - max(download.progress_seconds, commit_seconds)
-                if entry is not self._head and idle_seconds > OUTDATED_IDLE_SECONDS:
-                    self._yield_count += 1
+                may_yield = self._abandoned_download_count < MAX_ABANDONED_DOWNLOAD_COUNT
+                outdated_seconds = OUTDATED_IDLE_SECONDS if may_yield else ORIGIN_TIMEOUT_SECONDS
+                if entry is not self._head and idle_seconds > outdated_seconds:
+                    self._abandoned_download_count += 1
                     return None
-                if min(idle_seconds, now_seconds - rescue_seconds) > random.uniform(
-                    *RESCUE_IDLE_SECONDS
-                ):
-                    rescue_seconds = now_seconds
-                    self._node.set_rescue_sources([random.choice(self._origin_addresses)])
+                if idle_seconds > FALLBACK_IDLE_SECONDS or not may_yield:
+                    self._node.set_origin_fallback(True)
             await wait_for_event(self._changed, POLL_SECONDS)
 
     def _is_behind(self) -> bool:
         return self._head is not None and self._head.version > self._host.current_version
 
-    def _get_pacing_deadline(self) -> float:
-        """P4 counts from the oldest version not served. A host that refuses work is not paced."""
-        current_version = self._host.current_version
+    def _is_update_urgent(self) -> bool:
+        """Runs on any thread. A host that refuses work has no throughput to protect."""
+        current_version, download = self._host.current_version, self._download
         if not current_version or exceeds_lag(current_version, get_version(self._head)):
-            return 0.0
-        return min(self._commit_times.values(), default=math.inf) + MAX_PACED_SECONDS
+            return True
+        late_seconds = time.monotonic() - min(self._commit_times.copy().values(), default=math.inf)
+        # The first tenth of the time is for the slot and the first chunks.
+        due_share = (late_seconds / MAX_PACED_SECONDS - 0.1) / 0.9
+        return due_share > (download.verified_share if download else 0.0)
 
     def _activate(self, entry: LogEntry) -> None:
         self._host.activate(entry.version)
         self._commit_times = {v: s for v, s in self._commit_times.items() if v > entry.version}
-        self._yield_count = 0
+        self._abandoned_download_count = 0
         logger.info("activated version=%d", entry.version)
         if (data := self._host.get_data(entry.version)) is not None:
             self._background_tasks.create_task(self._host.prepare_free_slot(data.manifest))
 
     async def _reload_version(self, version: int) -> None:
-        entry = await self._log.read_entry(version, timeout_seconds=LOG_TIMEOUT_SECONDS)
+        entry = await self._log.read_entry(version, timeout_seconds=ORIGIN_TIMEOUT_SECONDS)
         manifest = await self._archive.read_manifest(entry.update_id)
         is_needed = self._host.get_data(version) is None and version < self._host.current_version
         if is_needed and (data := await self._host.acquire_slot(manifest)) is not None:
@@ -235,9 +245,9 @@ class Updater:
     async def _read_from_archive(self, entry: LogEntry, data: VersionData) -> None:
         try:
             await self._archive.read_version(entry, data)
-            if self._node.find_store(entry.update_id) is not None:
+            if self._node.has_version(entry.update_id):
                 raise VersionUnavailableError(f"version={entry.version} is still being staged")
             self._host.commit(data, entry)
-            self._node.serve(data)
+            self._relay.serve_version(data)
         finally:
             await self._host.discard(data)

@@ -2,48 +2,22 @@
 
 import asyncio
 import random
-from collections.abc import Callable, Collection
-from concurrent.futures import Executor, ThreadPoolExecutor
-from itertools import pairwise
+from collections.abc import Collection
 
 import msgspec
 
-from weightcast.archive.chunk_stream import receive_stream
-from weightcast.archive.messages import PackChain, PackSummary, ReadChain, StreamChunks
-from weightcast.archive.pack import ArchivedChunk
-from weightcast.config import MIB
+from weightcast.archive.messages import PackChain, PackSummary, ReadChain
 from weightcast.errors import (
     AuthenticationError,
-    ChecksumMismatchError,
     ConnectionFailedError,
-    NotReadyError,
-    OperationTimeoutError,
     VersionUnavailableError,
     WeightcastError,
 )
-from weightcast.format.encoding import Encoding
-from weightcast.format.manifest import ChunkLayout
-from weightcast.tasks import cancel_tasks, run_all
-from weightcast.transport.bulk import BulkTicket
+from weightcast.tasks import cancel_tasks
 from weightcast.transport.connection import ReplyT
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 
 HEDGE_DELAY_SECONDS = 0.25
-STREAM_OPEN_TIMEOUT_SECONDS = 5.0
-MIN_STREAM_BYTES = 32 * MIB
-MAX_STREAMS_PER_PACK = 4  # Eight were slower: page faults and the GIL; see journal/archive.md.
-MIN_SPARSE_RATIO = 8
-MAX_FAILED_ROUND_COUNT = 4
-_TRANSIENT_ERRORS = (ConnectionFailedError, NotReadyError, OperationTimeoutError)
-
-
-def _choose_stream_count(pack: PackSummary) -> int:
-    manifest = pack.manifest
-    stream_count = min(MAX_STREAMS_PER_PACK, 1 + manifest.total_size // MIN_STREAM_BYTES)
-    if pack.payload_bytes * MIN_SPARSE_RATIO < manifest.total_size:
-        # A sparse delta applies in short numpy calls, so threads mostly wait for the GIL.
-        return min(stream_count, 1 + manifest.chunk_size // (4 * MIB))
-    return stream_count
 
 
 def _describe_errors(errors: dict[str, WeightcastError]) -> str:
@@ -51,10 +25,9 @@ def _describe_errors(errors: dict[str, WeightcastError]) -> str:
 
 
 class ArchiveClient:
-    def __init__(self, origins: OriginConnections, preferred_address: str | None = None) -> None:
+    def __init__(self, origins: OriginConnections) -> None:
         self._config = origins.config
         self._origins = random.sample(list(origins), len(origins))  # Spreads readers' load.
-        self._origins.sort(key=lambda origin: origin.address != preferred_address)
 
     async def call_any(
         self,
@@ -119,62 +92,3 @@ class ArchiveClient:
             addresses.append(address)
             next_update_id = packs[0].base_update_id
         return packs, addresses[0]
-
-    async def stream_pack(
-        self, pack: PackSummary, consume: Callable[[ArchivedChunk], None]
-    ) -> None:
-        """Call `consume` once with each verified chunk of `pack`, on several threads."""
-        chunk_count = ChunkLayout(pack.manifest).chunk_count
-        stream_count = _choose_stream_count(pack)
-        bounds = [chunk_count * index // stream_count for index in range(stream_count + 1)]
-        with ThreadPoolExecutor(stream_count, thread_name_prefix="archive-read") as executor:
-            await run_all(
-                self._stream_chunks(pack, set(range(start, end)), consume, executor)
-                for start, end in pairwise(bounds)
-            )
-
-    async def _stream_chunks(
-        self,
-        pack: PackSummary,
-        missing: set[int],
-        consume: Callable[[ArchivedChunk], None],
-        executor: Executor,
-    ) -> None:
-        """Ask each origin in turn for the chunks that are still missing."""
-
-        def consume_if_usable(chunk: ArchivedChunk) -> None:
-            # Another origin may hold a delta where the one that described `pack` holds content.
-            has_base = pack.base_update_id is not None
-            if chunk.index in missing and (has_base or chunk.encoding is not Encoding.DELTA):
-                consume(chunk)
-                missing.remove(chunk.index)
-
-        failed_round_count = 0
-        while missing:
-            missing_count = len(missing)
-            errors: dict[str, WeightcastError] = {}
-            for origin in sorted(self._origins, key=lambda origin: origin.connection is None):
-                request = StreamChunks(pack.update_id, tuple(missing))
-                try:
-                    connection = await origin.wait_connected(HEDGE_DELAY_SECONDS)
-                    ticket = await connection.call(
-                        request, BulkTicket, timeout_seconds=STREAM_OPEN_TIMEOUT_SECONDS
-                    )
-                    await receive_stream(
-                        origin.address, self._config, ticket, consume_if_usable, executor
-                    )
-                    errors[origin.address] = ChecksumMismatchError("corrupt, or stored as a delta")
-                except (*_TRANSIENT_ERRORS, VersionUnavailableError) as error:
-                    errors[origin.address] = error
-                    self._origins.remove(origin)
-                    self._origins.append(origin)
-                if not missing:
-                    return
-            failed_round_count = failed_round_count + 1 if len(missing) == missing_count else 0
-            is_transient = any(isinstance(error, _TRANSIENT_ERRORS) for error in errors.values())
-            if failed_round_count >= (MAX_FAILED_ROUND_COUNT if is_transient else 1):
-                raise (ConnectionFailedError if is_transient else ChecksumMismatchError)(
-                    f"cannot read chunk_index={min(missing)} of update_id={pack.update_id}: "
-                    f"{_describe_errors(errors)}"
-                )
-            await asyncio.sleep(failed_round_count * HEDGE_DELAY_SECONDS)

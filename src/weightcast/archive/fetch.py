@@ -5,12 +5,11 @@ import stat
 from functools import partial
 from pathlib import Path
 
-from weightcast.archive.reader import ArchiveReader
-from weightcast.archive.rebuild import ProgressCallback, close_files
+from weightcast.archive.reader import ArchiveReader, ProgressCallback
 from weightcast.config import ClusterConfig
 from weightcast.errors import ConfigurationError, VersionUnavailableError
 from weightcast.format.manifest import Manifest
-from weightcast.format.mapped_file import MappedFile
+from weightcast.format.mapped_file import MappedFile, close_files
 from weightcast.format.parallel import get_thread_pool
 from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
@@ -114,9 +113,7 @@ async def fetch_version(
                 create_files = partial(map_directory, manifest, staging_directory)
                 data = await run_in_thread(get_thread_pool(), create_files)
                 try:
-                    await reader.read_version(
-                        entry, data, on_progress, scratch_directory=staging_directory
-                    )
+                    await reader.read_version(entry, data, on_progress)
                 finally:
                     close_files(data.files)
                 # Another program may have written to the directory during the download.

@@ -7,6 +7,7 @@ from typing import Self
 from msgspec import Struct, msgpack
 
 from weightcast.config import MIB
+from weightcast.format.chunk_table import UploadDigests
 from weightcast.format.manifest import Manifest
 
 MAX_PAGE_BYTES = 8 * MIB  # Of a reply whose whole content could exceed a frame.
@@ -20,14 +21,14 @@ class BeginUpload(Struct, frozen=True):
 
 
 class FinishUpload(Struct, frozen=True):
-    """Publisher to origin: reply once the upload has `digest` and is fsynced. Idempotent.
+    """Publisher to origin: reply once the upload has `digests` and is fsynced. Idempotent.
 
     Raises VersionUnavailableError if the origin does not know the upload, for example after a
     restart: repeat BeginUpload. Raises InsufficientSpaceError if the archive is full.
     """
 
     update_id: str
-    digest: str
+    digests: UploadDigests
 
 
 class AbortUpload(Struct, frozen=True):
@@ -59,17 +60,15 @@ class ReadManifest(Struct, frozen=True):
     update_id: str
 
 
-class ReadChunkDigests(Struct, frozen=True):
+class ReadChunkTable(Struct, frozen=True):
     update_id: str
 
 
-class ChunkDigestTable(Struct, frozen=True):
-    chunk_digests: bytes
+class ChunkTableRows(Struct, frozen=True):
+    rows: bytes
 
 
 class ReadSchema(Struct, frozen=True):
-    """Answered from memory, so only for the head and its predecessor."""
-
     update_id: str
     offset: int
 
@@ -88,6 +87,11 @@ class PackSummary(Struct, frozen=True):
     digest: str
     base_update_id: str | None  # None if no stored chunk is a delta; else the manifest's base.
     payload_bytes: int
+    table_digest: str = ""  # Since format 2.
+
+    @property
+    def digests(self) -> UploadDigests:
+        return UploadDigests(self.digest, self.table_digest)
 
     @property
     def update_id(self) -> str:
@@ -108,13 +112,6 @@ class PackChain(Struct, frozen=True):
         sizes = accumulate(len(msgpack.encode(pack)) for pack in reversed(chain))
         pack_count = sum(1 for _ in takewhile(lambda size: size <= MAX_PAGE_BYTES, sizes))
         return cls(tuple(chain[-max(pack_count, 1) :]))
-
-
-class StreamChunks(Struct, frozen=True):
-    """The reply is the BulkTicket of a socket that carries the intact chunks, in any order."""
-
-    update_id: str
-    indexes: tuple[int, ...]
 
 
 class ReadArchiveState(Struct, frozen=True):

@@ -1,36 +1,42 @@
 """Reads any archived version from whichever origins hold it."""
 
 import asyncio
-import logging
 import time
-from pathlib import Path
+from collections.abc import Callable
 
 import msgspec
 
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import (
-    ChunkDigestTable,
-    ReadChunkDigests,
+    ChunkTableRows,
+    ReadChunkTable,
     ReadManifest,
     ReadSchema,
     SchemaPage,
 )
-from weightcast.archive.rebuild import ProgressCallback, rebuild_chain
+from weightcast.broadcast.messages import LinkPurpose
+from weightcast.broadcast.node import BroadcastNode, NodeKind
+from weightcast.broadcast.pacing import Pacer
+from weightcast.broadcast.topology import ORIGINS
 from weightcast.errors import (
     AuthenticationError,
     ChecksumMismatchError,
     ConnectionFailedError,
     VersionUnavailableError,
 )
+from weightcast.format.chunk_table import ChunkTable, UploadDigests
 from weightcast.format.manifest import Manifest, validate_manifest
 from weightcast.format.safetensors import Schema
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
+from weightcast.runtime import wait_for_event
+from weightcast.store.content import ContentStore
+from weightcast.store.interface import ChunkSink
 from weightcast.transport.persistent import OriginConnections
 
-logger = logging.getLogger(__name__)
+POLL_SECONDS = 0.1
 
-SCHEMA_RETRY_DELAY_SECONDS = 0.1
+ProgressCallback = Callable[[int, int], None]  # Completed and total bytes.
 
 
 class ArchiveReader:
@@ -41,10 +47,12 @@ class ArchiveReader:
         origins: OriginConnections,
         *,
         timeout_seconds: float = 10.0,
-        preferred_address: str | None = None,
+        pacer: Pacer | None = None,
     ) -> None:
-        self._client = ArchiveClient(origins, preferred_address)
+        self._config = origins.config
+        self._client = ArchiveClient(origins)
         self._timeout_seconds = timeout_seconds
+        self._pacer = pacer
 
     async def read_manifest(self, update_id: str) -> Manifest:
         request = ReadManifest(update_id)
@@ -52,13 +60,16 @@ class ArchiveReader:
         validate_manifest(manifest)
         return manifest
 
-    async def read_chunk_digests(self, update_id: str) -> bytes:
-        request = ReadChunkDigests(update_id)
-        table, _ = await self._client.call_any(request, ChunkDigestTable, self._timeout_seconds)
-        return table.chunk_digests
+    async def read_table(self, manifest: Manifest, digests: UploadDigests) -> ChunkTable:
+        request = ReadChunkTable(manifest.update_id)
+        reply, address = await self._client.call_any(request, ChunkTableRows, self._timeout_seconds)
+        table = ChunkTable(manifest, reply.rows)
+        if (actual_digests := await asyncio.to_thread(table.compute_digests)) != digests:
+            raise ChecksumMismatchError(f"{address} has {actual_digests}, expected {digests}")
+        return table
 
     async def read_schema(self, update_id: str, timeout_seconds: float = 60.0) -> Schema:
-        """Return the head's tensor names, dtypes and shapes. Waits while the origins load it."""
+        """Return the tensor names, dtypes and shapes. Waits while the origins repair a pack."""
         deadline = time.monotonic() + timeout_seconds
         content = bytearray()
         while True:
@@ -68,7 +79,7 @@ class ArchiveReader:
             except ConnectionFailedError as error:
                 if isinstance(error, AuthenticationError) or time.monotonic() >= deadline:
                     raise
-                await asyncio.sleep(SCHEMA_RETRY_DELAY_SECONDS)
+                await asyncio.sleep(POLL_SECONDS)
                 continue
             content += page.content
             if len(content) >= page.total_size:
@@ -81,32 +92,46 @@ class ArchiveReader:
         on_progress: ProgressCallback | None = None,
         *,
         base: VersionData | None = None,
-        scratch_directory: Path | None = None,
     ) -> None:
-        """Fill `data`, whose manifest is that of `entry`, and verify it against `entry.digest`.
+        """Fill `data`, whose manifest is that of `entry`, with verified content.
 
-        `base` is an earlier version, which saves reading the packs up to it; it may share
-        `data.files`. A chain that crosses a change of layout needs a temporary second copy, in
-        `scratch_directory` or in memory. Once this returns or raises, nothing writes to `data`.
+        `base` is an earlier version, against which the origins then send deltas; it may share
+        `data.files`. Once this returns or raises, nothing writes to `data`.
         """
         assert data.update_id == entry.update_id, f"{data.update_id=} is not {entry.update_id=}"
-        failed_addresses: list[str] = []
-        failure: ChecksumMismatchError | None = None
-        while True:
+        try:
+            await self.read_chunks(ContentStore(data, base), entry.digests, on_progress)
+        except VersionUnavailableError as error:
+            raise VersionUnavailableError(
+                f"version {entry.version} is no longer archived intact ({error})"
+            ) from error
+
+    async def read_chunks(
+        self, sink: ChunkSink, digests: UploadDigests, on_progress: ProgressCallback | None = None
+    ) -> None:
+        """Fill `sink`, taking each chunk from any origin where it is intact."""
+        manifest = sink.manifest
+        table = await self.read_table(manifest, digests)
+        node = BroadcastNode(self._config, NodeKind.AGENT, pacer=self._pacer)
+        try:
+            node.set_parents([ORIGINS], LinkPurpose.ARCHIVE_READ)
+            download = node.start_download(sink)
+            download.require_table(table)
+            while not download.ended.is_set():
+                await wait_for_event(download.ended, POLL_SECONDS)
+                if on_progress is not None:
+                    total_size = manifest.total_size
+                    on_progress(int(download.verified_share * total_size), total_size)
+                if time.monotonic() - download.progress_seconds > self._timeout_seconds:
+                    # The origins may have dropped a pack of the chain.
+                    await self._client.read_chain(manifest.update_id, self._timeout_seconds, ())
+                    raise ConnectionFailedError(
+                        f"no origin has sent a chunk of update_id={manifest.update_id} "
+                        f"for {self._timeout_seconds:g} s"
+                    )
+            download.raise_if_failed()
+        finally:
             try:
-                packs, address = await self._client.read_chain(
-                    entry.update_id, self._timeout_seconds, failed_addresses
-                )
-            except VersionUnavailableError as error:
-                cause = f"is corrupt ({failure})" if failure else f"is no longer archived ({error})"
-                raise VersionUnavailableError(f"version {entry.version} {cause}") from error
-            try:
-                await rebuild_chain(self._client, packs, data, base, scratch_directory, on_progress)
-                if (actual_digest := data.compute_digest()) == entry.digest:
-                    return
-                raise ChecksumMismatchError(f"{actual_digest=}, expected_digest={entry.digest!r}")
-            except ChecksumMismatchError as error:
-                logger.info("rebuild failed: version=%d error=%r", entry.version, str(error))
-                if base is None:
-                    failed_addresses.append(address)  # Another origin's chain may avoid the chunk.
-                failure, base = error, None
+                await node.withdraw_version(manifest.update_id)
+            finally:
+                node.close()

@@ -3,73 +3,65 @@
 import asyncio
 import contextlib
 from functools import partial
-from itertools import pairwise
 
-from weightcast.archive.client import ArchiveClient
-from weightcast.archive.messages import (
-    ChunkDigestTable,
-    PackSummary,
-    ReadChunkDigests,
-)
-from weightcast.archive.pack import ArchivedChunk
+from weightcast.archive.messages import PackSummary
+from weightcast.archive.reader import ArchiveReader
+from weightcast.archive.rebuild import PackSink, PackSource
 from weightcast.archive.store import ArchiveStore
 from weightcast.config import MIB
-from weightcast.errors import ChecksumMismatchError, WeightcastError
-from weightcast.format.digest import compute_version_digest
-from weightcast.format.encoding import EncodedChunk
+from weightcast.errors import WeightcastError
 from weightcast.format.manifest import ChunkLayout
-from weightcast.format.version_data import VersionData
+from weightcast.store.interface import FileRange
 from weightcast.tasks import run_in_thread
 
-PEER_TIMEOUT_SECONDS = 5.0
-SCRUB_BATCH_BYTES = 32 * MIB
+BATCH_BYTES = 32 * MIB  # Of content, between two chances to cancel or pause.
 
 
-async def copy_pack(store: ArchiveStore, client: ArchiveClient, pack: PackSummary) -> None:
-    """Store `pack`, taking each chunk from any origin where it is intact."""
-    request = ReadChunkDigests(pack.update_id)
-    table, address = await client.call_any(request, ChunkDigestTable, PEER_TIMEOUT_SECONDS)
-    compute_digest = partial(compute_version_digest, pack.manifest, table.chunk_digests)
-    if await run_in_thread(store.executor, compute_digest) != pack.digest:
-        raise ChecksumMismatchError(f"{address} sent wrong chunk digests for {pack.update_id=}")
+def _split_into_batches(pack: PackSummary) -> list[range]:
+    indexes = range(ChunkLayout(pack.manifest).chunk_count)
+    step = BATCH_BYTES // pack.manifest.chunk_size
+    return [indexes[start : start + step] for start in indexes[::step]]
+
+
+async def copy_pack(store: ArchiveStore, reader: ArchiveReader, pack: PackSummary) -> None:
+    """Store `pack`, whose base must be here, from the origins where its chunks are intact."""
+    if not store.is_writing(pack.update_id):
+        async with store.open_writer(pack.manifest) as writer:
+            await reader.read_chunks(PackSink(store, writer, pack.base_update_id), pack.digests)
+            await store.seal_pack(writer)
+
+
+async def write_full_copy(store: ArchiveStore, pack: PackSummary) -> None:
+    """Replace `pack` with one that has no deltas. It holds one window of the version at a time."""
     if store.is_writing(pack.update_id):
         return
-    writer = store.create_writer(pack.manifest)
+    source = PackSource.open_pack(store, pack.update_id)
+    async with store.open_writer(pack.manifest) as writer:
+        writer.table = await run_in_thread(
+            store.executor, partial(store.read_table, pack.update_id)
+        )
 
-    def add_chunk(chunk: ArchivedChunk) -> None:
-        writer.add_chunk(chunk.index, EncodedChunk(chunk.encoding, chunk.payload), chunk.digest)
+        def copy_chunks(indexes: range) -> None:
+            for index in indexes:
+                header, payload = source.read_payload(index, None)
+                if isinstance(payload, FileRange):
+                    payload = source.read_verified_payload(index, header, payload)
+                writer.add_payload(index, header, payload)
 
-    try:
-        await client.stream_pack(pack, add_chunk)
-        await writer.seal(table.chunk_digests)
-    finally:
-        await writer.abort()
-
-
-async def write_full_copy(store: ArchiveStore, data: VersionData) -> None:
-    """Store a complete version without deltas, replacing its present pack."""
-    if store.is_writing(data.update_id):
-        return
-    writer = store.create_writer(data.manifest)
-
-    def add_all_chunks() -> None:
-        for index in range(data.layout.chunk_count):
-            writer.add_content(index, data.get_chunk(index), data.get_chunk_digest(index))
-
-    try:
-        await run_in_thread(store.executor, add_all_chunks)
-        await writer.seal(bytes(data.chunk_digests))
-    finally:
-        await writer.abort()
+        for indexes in _split_into_batches(pack):
+            await run_in_thread(store.executor, partial(copy_chunks, indexes))
+        await store.seal_pack(writer)
 
 
 async def scrub_pack(store: ArchiveStore, update_id: str, bytes_per_second: float) -> None:
     """Read a whole pack, so that the store marks it if any byte is corrupt."""
+
+    def read_chunks(indexes: range) -> int:
+        return sum(len(source.read_stored_payload(index).payload) for index in indexes)
+
     with contextlib.suppress(WeightcastError):  # Dropped meanwhile, or now marked as corrupt.
-        pack = store.get_pack(update_id)
-        await store.read_chunk_digests(update_id)
-        chunk_count = ChunkLayout(pack.summary.manifest).chunk_count
-        batch_count = 1 + pack.size // SCRUB_BATCH_BYTES
-        for start, end in pairwise(chunk_count * i // batch_count for i in range(batch_count + 1)):
-            await store.read_chunks(update_id, range(start, end), lambda chunk: None)
-            await asyncio.sleep(pack.size / batch_count / bytes_per_second)
+        source = PackSource.open_pack(store, update_id)
+        await run_in_thread(store.executor, partial(store.read_table, update_id))
+        for indexes in _split_into_batches(store.get_pack(update_id).summary):
+            byte_count = await run_in_thread(store.executor, partial(read_chunks, indexes))
+            await asyncio.sleep(byte_count / bytes_per_second)

@@ -9,6 +9,7 @@ from weightcast.config import MAX_VERSION_LAG
 # A full copy every 32 versions bounds a rebuild at 31 deltas; see journal/archive.md.
 FULL_COPY_INTERVAL = 32
 MAX_CHAIN_SIZE_RATIO = 3
+MAX_LAYOUT_CHANGE_COUNT = 3  # A rebuild holds one window of each layout in memory.
 
 
 class PinHorizon:
@@ -38,10 +39,15 @@ class PinHorizon:
 def is_full_copy_due(version: int, chain: Sequence[PackSummary]) -> bool:
     """Return whether the last pack of `chain` should be rewritten without deltas."""
     chain_bytes = sum(pack.payload_bytes for pack in chain)
-    return len(chain) > 1 and (
-        version % FULL_COPY_INTERVAL == 1  # The same versions on every origin.
-        or len(chain) > FULL_COPY_INTERVAL
-        or chain_bytes > MAX_CHAIN_SIZE_RATIO * chain[-1].manifest.total_size
+    return (
+        len(chain) > 1
+        and (
+            version % FULL_COPY_INTERVAL == 1  # The same versions on every origin.
+            or len(chain) > FULL_COPY_INTERVAL
+            or sum(pack.manifest.base_extents is not None for pack in chain[1:])
+            > MAX_LAYOUT_CHANGE_COUNT
+            or chain_bytes > MAX_CHAIN_SIZE_RATIO * chain[-1].manifest.total_size
+        )
     )
 
 

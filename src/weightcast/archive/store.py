@@ -7,28 +7,29 @@ import logging
 import re
 import shutil
 import threading
-from collections.abc import Callable, Coroutine, Iterable
-from concurrent.futures import Executor, Future, ThreadPoolExecutor
-from dataclasses import dataclass
-from functools import partial
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, field
+from functools import cached_property, partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 from weightcast.archive.messages import PackSummary
-from weightcast.archive.pack import ArchivedChunk, PackFile
+from weightcast.archive.pack import PackFile
 from weightcast.archive.pack_writer import PARTIAL_SUFFIX, PackWriter
 from weightcast.config import MIB
 from weightcast.directories import sync_directory
 from weightcast.errors import (
     ChecksumMismatchError,
-    ConnectionFailedError,
     InsufficientSpaceError,
     NotReadyError,
     VersionUnavailableError,
 )
-from weightcast.format.manifest import UPDATE_ID_LENGTH, Manifest
+from weightcast.format.chunk_table import ChunkTable
+from weightcast.format.manifest import UPDATE_ID_LENGTH, ChunkLayout, Manifest
 from weightcast.runtime import get_boot_seconds
-from weightcast.tasks import run_in_thread, wait_uninterrupted
+from weightcast.store.interface import FileRange, PayloadHeader
+from weightcast.tasks import call_on_loop, run_in_thread, wait_uninterrupted
 
 logger = logging.getLogger(__name__)
 
@@ -40,15 +41,19 @@ FREE_SPACE_TIMEOUT_SECONDS = 60.0
 MAX_FREE_SPACE_RESERVE_BYTES = 256 * MIB  # Left for the manifest log, which shares the disk.
 _RESOURCE_ERROR_NUMBERS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # The pack is not at fault.
 
-ResultT = TypeVar("ResultT")
-
 
 @dataclass
 class StoredPack:
     summary: PackSummary
     size: int
-    stored_boot_seconds: float
+    stored_boot_seconds: float = field(default_factory=get_boot_seconds)
     is_corrupt: bool = False  # Its intact chunks stay readable until a repair replaces it.
+    # Its deltas are as published, and wrong. No peer has better ones, so it is no base for more.
+    is_invalid: bool = False
+
+    @cached_property
+    def chunk_count(self) -> int:
+        return ChunkLayout(self.summary.manifest).chunk_count
 
 
 class ArchiveStore:
@@ -65,6 +70,7 @@ class ArchiveStore:
         # Drops packs until that many bytes fit, if it may. A write that does not fit waits for it.
         self.free_space: Callable[[int], Coroutine[Any, Any, None]] | None = None
         self._on_corruption = on_corruption
+        self._loop = asyncio.get_running_loop()
         self._removed_pack_count = 0
         self._removals: dict[str, Future[None]] = {}  # By update ID, while they are in progress.
         self._writers: dict[PackWriter, Manifest] = {}
@@ -113,6 +119,13 @@ class ArchiveStore:
         chain = self.get_chain(update_id)
         return chain is not None and not any(pack.is_corrupt for pack in chain)
 
+    def is_corrupt(self, update_id: str) -> bool:
+        return (pack := self.packs.get(update_id)) is not None and pack.is_corrupt
+
+    def is_usable_base(self, update_id: str) -> bool:
+        chain = self.get_chain(update_id)
+        return chain is not None and not any(pack.is_corrupt or pack.is_invalid for pack in chain)
+
     def get_pack(self, update_id: str) -> StoredPack:
         if (pack := self.packs.get(update_id)) is None:
             raise VersionUnavailableError(f"update_id={update_id[:32]} is not in the archive")
@@ -130,14 +143,35 @@ class ArchiveStore:
             if update_id is not None
         }
 
-    def create_writer(self, manifest: Manifest) -> PackWriter:
+    @contextlib.asynccontextmanager
+    async def open_writer(self, manifest: Manifest) -> AsyncIterator[PackWriter]:
+        """Yield a writer without a suspension. Its pack is removed unless it gets sealed."""
         assert not self.is_writing(manifest.update_id), f"{manifest.update_id=} has a writer"
-        path = self._get_path(manifest.update_id)
-        take_space = partial(self._take_space, asyncio.get_running_loop())
-        removal = self._removals.get(manifest.update_id)
-        writer = PackWriter(path, manifest, take_space, self._finish_writer, removal)
+        writer = PackWriter(self._get_path(manifest.update_id), manifest, self._take_space)
         self._writers[writer] = manifest
-        return writer
+        try:
+            yield writer
+        finally:
+            try:
+                await wait_uninterrupted([asyncio.wrap_future(self.executor.submit(writer.close))])
+            finally:
+                del self._writers[writer]
+                if writer.summary is None:
+                    self._release_space(writer.reserved_bytes)
+
+    async def seal_pack(self, writer: PackWriter) -> PackSummary:
+        """Make the pack durable, and add it to the catalog."""
+        update_id = writer.manifest.update_id
+        if (removal := self._removals.get(update_id)) is not None:
+            await asyncio.wait([asyncio.wrap_future(removal)])
+        try:
+            return await run_in_thread(self.executor, writer.seal)
+        finally:
+            if writer.summary is not None:  # Even after a cancellation.
+                self.storage_error = ""
+                if (replaced := self.packs.get(update_id)) is not None:
+                    self._release_space(replaced.size)
+                self.packs[update_id] = StoredPack(writer.summary, writer.reserved_bytes)
 
     async def remove_packs(self, update_ids: Iterable[str]) -> None:
         """The packs leave the catalog before the first suspension, so no accept relies on one."""
@@ -153,64 +187,44 @@ class ArchiveStore:
         finally:
             self._removals = {key: item for key, item in self._removals.items() if not item.done()}
 
-    async def read_chunk_digests(self, update_id: str) -> bytes:
-        return await self._read_pack(update_id, PackFile.read_chunk_digests, self.executor, None)
+    def read_table(self, update_id: str) -> ChunkTable:
+        """Blocks; callable from any thread, like the three methods below."""
+        self.get_pack(update_id)
+        with self.detect_corruption(update_id), PackFile(self._get_path(update_id)) as file:
+            return file.read_table()
 
-    async def read_chunks(
-        self,
-        update_id: str,
-        indexes: Iterable[int],
-        consume: Callable[[ArchivedChunk], object],
-        *,
-        executor: Executor | None = None,
-        interrupt: Callable[[], object] | None = None,
-    ) -> None:
-        """Call `consume` on a thread with each intact chunk. A corrupt one marks the pack."""
+    def open_payload(self, update_id: str, index: int) -> tuple[PayloadHeader, FileRange]:
+        chunk_count = self.get_pack(update_id).chunk_count
+        with self.detect_corruption(update_id), PackFile(self._get_path(update_id)) as file:
+            return file.open_payload(index, chunk_count)
 
-        def consume_chunks(file: PackFile) -> None:
-            with contextlib.closing(file.read_chunks(indexes)) as chunks:
-                for chunk in chunks:
-                    try:
-                        consume(chunk)
-                    except OSError as error:  # Not to be mistaken for an error of the disk.
-                        raise ConnectionFailedError(str(error)) from error
-            if file.corrupt_indexes:
-                raise ChecksumMismatchError(f"chunk_index={file.corrupt_indexes[0]} is corrupt")
-
-        await self._read_pack(update_id, consume_chunks, executor or self.executor, interrupt)
-
-    async def close(self) -> None:
-        """Remove partial packs. `executor` stays usable, since handlers may still be running."""
-        for writer in list(self._writers):
-            await writer.abort()
-
-    async def _read_pack(
-        self,
-        update_id: str,
-        read: Callable[[PackFile], ResultT],
-        executor: Executor,
-        interrupt: Callable[[], object] | None,
-    ) -> ResultT:
-        pack = self.get_pack(update_id)
-
-        def open_and_read() -> ResultT:
-            with PackFile(self._get_path(update_id)) as file:
-                return read(file)
-
+    @contextlib.contextmanager
+    def detect_corruption(self, update_id: str) -> Iterator[None]:
+        """If the block fails to read the pack, mark it, so that it is refilled."""
+        pack = self.packs.get(update_id)
         try:
-            return await run_in_thread(executor, open_and_read, interrupt)
+            yield
         except (OSError, ChecksumMismatchError) as error:
             self.get_pack(update_id)  # Raises if the pack was dropped meanwhile.
             if isinstance(error, OSError) and error.errno in _RESOURCE_ERROR_NUMBERS:
                 raise NotReadyError(f"cannot read the pack of {update_id=}: {error}") from error
-            self._mark_corrupt(pack, str(error))
+            if pack is not None:
+                self._mark_corrupt(pack, str(error))
             raise ChecksumMismatchError(f"the pack of {update_id=} is corrupt: {error}") from error
+
+    def mark_invalid(self, update_id: str, index: int) -> ChecksumMismatchError:
+        """Record that intact payloads do not rebuild a chunk, and return the error to raise."""
+        cause = f"the publisher's delta of chunk {index=} of {update_id=} does not rebuild"
+        if (pack := self.packs.get(update_id)) is not None and not pack.is_invalid:
+            logger.error("invalid pack: cause=%r", cause)
+            pack.is_invalid, self.storage_error = True, cause
+        return ChecksumMismatchError(cause)
 
     def _mark_corrupt(self, pack: StoredPack, cause: str) -> None:
         if not pack.is_corrupt:
             logger.error("corrupt pack: update_id=%s cause=%r", pack.summary.update_id, cause)
             pack.is_corrupt = True
-            self._on_corruption()
+            call_on_loop(self._loop, self._on_corruption)
 
     def _get_path(self, update_id: str) -> Path:
         return self.directory / f"{update_id}{PACK_SUFFIX}"
@@ -226,10 +240,8 @@ class ArchiveStore:
         for path in self._list_own_files(PACK_SUFFIX):
             try:
                 with PackFile(path) as file:
-                    if file.summary.update_id == path.stem:
-                        self.packs[path.stem] = StoredPack(
-                            file.summary, file.size, get_boot_seconds()
-                        )
+                    if (summary := file.read_summary()).update_id == path.stem:
+                        self.packs[path.stem] = StoredPack(summary, file.size)
             except ChecksumMismatchError as error:
                 # Without its index the payloads are unusable. A peer refills the version.
                 logger.error("removing corrupt pack: cause=%r", str(error))
@@ -237,7 +249,7 @@ class ArchiveStore:
             except OSError as error:
                 logger.error("skipping unreadable pack: path=%s error=%r", path, error.strerror)
 
-    def _take_space(self, loop: asyncio.AbstractEventLoop, byte_count: int) -> None:
+    def _take_space(self, byte_count: int) -> None:
         """Runs on a writer's thread. Another writer can take the space that was freed for it."""
         previous_count = None
         while True:
@@ -248,7 +260,7 @@ class ArchiveStore:
             if self.free_space is None or self._removed_pack_count == previous_count:
                 break
             previous_count = self._removed_pack_count
-            freeing = asyncio.run_coroutine_threadsafe(self.free_space(byte_count), loop)
+            freeing = asyncio.run_coroutine_threadsafe(self.free_space(byte_count), self._loop)
             with contextlib.suppress(TimeoutError):
                 freeing.result(FREE_SPACE_TIMEOUT_SECONDS)
         if self.limit_bytes > self._capacity_bytes:
@@ -263,16 +275,6 @@ class ArchiveStore:
     def _release_space(self, byte_count: int) -> None:
         with self._space_lock:
             self.used_bytes -= byte_count
-
-    def _finish_writer(self, writer: PackWriter, summary: PackSummary | None) -> None:
-        del self._writers[writer]
-        if summary is None:
-            self._release_space(writer.size)
-            return
-        self.storage_error = ""
-        if (replaced := self.packs.get(summary.update_id)) is not None:
-            self._release_space(replaced.size)
-        self.packs[summary.update_id] = StoredPack(summary, writer.size, get_boot_seconds())
 
 
 def _remove_files(paths: Iterable[Path]) -> None:

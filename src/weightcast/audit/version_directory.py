@@ -6,8 +6,8 @@ from pathlib import Path
 
 from weightcast.archive.fetch import map_directory, read_entry_manifest
 from weightcast.archive.reader import ArchiveReader
-from weightcast.archive.rebuild import close_files
 from weightcast.format.manifest import Manifest
+from weightcast.format.mapped_file import close_files
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
 from weightcast.reaper import create_temporary_directory
@@ -39,7 +39,7 @@ class VersionDirectory:
         directory, allocation = self._files
         data, base = VersionData(manifest, allocation.files), self._verified
         self._verified = None
-        await self._reader.read_version(entry, data, base=base, scratch_directory=directory)
+        await self._reader.read_version(entry, data, base=base)
         self._verified = data
         return directory
 

@@ -1,253 +1,213 @@
-"""The receiving half of one version's transfer: drives a ChunkSchedule over the source links."""
+"""Drives one download's Schedule over the node's links."""
 
 import asyncio
-import functools
 import logging
 import random
 import time
-from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Mapping
+from functools import partial
 
-from weightcast.broadcast.decoders import count_decoders, get_decoder_pool, uses_processes
-from weightcast.broadcast.download_pacing import DownloadPacing
+from weightcast.broadcast.chunk_writer import ChunkWriter
 from weightcast.broadcast.links import SourceLink
-from weightcast.broadcast.masks import pack_mask
+from weightcast.broadcast.masks import get_lowest_index, pack_mask, unpack_mask
 from weightcast.broadcast.messages import (
-    CancelChunks,
-    ReportBadChunk,
-    RequestChunks,
-    SourceRank,
-    StopChunks,
-    WantChunks,
+    OfferChunks,
+    RefuseChunk,
+    RejectChunk,
+    SubscribeChunks,
+    UnsubscribeChunks,
 )
 from weightcast.broadcast.pacing import Pacer
-from weightcast.broadcast.pipes import Arrival, Outcome
-from weightcast.broadcast.schedule import ChunkSchedule
-from weightcast.broadcast.supply import Supply
-from weightcast.errors import VersionUnavailableError
-from weightcast.format.encoding import EncodedChunk
+from weightcast.broadcast.schedule import TICK_SECONDS, Schedule
+from weightcast.broadcast.transfer import Transfer
+from weightcast.errors import ChecksumMismatchError, VersionUnavailableError
+from weightcast.format.chunk_table import ChunkTable
+from weightcast.store.interface import ChunkSink, PayloadHeader
+from weightcast.tasks import call_on_loop
 
 logger = logging.getLogger(__name__)
 
-TICK_SECONDS = 0.02
-PAUSED_TICK_SECONDS = 0.1
-
 
 class Download:
-    """Fetches a version's missing chunks: all of them at first, and later any that need repair."""
+    """Call it on the event loop, except `handle_payload`.
+
+    `assign_chunks()` returns every source link with the chunks whose parent it is.
+    """
 
     def __init__(
         self,
-        supply: Supply,
-        sources: Collection[SourceLink],
+        sink: ChunkSink,
+        assign_chunks: Callable[[int], Mapping[SourceLink, int]],
+        origin_addresses: tuple[str, ...],
         pacer: Pacer,
         on_rejection: Callable[[], object],
     ) -> None:
-        """`sources` is a live view of the node's source links."""
-        self.store = supply.store
-        self.progress_seconds = time.monotonic()  # When the last new chunk arrived.
-        self.on_complete: Callable[[], object] | None = None
-        self._start_seconds = self.progress_seconds
-        self._received_bytes = self._duplicate_count = 0
-        self._supply = supply
-        self._sources = sources
+        self.sink = sink
+        self.transfer = Transfer(sink, is_complete=False)
+        self.update_id = sink.manifest.update_id
+        self.progress_seconds = self._start_seconds = time.monotonic()
+        self.on_end: Callable[[], object] | None = None
+        self.ended = asyncio.Event()  # Every chunk is verified, or `raise_if_failed` raises.
+        self._assign_chunks = assign_chunks
+        self._origin_addresses = origin_addresses
         self._pacer = pacer
         self._on_rejection = on_rejection
-        self._update_id = self.store.data.update_id
-        self.pacing = DownloadPacing(pacer, self._update_id, self.store.data.layout.chunk_count)
         self._loop = asyncio.get_running_loop()
-        self._schedule: ChunkSchedule[SourceLink] | None = None
-        self._raw_required = 0  # Chunks that failed once, possibly because of the base.
-        manifest = self.store.data.manifest
-        self._decoder_pool = get_decoder_pool(count_decoders(manifest), uses_processes(manifest))
-        self._decoding_count = 0
-        # It grows with each result, so that the pacer learns the cost before much is queued.
-        self._max_decoding_count = 2 * count_decoders(manifest)
-        self._undecoded: deque[tuple[int, EncodedChunk]] = deque()
-        self._is_planning_scheduled = False
-        self._timer: asyncio.TimerHandle | None = None
-        self._finished = asyncio.Event()
-        self._finished.set()
+        self._writer = ChunkWriter(
+            self.transfer,
+            sink,
+            pacer,
+            on_discard=partial(call_on_loop, self._loop, self._handle_failure, None),
+            on_end=partial(call_on_loop, self._loop, self._handle_end),
+        )
+        self._error: Exception | None = None
+        self._byte_counts: dict[SourceLink, int] = {}  # Of every source, at the previous tick.
+        self._received_bytes = self._moved_count = 0
+        self._has_new_failure = False
+        self._start_schedule()
 
     @property
-    def missing_count(self) -> int:
-        if self._schedule is None:
-            return 0
-        return self._schedule.missing_count + len(self._undecoded) + self._decoding_count
+    def verified_share(self) -> float:
+        return self.transfer.verified.bit_count() / max(self.transfer.layout.chunk_count, 1)
 
-    async def wait_complete(self) -> None:
-        """Return when every chunk is verified. The caller sets the timeout."""
-        while self._schedule is not None:
-            await self._finished.wait()
-        if self.store.is_closed:
-            raise VersionUnavailableError(f"the download of update_id={self._update_id} was ended")
+    def raise_if_failed(self) -> None:
+        if self._error is not None:
+            raise self._error
 
-    def require_digests(self, table: bytes) -> None:
-        """Refetch every chunk whose digest differs from `table`, and accept no other."""
-        self.fetch_chunks(sum(1 << index for index in self.store.require_digests(table)))
+    def require_table(self, table: ChunkTable) -> None:
+        """Fetch again every chunk whose row differs from `table`, and trust no other row.
 
-    def fetch_chunks(self, mask: int) -> None:
-        if not mask or self.store.is_closed:
+        Call it before the first suspension after the start, or once the download has ended.
+        """
+        if self._writer.require_table(table) and self.ended.is_set() and self._error is None:
+            self._start_schedule()
+
+    def update_sources(self) -> None:
+        if not self.ended.is_set():
+            assignments = self._assign_chunks(self.transfer.layout.chunk_count)
+            self._schedule.set_sources(assignments, time.monotonic())
+            self._byte_counts = {
+                link: self._byte_counts.get(link, link.stream.byte_count) for link in assignments
+            }
+            self._send_subscriptions()
+
+    def restart_subscriptions(self) -> None:
+        """Tell the sources that the sink has another base."""
+        if not self.ended.is_set():
+            self._stop_schedule()
+            self._start_schedule()
+
+    def handle_payload(
+        self, link: SourceLink, index: int, header: PayloadHeader, payload: memoryview
+    ) -> None:
+        """Runs on the thread of `link`."""
+        if index < self.transfer.layout.chunk_count:
+            self._received_bytes += len(payload)
+            try:
+                self._writer.write_payload(index, header, payload)
+            except ChecksumMismatchError as error:
+                logger.warning("rejected chunk: update_id=%s error=%r", self.update_id, str(error))
+                call_on_loop(self._loop, self._handle_failure, link, 1 << index)
+
+    def handle_offer(self, link: SourceLink, offer: OfferChunks) -> None:
+        mask = unpack_mask(offer.mask)
+        self._schedule.handle_offer(link, mask, offer.rank, offer.is_assignment_declined)
+
+    def handle_refusal(self, link: SourceLink, refusal: RefuseChunk) -> None:
+        if self.ended.is_set() or not 0 <= refusal.index < self.transfer.layout.chunk_count:
             return
-        self._supply.discard_chunks(mask)
-        if self._schedule is None:
-            self._schedule = ChunkSchedule(mask, time.monotonic(), random.Random())
-            self._finished.clear()
-            self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
-            for link in self._sources:
-                self.add_source(link)
-        else:
-            self._schedule.missing |= mask
-
-    def drop_base(self) -> None:
-        self.store.base = None
-        for link in self._sources:
-            self.remove_source(link)
-            self.add_source(link)
-
-    def add_source(self, link: SourceLink) -> None:
-        if self._schedule is not None:
-            base = self.store.base
-            link.connection.send(WantChunks(self._update_id, base.update_id if base else None))
-
-    def remove_source(self, link: SourceLink) -> None:
-        if self._schedule is not None:
-            self._schedule.remove_source(link)
-            self.pacing.remove_source(link)
-            self._schedule_planning()
-
-    def handle_offer(self, link: SourceLink, mask: int, rank: SourceRank) -> None:
-        if self._schedule is not None:
-            self._schedule.handle_offer(link, mask, rank, time.monotonic())
-            if rank is SourceRank.RELAY:
-                self.pacing.record_relay_offer(link, mask)
-            if mask & self._schedule.missing:
-                self._schedule_planning()
-
-    def handle_revocation(self, link: SourceLink, mask: int) -> None:
-        if self._schedule is not None:
-            self._schedule.handle_revocation(link, mask)
-            self._schedule_planning()
-
-    def handle_arrival(self, link: SourceLink, arrival: Arrival) -> None:
-        schedule, index = self._schedule, arrival.chunk_index
-        if schedule is None:
-            return
-        bit = 1 << index
-        self._received_bytes += arrival.payload_length
-        is_verified = arrival.outcome is Outcome.VERIFIED and self.store.is_verified(index)
-        is_new = is_verified or arrival.outcome is Outcome.RESERVED
-        if arrival.is_pushed:
-            self.pacing.announce_pause(link)
-            if is_new:
-                self._supply.acknowledge_when_relayed(link, index)
-            else:
-                self._supply.acknowledge_push(link, index)
-        if is_new:
-            content_length = self.store.data.layout.locate_chunk(index).length
-            self.pacing.record_payload(arrival.payload_length, content_length)
-            for other_link in schedule.handle_chunk(link, index, time.monotonic()):
-                other_link.connection.send(CancelChunks(self._update_id, pack_mask(bit)))
-            self._supply.add_chunk(
-                index, arrival.chunk, is_fresh=link.is_publisher, is_verified=is_verified
+        self._schedule.handle_refusal(link, 1 << refusal.index)
+        origins = [
+            item for item in self._byte_counts if item.connection.peer in self._origin_addresses
+        ]
+        if len(origins) == len(self._origin_addresses) and self._schedule.is_refused_by_all(
+            refusal.index, origins
+        ):
+            self.stop(
+                VersionUnavailableError(
+                    f"chunk index={refusal.index} of update_id={self.update_id} is corrupt on "
+                    f"every origin: {refusal.cause}"
+                )
             )
-            if is_verified:
-                self._record_progress()
-            else:
-                self._undecoded.append((index, arrival.chunk))
-                self._start_decoders()
-        elif arrival.outcome is Outcome.FAILED:
-            self._reject_chunk(index)
-            link.connection.send(ReportBadChunk(self._update_id, index))
-            schedule.handle_revocation(link, bit)
-        else:
-            self._duplicate_count += 1
-            schedule.handle_duplicate(link, index)
-        self._schedule_planning()
 
-    def stop(self) -> None:
-        if self._schedule is not None:
-            self._schedule = self.store.base = None
-            self._undecoded.clear()
-            self._supply.is_paced = False
-            self._finished.set()
-            if self._timer is not None:
-                self._timer.cancel()
-            for link in self._sources:
-                self.pacing.remove_source(link)
-                link.connection.send(StopChunks(self._update_id))
+    def stop(self, error: Exception | None) -> None:
+        if not self.ended.is_set():
+            self._error = error
+            self._stop_schedule()
+            self.ended.set()
+            if self.on_end is not None:
+                self.on_end()
 
-    def _start_decoders(self) -> None:
-        max_count = min(self.pacing.get_allowance(self.missing_count), self._max_decoding_count)
-        while self._undecoded and self._decoding_count < max_count:
-            index, chunk = self._undecoded.popleft()
-            self._decoding_count += 1
-            self._loop.run_in_executor(
-                self._decoder_pool, self.store.write_reserved_chunk, index, chunk
-            ).add_done_callback(functools.partial(self._finish_decoding, index))
-
-    def _finish_decoding(self, index: int, result: asyncio.Future[None]) -> None:
-        self._decoding_count -= 1
-        self._max_decoding_count += 1
-        error = result.exception()
-        if self._schedule is None:
-            return
-        if self.store.is_verified(index):
-            self._supply.update_verified(1 << index)
-            self._record_progress()
-        else:  # The delta arrived intact, so the fault is in a base, here or at the source.
-            logger.warning("rejected delta: update_id=%s error=%r", self._update_id, str(error))
-            self._reject_chunk(index)
-            self.fetch_chunks(1 << index)
-        self._schedule_planning()
-
-    def _reject_chunk(self, index: int) -> None:
-        self._raw_required |= 1 << index
-        self._on_rejection()
-
-    def _record_progress(self) -> None:
+    def _start_schedule(self) -> None:
+        self.ended.clear()
         self.progress_seconds = time.monotonic()
-        self._pacer.record_chunk()
-        if self.missing_count:
-            return
-        logger.info(
-            "downloaded update_id=%s seconds=%.3f received_bytes=%d duplicate_count=%d paced=%s",
-            self._update_id,
-            self.progress_seconds - self._start_seconds,
-            self._received_bytes,
-            self._duplicate_count,
-            self._pacer.has_paused,
+        self._schedule: Schedule[SourceLink] = Schedule(
+            self.transfer.layout.chunk_count, self.progress_seconds, random.Random()
         )
-        self.stop()
-        if self.on_complete is not None:
-            self.on_complete()
+        self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
+        self.update_sources()
+        self._handle_end(None)  # A version of empty files has no chunk.
 
-    def _schedule_planning(self) -> None:
-        """Plan once for all the events of one loop iteration."""
-        if not self._is_planning_scheduled:
-            self._is_planning_scheduled = True
-            self._loop.call_soon(self._send_requests)
+    def _stop_schedule(self) -> None:
+        self._timer.cancel()
+        for link in self._byte_counts:
+            link.connection.send(UnsubscribeChunks(self.update_id))
+        self._byte_counts = {}
+
+    def _handle_end(self, error: Exception | None) -> None:
+        if error is not None:
+            self.stop(error)
+        elif self.transfer.verified == self.transfer.all_chunks and not self.ended.is_set():
+            logger.info(
+                "downloaded update_id=%s seconds=%.3f received_bytes=%d moved_count=%d "
+                "duplicate_count=%d paced=%s",
+                self.update_id,
+                time.monotonic() - self._start_seconds,
+                self._received_bytes,
+                self._moved_count,
+                self._writer.duplicate_count,
+                self._pacer.pause_end_seconds > self._start_seconds,
+            )
+            self.stop(None)
+
+    def _handle_failure(self, link: SourceLink | None, mask: int) -> None:
+        """`link` sent the chunk damaged; without one, it did not rebuild from this node's base."""
+        self._on_rejection()
+        self._has_new_failure = True
+        self._schedule.handle_failure(link, mask, is_raw_required=link is None)
+        if link is not None:
+            link.connection.send(RejectChunk(self.update_id, get_lowest_index(mask)))
 
     def _handle_tick(self) -> None:
-        assert self._schedule is not None
-        self.pacing.handle_tick()
-        if self.pacing.get_allowance(self.missing_count) <= 0:
-            self.progress_seconds = time.monotonic()  # A paced download is not a stalled one.
-        self._supply.is_paced = self._pacer.has_paused
-        self._schedule.handle_tick(time.monotonic())
-        self._send_requests()
-        tick_seconds = PAUSED_TICK_SECONDS if self._pacer.is_paused else TICK_SECONDS
-        self._timer = self._loop.call_later(tick_seconds, self._handle_tick)
+        self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
+        self._send_subscriptions()
 
-    def _send_requests(self) -> None:
-        self._is_planning_scheduled = False
-        if self._schedule is None:
-            return
-        self._start_decoders()
-        busy_count = self._schedule.outstanding_count + self._decoding_count + len(self._undecoded)
-        max_count = self.pacing.get_allowance(self.missing_count) - busy_count
-        for link, mask in self._schedule.plan_requests(time.monotonic(), max_count).items():
-            if raw_mask := mask & self._raw_required:
-                link.connection.send(RequestChunks(self._update_id, pack_mask(raw_mask), True))
-            if mask != raw_mask:
-                link.connection.send(RequestChunks(self._update_id, pack_mask(mask ^ raw_mask)))
+    def _send_subscriptions(self) -> None:
+        now_seconds, transfer = time.monotonic(), self.transfer
+        is_paused = now_seconds < self._pacer.pause_end_seconds + TICK_SECONDS
+        active_links = []
+        for link, byte_count in self._byte_counts.items():
+            self._byte_counts[link] = link.stream.byte_count
+            if is_paused or link.stream.is_busy or self._byte_counts[link] != byte_count:
+                active_links.append(link)
+        is_rebuilding = transfer.received != transfer.verified
+        if (active_links or is_rebuilding) and not self._has_new_failure:
+            self.progress_seconds = now_seconds
+        self._has_new_failure = False
+        is_paced = self._pacer.pause_end_seconds > self._start_seconds
+        for link, change in self._schedule.plan_subscriptions(
+            now_seconds, transfer.received, active_links, is_paced
+        ).items():
+            self._moved_count += change.requested.bit_count()
+            assigned, requested, raw, cancelled = map(pack_mask, change[:4])
+            link.connection.send(
+                SubscribeChunks(
+                    self.update_id,
+                    self.sink.base_update_id,
+                    assigned,
+                    requested,
+                    raw,
+                    cancelled,
+                    change.is_query,
+                )
+            )

@@ -7,10 +7,11 @@ from collections.abc import Iterable
 from enum import Enum, auto
 from typing import Protocol
 
-from weightcast.broadcast.chunk_store import ChunkStore
-from weightcast.broadcast.links import ZONE_GROUP_PREFIX, ReceiverLink, SourceLink
+from weightcast.broadcast.links import ReceiverLink, SourceLink
 from weightcast.broadcast.messages import LinkPurpose, OpenLink, SourceRank
-from weightcast.broadcast.pipes import Arrival, Pipe
+from weightcast.broadcast.pacing import Pacer
+from weightcast.broadcast.streams import Stream
+from weightcast.broadcast.transfer import Transfer
 from weightcast.config import ClusterConfig
 from weightcast.errors import (
     AuthenticationError,
@@ -18,6 +19,8 @@ from weightcast.errors import (
     ProtocolError,
     WeightcastError,
 )
+from weightcast.store.interface import PayloadHeader
+from weightcast.tasks import start_task
 from weightcast.transport.bulk import BulkTicket, accept_bulk, dial_bulk
 from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, Connection
 from weightcast.transport.persistent import PersistentConnection
@@ -26,37 +29,57 @@ from weightcast.transport.server import Server
 
 logger = logging.getLogger(__name__)
 
-MAX_LINK_COUNT = 2048
-MAX_RESCUE_LINK_COUNT = 8  # Per origin, so that stalled hosts never fall back to it in a herd.
+# Per node. The first keeps stalled hosts from all falling back to an origin at once.
+MAX_LINK_COUNTS = {
+    LinkPurpose.ORIGIN_FALLBACK: 8,
+    LinkPurpose.ARCHIVE_READ: 64,
+    LinkPurpose.RELAY: 1024,
+    LinkPurpose.UPLOAD: 2048,
+}
 
 
 class NodeKind(Enum):
     PUBLISHER = auto()
     ORIGIN = auto()
-    AGENT = auto()
+    AGENT = auto()  # Or a reader of the archive.
 
 
 class LinkListener(Protocol):
-    def find_store(self, update_id: str) -> ChunkStore | None: ...
-    def handle_arrival(self, link: SourceLink, arrival: Arrival) -> None: ...
-    def handle_source_opened(self, link: SourceLink) -> None: ...
-    def handle_source_closed(self, link: SourceLink) -> None: ...
-    def handle_receiver_closed(self, link: ReceiverLink) -> None: ...
+    pacer: Pacer
+
+    def find_transfer(self, update_id: str) -> Transfer | None: ...
+    def handle_payload(
+        self,
+        link: SourceLink,
+        update_id: str,
+        index: int,
+        header: PayloadHeader,
+        payload: memoryview,
+    ) -> None: ...
+    def handle_sources_changed(self) -> None: ...
 
 
 class LinkSet:
-    def __init__(
-        self, config: ClusterConfig, kind: NodeKind, zone: str, listener: LinkListener
-    ) -> None:
+    def __init__(self, config: ClusterConfig, kind: NodeKind, listener: LinkListener) -> None:
         self.router = Router()  # For the connections that this node dials.
         self.sources: dict[Connection, SourceLink] = {}
         self.receivers: dict[Connection, ReceiverLink] = {}
         self._config = config
         self._kind = kind
-        self._zone = zone
         self._listener = listener
         self._dialers: dict[tuple[LinkPurpose, str], PersistentConnection] = {}
         self._tasks: set[asyncio.Task[None]] = set()
+        self._closed_sent_bytes = self._closed_received_bytes = 0
+
+    @property
+    def sent_bytes(self) -> int:
+        links = list(self.receivers.values())
+        return self._closed_sent_bytes + sum(link.stream.byte_count for link in links)
+
+    @property
+    def received_bytes(self) -> int:
+        links = list(self.sources.values())
+        return self._closed_received_bytes + sum(link.stream.byte_count for link in links)
 
     def set_dialed_addresses(self, purpose: LinkPurpose, addresses: Iterable[str]) -> None:
         """Keep a link of `purpose` open to each of `addresses`, and to no other."""
@@ -64,9 +87,11 @@ class LinkSet:
         for key in [key for key in self._dialers if key[0] is purpose and key not in keys]:
             self._dialers.pop(key).close()
         role = Role.FLEET if self._kind is NodeKind.AGENT else Role.PUBLISH
-        for key in sorted(keys - self._dialers.keys(), key=lambda key: key[1]):
+        for key in sorted(keys - self._dialers.keys()):
             dialer = PersistentConnection(key[1], self._config, role, self.router)
-            dialer.add_connect_callback(functools.partial(self._start_link, purpose))
+            dialer.add_connect_callback(
+                lambda connection: start_task(self._tasks, self._open_link(purpose, connection))
+            )
             self._dialers[key] = dialer
 
     def close(self) -> None:
@@ -76,79 +101,70 @@ class LinkSet:
             connection.close()
 
     def accept_link(self, server: Server, connection: Connection, message: OpenLink) -> BulkTicket:
+        purpose = message.purpose
         if connection in self.sources or connection in self.receivers:
             raise ProtocolError("this connection already carries a link")
-        if len(self.sources) + len(self.receivers) >= MAX_LINK_COUNT:
-            raise LimitExceededError(f"{server.address} already has {MAX_LINK_COUNT} links")
-        pipe: Pipe
-        if message.purpose is LinkPurpose.UPLOAD:
-            if connection.role is not Role.PUBLISH:
-                raise AuthenticationError("an upload needs the publish token")
-            pipe = self._add_source(connection, is_publisher=True)
-        elif self._kind is NodeKind.AGENT:
-            pipe = self._add_receiver(connection, SourceRank.RELAY, None)
-        elif connection.role is Role.PUBLISH:  # Every other origin gets every fresh chunk.
-            pipe = self._add_receiver(connection, SourceRank.FALLBACK, f"origin {connection.peer}")
-        elif message.purpose is LinkPurpose.PULL:
-            pipe = self._add_receiver(
-                connection, SourceRank.FALLBACK, ZONE_GROUP_PREFIX + message.zone
-            )
-        else:
-            rescue_count = sum(link.seed_group is None for link in self.receivers.values())
-            if rescue_count >= MAX_RESCUE_LINK_COUNT:
-                raise LimitExceededError(f"{server.address} already has {rescue_count=} links")
-            pipe = self._add_receiver(connection, SourceRank.FALLBACK, None)
+        if purpose is LinkPurpose.UPLOAD and connection.role is not Role.PUBLISH:
+            raise AuthenticationError("an upload needs the publish token")
+        links: Iterable[SourceLink | ReceiverLink] = (
+            self.sources.values() if purpose is LinkPurpose.UPLOAD else self.receivers.values()
+        )
+        link_count = sum(link.purpose is purpose for link in links)
+        if link_count >= MAX_LINK_COUNTS[purpose]:
+            raise LimitExceededError(f"{server.address} already has {link_count=} for {purpose}")
+        add_link = self._add_source if purpose is LinkPurpose.UPLOAD else self._add_receiver
+        stream = add_link(connection, purpose)
         ticket, socket_future = server.issue_bulk_ticket()
 
-        def start_pipe(_: object) -> None:
+        def start_stream(_: object) -> None:
             if socket_future.cancelled():
                 connection.close()
             else:
-                pipe.start(
+                stream.start(
                     functools.partial(accept_bulk, socket_future.result(), self._config, ticket)
                 )
 
-        socket_future.add_done_callback(start_pipe)
+        socket_future.add_done_callback(start_stream)
         return ticket
-
-    def _start_link(self, purpose: LinkPurpose, connection: Connection) -> None:
-        task = asyncio.create_task(self._open_link(purpose, connection))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
 
     async def _open_link(self, purpose: LinkPurpose, connection: Connection) -> None:
         # The sending end must exist first: the receiving end speaks as soon as it does.
-        pipe: Pipe | None = None
-        if purpose is LinkPurpose.UPLOAD:
-            pipe = self._add_receiver(connection, SourceRank.PUBLISHER, "origins")
+        stream = self._add_receiver(connection, purpose) if purpose is LinkPurpose.UPLOAD else None
         try:
             ticket = await connection.call(
-                OpenLink(purpose, self._zone), BulkTicket, timeout_seconds=DIAL_TIMEOUT_SECONDS
+                OpenLink(purpose), BulkTicket, timeout_seconds=DIAL_TIMEOUT_SECONDS
             )
         except WeightcastError as error:
             logger.debug("link refused: peer=%s error=%r", connection.peer, str(error))
             connection.close()
             return
-        pipe = pipe or self._add_source(connection, is_publisher=False)
-        pipe.start(functools.partial(dial_bulk, connection.peer, self._config, ticket))
+        stream = stream or self._add_source(connection, purpose)
+        stream.start(functools.partial(dial_bulk, connection.peer, self._config, ticket))
 
-    def _add_source(self, connection: Connection, *, is_publisher: bool) -> Pipe:
+    def _add_source(self, connection: Connection, purpose: LinkPurpose) -> Stream:
         listener = self._listener
-        link = self.sources[connection] = SourceLink(
-            connection, listener.find_store, listener.handle_arrival, is_publisher=is_publisher
-        )
-        connection.add_close_callback(
-            lambda: listener.handle_source_closed(self.sources.pop(connection))
-        )
-        listener.handle_source_opened(link)
-        return link.pipe
+        link = SourceLink(connection, purpose, listener.handle_payload, listener.pacer)
+        self.sources[connection] = link
 
-    def _add_receiver(
-        self, connection: Connection, rank: SourceRank, seed_group: str | None
-    ) -> Pipe:
-        link = ReceiverLink(connection, rank=rank, seed_group=seed_group)
+        def remove_source() -> None:
+            self._closed_received_bytes += self.sources.pop(connection).stream.byte_count
+            listener.handle_sources_changed()
+
+        connection.add_close_callback(remove_source)
+        listener.handle_sources_changed()
+        return link.stream
+
+    def _add_receiver(self, connection: Connection, purpose: LinkPurpose) -> Stream:
+        rank = {
+            NodeKind.AGENT: SourceRank.RELAY,
+            NodeKind.ORIGIN: SourceRank.FALLBACK,
+            NodeKind.PUBLISHER: SourceRank.PUBLISHER,
+        }[self._kind]
+        link = ReceiverLink(connection, purpose, rank, self._listener.find_transfer)
         self.receivers[connection] = link
-        connection.add_close_callback(
-            lambda: self._listener.handle_receiver_closed(self.receivers.pop(connection))
-        )
-        return link.pipe
+
+        def remove_receiver() -> None:
+            self._closed_sent_bytes += self.receivers.pop(connection).stream.byte_count
+
+        connection.add_close_callback(remove_receiver)
+        return link.stream

@@ -1,51 +1,105 @@
-"""A link joins a source to a receiver: a control connection, and a bulk socket with its thread."""
+"""A link joins a source to a receiver: a control connection, and a stream with its thread."""
 
+import asyncio
 from collections.abc import Callable
-from dataclasses import dataclass
+from functools import partial
 
-from weightcast.broadcast.chunk_store import ChunkStore
-from weightcast.broadcast.messages import SourceRank
-from weightcast.broadcast.pipes import Arrival, ReceivingPipe, SendingPipe
+from weightcast.broadcast.masks import pack_mask, unpack_mask
+from weightcast.broadcast.messages import (
+    LinkPurpose,
+    OfferChunks,
+    RefuseChunk,
+    SourceRank,
+    SubscribeChunks,
+)
+from weightcast.broadcast.pacing import Pacer
+from weightcast.broadcast.streams import ReceivingStream, SendingStream
+from weightcast.broadcast.transfer import Subscription, Transfer
+from weightcast.errors import LimitExceededError
+from weightcast.store.interface import PayloadHeader
+from weightcast.tasks import call_on_loop
 from weightcast.transport.connection import Connection
 
-ZONE_GROUP_PREFIX = "zone "  # Of the seed groups whose receivers are hosts.
+MAX_SUBSCRIPTION_COUNT = 64
 
 
 class SourceLink:
-    """The receiving end."""
+    """The receiving end. `on_payload` runs on the stream's thread."""
 
     def __init__(
         self,
         connection: Connection,
-        find_store: Callable[[str], ChunkStore | None],
-        on_arrival: Callable[["SourceLink", Arrival], None],
-        *,
-        is_publisher: bool,
+        purpose: LinkPurpose,
+        on_payload: Callable[["SourceLink", str, int, PayloadHeader, memoryview], None],
+        pacer: Pacer,
     ) -> None:
         self.connection = connection
-        self.is_publisher = is_publisher
-        self.pipe = ReceivingPipe(
-            connection.close, find_store, lambda arrival: on_arrival(self, arrival)
-        )
-        connection.add_close_callback(self.pipe.interrupt)
-
-
-@dataclass(slots=True)
-class Interest:
-    """A receiver's demand for one update, which this node may not have started yet."""
-
-    base_update_id: str | None
-    pending: int = 0  # Requested chunks that this node does not have yet.
-    pending_raw: int = 0
+        self.purpose = purpose
+        self.stream = ReceivingStream(connection.close, partial(on_payload, self), pacer)
+        connection.add_close_callback(self.stream.interrupt)
 
 
 class ReceiverLink:
-    """The sending end."""
+    """The sending end. `rank` is that of this node among the receiver's sources."""
 
-    def __init__(self, connection: Connection, *, rank: SourceRank, seed_group: str | None) -> None:
-        self.connection = connection
-        self.rank = rank  # Of this node among the receiver's sources.
-        self.seed_group = seed_group  # One receiver of each group is pushed each fresh chunk.
-        self.interests: dict[str, Interest] = {}
-        self.pipe = SendingPipe(connection.close)
-        connection.add_close_callback(self.pipe.interrupt)
+    def __init__(
+        self,
+        connection: Connection,
+        purpose: LinkPurpose,
+        rank: SourceRank,
+        find_transfer: Callable[[str], Transfer | None],
+    ) -> None:
+        self.purpose = purpose
+        self.subscriptions: dict[str, Subscription] = {}
+        self.stream = SendingStream(
+            connection.close, lambda *fields: connection.send(RefuseChunk(*fields))
+        )
+        self._connection = connection
+        self._rank = rank
+        self._find_transfer = find_transfer
+        self._on_news = partial(call_on_loop, asyncio.get_running_loop(), self._answer_query)
+        connection.add_close_callback(self._close)
+
+    def change_subscription(self, message: SubscribeChunks) -> None:
+        if (subscription := self.subscriptions.get(message.update_id)) is None:
+            if len(self.subscriptions) >= MAX_SUBSCRIPTION_COUNT:
+                raise LimitExceededError(f"a link has {MAX_SUBSCRIPTION_COUNT} subscriptions")
+            subscription = Subscription(message.update_id, self.stream.ready, self._on_news)
+            self.subscriptions[message.update_id] = subscription
+        subscription.base_update_id = message.base_update_id
+        masks = message.assigned, message.requested, message.raw, message.cancelled
+        subscription.change_chunks(*map(unpack_mask, masks))
+        if subscription.transfer is None:
+            subscription.attach_transfer(self._find_transfer(message.update_id))
+        if message.is_query or subscription.lacks_deltas:
+            self._answer_query(subscription)
+
+    def remove_subscription(self, update_id: str) -> None:
+        if (subscription := self.subscriptions.pop(update_id, None)) is not None:
+            subscription.attach_transfer(None)
+
+    def handle_transfer_change(self, update_id: str) -> None:
+        """This node has started or ended its transfer of `update_id`."""
+        if (subscription := self.subscriptions.get(update_id)) is not None:
+            subscription.attach_transfer(self._find_transfer(update_id))
+            if subscription.is_queried or subscription.last_offer or subscription.lacks_deltas:
+                self._answer_query(subscription)
+
+    def _answer_query(self, subscription: Subscription) -> None:
+        subscription.is_queried = True  # First, so that a chunk that arrives now is not missed.
+        lacks_deltas = subscription.lacks_deltas
+        offer = OfferChunks(
+            subscription.update_id,
+            pack_mask(subscription.get_available_chunks()),
+            max(self._rank, SourceRank.FALLBACK) if lacks_deltas else self._rank,
+            lacks_deltas,
+        )
+        has_content = offer.mask or lacks_deltas or subscription.last_offer
+        if has_content and offer != subscription.last_offer:
+            subscription.is_queried, subscription.last_offer = False, offer
+            self._connection.send(offer)
+
+    def _close(self) -> None:
+        self.stream.interrupt()
+        for update_id in list(self.subscriptions):
+            self.remove_subscription(update_id)

@@ -1,20 +1,22 @@
-"""Control messages of a link. Chunks travel on the link's bulk socket, from source to receiver."""
+"""Control messages of a link. Chunks travel on the link's stream, from source to receiver.
+
+A transfer without faults takes one SubscribeChunks and one UnsubscribeChunks on each link.
+"""
 
 from enum import IntEnum, StrEnum
 
 import msgspec
 
-from weightcast.broadcast.masks import PackedMask
-
 
 class LinkPurpose(StrEnum):
-    PULL = "pull"  # The dialer receives.
-    RESCUE = "rescue"  # The dialer receives, from an origin that is not one of its sources.
+    RELAY = "relay"  # The dialer receives from its parent.
+    ORIGIN_FALLBACK = "origin_fallback"  # The dialer is a stalled host whose parents are hosts.
+    ARCHIVE_READ = "archive_read"  # The dialer reads one version from the origins.
     UPLOAD = "upload"  # The dialer is a publisher, and sends.
 
 
 class SourceRank(IntEnum):
-    """Past the first, a source is asked only in a stall, for chunks that no lower rank offers."""
+    """A late chunk is requested from the lowest rank that offers it."""
 
     RELAY = 0
     FALLBACK = 1  # An origin, or a relay that would send raw chunks where deltas suffice.
@@ -25,62 +27,43 @@ class OpenLink(msgspec.Struct, frozen=True):
     """Answered with a BulkTicket."""
 
     purpose: LinkPurpose
-    zone: str
 
 
 class LinkMessage(msgspec.Struct, frozen=True, array_like=True):
     update_id: str
 
 
-class WantChunks(LinkMessage, frozen=True):
-    """Receiver: announce this update's chunks to me, now and as they arrive."""
+class SubscribeChunks(LinkMessage, frozen=True):
+    """Receiver: change the set of chunks to send me, each as soon as you have it."""
 
     base_update_id: str | None  # The version against which the receiver can apply deltas.
+    assigned: bytes  # Added because you are their parent.
+    requested: bytes  # Added because you offered them.
+    raw: bytes  # Those of `requested` that must not be deltas.
+    cancelled: bytes
+    is_query: bool  # Send OfferChunks once it would differ from your previous one.
 
 
-class StopChunks(LinkMessage, frozen=True):
+class UnsubscribeChunks(LinkMessage, frozen=True):
     """Receiver: I need nothing more of this update."""
 
 
-class RequestChunks(LinkMessage, frozen=True):
-    """Receiver: send each of these as soon as you have it."""
-
-    mask: PackedMask
-    is_raw_required: bool = False
-
-
-class CancelChunks(LinkMessage, frozen=True):
-    """Receiver: do not start to send these."""
-
-    mask: PackedMask
-
-
-class AcknowledgeChunks(LinkMessage, frozen=True):
-    """Receiver: these chunks, which you pushed, need not be pushed to anyone else."""
-
-    mask: PackedMask
-
-
-class PausePushes(LinkMessage, frozen=True):
-    """Receiver: push nothing, and expect no acknowledgement, until `is_paused` is false again."""
-
-    is_paused: bool
-
-
-class ReportBadChunk(LinkMessage, frozen=True):
+class RejectChunk(LinkMessage, frozen=True):
     """Receiver: this chunk failed verification."""
 
     index: int
 
 
 class OfferChunks(LinkMessage, frozen=True):
-    """Source: I have verified these."""
+    """Source: I have exactly these."""
 
-    mask: PackedMask
+    mask: bytes
     rank: SourceRank
+    is_assignment_declined: bool  # I lack the deltas, so I send only what you request.
 
 
-class RevokeChunks(LinkMessage, frozen=True):
-    """Source: I no longer have these."""
+class RefuseChunk(LinkMessage, frozen=True):
+    """Source: I cannot read this chunk."""
 
-    mask: PackedMask
+    index: int
+    cause: str

@@ -1,285 +1,206 @@
-"""One process's part in the broadcast. Publishers, origins and agents all run this code."""
+"""One process's part in the broadcast. Publishers, origins, agents and readers all run it."""
 
-import asyncio
 import functools
-import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 from weightcast.broadcast import messages
-from weightcast.broadcast.chunk_store import ChunkStore
 from weightcast.broadcast.download import Download
 from weightcast.broadcast.link_set import LinkSet, NodeKind
-from weightcast.broadcast.links import Interest, ReceiverLink, SourceLink
-from weightcast.broadcast.masks import unpack_mask
+from weightcast.broadcast.links import ReceiverLink, SourceLink
+from weightcast.broadcast.masks import create_stripe
 from weightcast.broadcast.messages import LinkPurpose
 from weightcast.broadcast.pacing import Pacer
-from weightcast.broadcast.payload_cache import PayloadCache
-from weightcast.broadcast.pipes import Arrival
-from weightcast.broadcast.supply import Supply
-from weightcast.broadcast.upload import Upload
+from weightcast.broadcast.topology import ORIGINS
+from weightcast.broadcast.transfer import Transfer
 from weightcast.config import ClusterConfig
-from weightcast.errors import LimitExceededError, ProtocolError
-from weightcast.format.encoding import EncodedChunk
-from weightcast.format.heap import trim_heap
-from weightcast.format.version_data import VersionData
+from weightcast.errors import ProtocolError, VersionUnavailableError
+from weightcast.format.parallel import get_thread_pool
+from weightcast.store.interface import ChunkSink, ChunkSource, PayloadHeader
+from weightcast.tasks import run_in_thread
 from weightcast.transport.connection import Connection
 from weightcast.transport.router import Router
 from weightcast.transport.server import Server
 
-__all__ = ["BroadcastNode", "Download", "NodeKind", "Upload"]
-
-logger = logging.getLogger(__name__)
-
-MAX_INTEREST_COUNT = 64
-REOFFER_DELAY_SECONDS = 0.25  # Bounds the rate at which a receiver retries a failing chunk.
-COMPRESSED_RETENTION_SECONDS = 5.0
+__all__ = ["BroadcastNode", "Download", "NodeKind"]
 
 
 class BroadcastNode:
-    """Call every method on the event loop."""
+    """Call it on the event loop. `open_source(update_id)` provides versions without a transfer."""
 
     def __init__(
-        self, config: ClusterConfig, kind: NodeKind, address: str = "", zone: str = ""
+        self,
+        config: ClusterConfig,
+        kind: NodeKind,
+        address: str = "",
+        *,
+        pacer: Pacer | None = None,
+        open_source: Callable[[str], ChunkSource | None] = lambda update_id: None,
     ) -> None:
-        self.downloaded_bytes = 0
         self.rejected_chunk_count = 0
-        self.pacer = Pacer()
-        self.download_started = asyncio.Event()  # For whoever feeds the pacer, who clears it.
-        # Returns whether the owner withdraws the corrupt copy, which is then not repaired in place.
-        self.on_corruption: Callable[[VersionData, str], bool] = lambda data, cause: False
-        self._kind = kind
+        self.pacer = pacer or Pacer()
+        self._origin_addresses = config.origins
         self._address = address
-        self._closed_link_bytes = 0
-        self._cache = PayloadCache()
-        self._supplies: dict[str, Supply] = {}
+        self._open_source = open_source
+        self._parents: Sequence[str] = ()
+        self._transfers: dict[str, Transfer] = {}
         self._downloads: dict[str, Download] = {}
-        self._links = LinkSet(config, kind, zone, self)
+        self._links = LinkSet(config, kind, self)
         self._add_handlers(self._links.router)
 
     @property
     def uploaded_bytes(self) -> int:
-        links = list(self._links.receivers.values())
-        return self._closed_link_bytes + sum(link.pipe.sent_bytes for link in links)
+        return self._links.sent_bytes
 
     @property
-    def is_downloading(self) -> bool:
-        return any(download.missing_count for download in self._downloads.values())
+    def downloaded_bytes(self) -> int:
+        return self._links.received_bytes
 
-    def attach(self, server: Server) -> None:
+    def attach_server(self, server: Server) -> None:
         server.router.add(messages.OpenLink, functools.partial(self._links.accept_link, server))
         self._add_handlers(server.router)
 
-    async def run(self) -> None:
-        """Free unused payloads once traffic has stopped. Cancellation closes every link."""
-        bytes_at_trim = 0
-        try:
-            while True:
-                previous_bytes = self.uploaded_bytes + self.downloaded_bytes
-                await asyncio.sleep(COMPRESSED_RETENTION_SECONDS)
-                if self.uploaded_bytes + self.downloaded_bytes != previous_bytes:
-                    continue
-                self._cache.free_unused_payloads()
-                # glibc would keep the freed payloads: 75 MiB after a dense update. A trim locks the
-                # heap, which a publisher shares with the learner, so it trims once per upload.
-                if self._kind is not NodeKind.PUBLISHER or previous_bytes != bytes_at_trim:
-                    trim_heap()
-                    bytes_at_trim = previous_bytes
-        finally:
-            self._links.close()
+    def close(self) -> None:
+        self._links.close()
 
-    def set_sources(self, addresses: Iterable[str]) -> None:
-        self._links.set_dialed_addresses(LinkPurpose.PULL, set(addresses) - {self._address})
+    def set_parents(self, parents: Sequence[str], purpose: LinkPurpose = LinkPurpose.RELAY) -> None:
+        """Receive chunk `index` from `parents[index % len(parents)]`: an address, or ORIGINS."""
+        self._parents = parents
+        addresses = {*parents, *(self._origin_addresses if ORIGINS in parents else ())}
+        self._links.set_dialed_addresses(purpose, addresses - {ORIGINS, self._address})
+        if ORIGINS in parents:
+            self.set_origin_fallback(False)
+        self.handle_sources_changed()
 
-    def set_rescue_sources(self, addresses: Iterable[str]) -> None:
-        self._links.set_dialed_addresses(LinkPurpose.RESCUE, addresses)
+    def set_origin_fallback(self, is_enabled: bool) -> None:
+        """Let the origins send the chunks that no relay has."""
+        is_needed = is_enabled and ORIGINS not in self._parents
+        addresses = self._origin_addresses if is_needed else ()
+        self._links.set_dialed_addresses(LinkPurpose.ORIGIN_FALLBACK, addresses)
 
-    def set_sinks(self, addresses: Iterable[str]) -> None:
+    def set_upload_addresses(self, addresses: Iterable[str]) -> None:
         self._links.set_dialed_addresses(LinkPurpose.UPLOAD, addresses)
 
-    def serve(self, data: VersionData, seed_stripe: tuple[int, int] | None = None) -> None:
-        """Offer a complete version. With `(i, n)`, also seed every nth chunk from the ith."""
-        supply = Supply(ChunkStore(data, None, None, is_complete=True), self._cache, None)
-        first_index, step = seed_stripe or (data.layout.chunk_count, 1)
-        supply.add_complete_version(range(first_index, data.layout.chunk_count, step))
-        self._register(supply)
+    def serve_version(self, source: ChunkSource, *, is_complete: bool = True) -> Transfer:
+        """Offer `source`. If it is incomplete, the caller adds its chunks to the result."""
+        transfer = Transfer(source, is_complete=is_complete)
+        self._add_transfer(transfer)
+        return transfer
 
-    def start_upload(self, data: VersionData) -> Upload:
-        store = ChunkStore(data, None, None, is_complete=True)
-        supply = Supply(store, self._cache, data.manifest.base_update_id)
-        self._register(supply)
-        return Upload(supply)
-
-    def start_download(
-        self,
-        data: VersionData,
-        base: VersionData | None,
-        on_chunk: Callable[[int, EncodedChunk], None] | None = None,
-    ) -> Download:
-        """Fill `data`, and relay each chunk once it is verified.
-
-        `on_chunk` runs on a receiving thread. Deltas are relative to `base`, which may be older
-        than the manifest's base, and which is ignored if no chain can lead from it.
-        """
-        manifest = data.manifest
-        if base is not None and base.update_id != manifest.base_update_id:
-            is_same_layout = manifest.base_extents is None and base.manifest.files == manifest.files
-            base = base if manifest.base_update_id and is_same_layout else None
-        store = ChunkStore(data, base, on_chunk, is_complete=False)
-        download = self._register(Supply(store, self._cache, base.update_id if base else None))
-        download.fetch_chunks((1 << data.layout.chunk_count) - 1)
-        self.pacer.start_download()
-        self.download_started.set()
+    def start_download(self, sink: ChunkSink) -> Download:
+        """Fill `sink`, and relay each chunk once its payload is verified."""
+        download = Download(
+            sink, self._assign_chunks, self._origin_addresses, self.pacer, self._count_rejection
+        )
+        self._add_transfer(download.transfer)
+        self._downloads[download.update_id] = download
         return download
 
-    async def withdraw(self, update_id: str) -> None:
-        """Stop using a version's files. Downloads that had it as their base go on without one."""
-        stores = []
+    async def withdraw_version(self, update_id: str) -> None:
+        """Stop sending and receiving a version. Afterward no thread uses its source or sink."""
+        if (transfer := self._transfers.pop(update_id, None)) is None:
+            return
+        transfer.is_closed = True
+        if (download := self._downloads.pop(update_id, None)) is not None:
+            download.stop(VersionUnavailableError(f"the download of {update_id=} was ended"))
+        for link in self._links.receivers.values():
+            link.handle_transfer_change(update_id)
+        await transfer.wait_until_unused()
+
+    def has_version(self, update_id: str) -> bool:
+        return update_id in self._transfers
+
+    def find_transfer(self, update_id: str) -> Transfer | None:
+        if (transfer := self._transfers.get(update_id)) is not None:
+            return transfer
+        source = self._open_source(update_id)
+        return None if source is None else Transfer(source, is_complete=True)
+
+    def handle_payload(
+        self,
+        link: SourceLink,
+        update_id: str,
+        index: int,
+        header: PayloadHeader,
+        payload: memoryview,
+    ) -> None:
+        """Runs on the thread of `link`."""
+        if (download := self._downloads.get(update_id)) is not None:
+            download.handle_payload(link, index, header, payload)
+
+    def handle_sources_changed(self) -> None:
         for download in self._downloads.values():
-            if download.store.base is not None and download.store.base.update_id == update_id:
-                download.drop_base()
-                stores.append(download.store)
-        if (supply := self._supplies.pop(update_id, None)) is not None:
-            supply.store.is_closed = True
-            stores.append(supply.store)
-            self._downloads.pop(update_id).stop()
-            supply.close()
-        for store in stores:
-            if store.has_users():
-                await asyncio.to_thread(store.wait_for_users)
-
-    def find_store(self, update_id: str) -> ChunkStore | None:
-        supply = self._supplies.get(update_id)
-        return None if supply is None else supply.store
-
-    def handle_arrival(self, link: SourceLink, arrival: Arrival) -> None:
-        self.downloaded_bytes += arrival.payload_length
-        if not arrival.store.is_closed:
-            self._downloads[arrival.store.data.update_id].handle_arrival(link, arrival)
-
-    def handle_source_opened(self, link: SourceLink) -> None:
-        for download in self._downloads.values():
-            download.add_source(link)
-
-    def handle_source_closed(self, link: SourceLink) -> None:
-        for download in self._downloads.values():
-            download.remove_source(link)
-
-    def handle_receiver_closed(self, link: ReceiverLink) -> None:
-        self._closed_link_bytes += link.pipe.sent_bytes
-        for supply in self._supplies.values():
-            supply.remove_receiver(link)
+            download.update_sources()
 
     def _count_rejection(self) -> None:
         self.rejected_chunk_count += 1
 
-    def _register(self, supply: Supply) -> Download:
-        update_id = supply.store.data.update_id
-        assert update_id not in self._supplies, f"{update_id=} is already being served"
-        self._supplies[update_id] = supply
-        download = Download(supply, self._links.sources.values(), self.pacer, self._count_rejection)
-        self._downloads[update_id] = download
+    def _add_transfer(self, transfer: Transfer) -> None:
+        update_id = transfer.source.manifest.update_id
+        assert update_id not in self._transfers, f"{update_id=} is already being served"
+        self._transfers[update_id] = transfer
         for link in self._links.receivers.values():
-            if (interest := link.interests.get(update_id)) is not None:
-                supply.add_receiver(link, interest)
-        return download
+            link.handle_transfer_change(update_id)
+
+    def _assign_chunks(self, chunk_count: int) -> dict[SourceLink, int]:
+        """The connected origins divide the chunks. Each gets its own part from the publishers."""
+        links = self._links.sources.values()
+        addresses = {
+            link: self._address if link.purpose is LinkPurpose.UPLOAD else link.connection.peer
+            for link in links
+        }
+        masks = dict.fromkeys([ORIGINS, self._address, *self._parents, *addresses.values()], 0)
+        for stripe, parent in enumerate(self._parents):
+            masks[parent] |= create_stripe(chunk_count, stripe, len(self._parents))
+        origins = [address for address in self._origin_addresses if address in masks]
+        for index, address in enumerate(origins):
+            masks[address] |= masks[ORIGINS] & create_stripe(chunk_count, index, len(origins))
+        return {link: masks[address] for link, address in addresses.items()}
 
     def _add_handlers(self, router: Router) -> None:
-        router.add(messages.WantChunks, self._handle_want)
-        router.add(messages.StopChunks, self._handle_stop)
-        router.add(messages.RequestChunks, self._handle_request)
-        router.add(messages.CancelChunks, self._handle_cancel)
-        router.add(messages.AcknowledgeChunks, self._handle_acknowledgement)
-        router.add(messages.PausePushes, self._handle_pause)
-        router.add(messages.ReportBadChunk, self._handle_bad_chunk)
-        router.add(messages.OfferChunks, self._handle_offer)
-        router.add(messages.RevokeChunks, self._handle_revocation)
+        router.add(messages.SubscribeChunks, self._handle_subscription)
+        router.add(messages.UnsubscribeChunks, self._handle_unsubscription)
+        router.add(messages.RejectChunk, self._handle_rejection)
+        router.add(messages.OfferChunks, self._handle_source_message)
+        router.add(messages.RefuseChunk, self._handle_source_message)
 
-    def _get_receiver(
-        self, connection: Connection, message: messages.LinkMessage
-    ) -> tuple[ReceiverLink, Supply | None]:
+    def _get_receiver(self, connection: Connection) -> ReceiverLink:
         if (link := self._links.receivers.get(connection)) is None:
-            raise ProtocolError(f"{type(message).__name__} arrived before OpenLink")
-        return link, self._supplies.get(message.update_id)
+            raise ProtocolError(f"{connection.peer} sent a receiver's message before OpenLink")
+        return link
 
-    def _get_source(
-        self, connection: Connection, message: messages.LinkMessage
-    ) -> tuple[SourceLink, Download | None]:
+    def _handle_subscription(
+        self, connection: Connection, message: messages.SubscribeChunks
+    ) -> None:
+        self._get_receiver(connection).change_subscription(message)
+
+    def _handle_unsubscription(
+        self, connection: Connection, message: messages.UnsubscribeChunks
+    ) -> None:
+        self._get_receiver(connection).remove_subscription(message.update_id)
+
+    async def _handle_rejection(
+        self, connection: Connection, message: messages.RejectChunk
+    ) -> None:
+        """Find out whether this node's copy is at fault, rather than the network."""
+        transfer, index = self.find_transfer(message.update_id), message.index
+        if transfer is None or index < 0 or not transfer.verified >> index & 1:
+            return
+
+        def check_chunk() -> None:
+            with transfer.use_source() as is_open:
+                if is_open:
+                    transfer.source.check_chunk(index)
+
+        await run_in_thread(get_thread_pool(), check_chunk)
+
+    def _handle_source_message(
+        self, connection: Connection, message: messages.OfferChunks | messages.RefuseChunk
+    ) -> None:
         if (link := self._links.sources.get(connection)) is None:
-            raise ProtocolError(f"{type(message).__name__} arrived before OpenLink")
-        return link, self._downloads.get(message.update_id)
-
-    def _handle_want(self, connection: Connection, message: messages.WantChunks) -> None:
-        link, supply = self._get_receiver(connection, message)
-        if len(link.interests) >= MAX_INTEREST_COUNT:
-            raise LimitExceededError(f"a link may want at most {MAX_INTEREST_COUNT} updates")
-        interest = link.interests[message.update_id] = Interest(message.base_update_id)
-        if supply is not None:
-            supply.add_receiver(link, interest)
-
-    def _handle_stop(self, connection: Connection, message: messages.StopChunks) -> None:
-        link, supply = self._get_receiver(connection, message)
-        link.interests.pop(message.update_id, None)
-        if supply is not None:
-            supply.remove_receiver(link)
-
-    def _handle_request(self, connection: Connection, message: messages.RequestChunks) -> None:
-        link, supply = self._get_receiver(connection, message)
-        if (interest := link.interests.get(message.update_id)) is None:
+            raise ProtocolError(f"{connection.peer} sent a source's message before OpenLink")
+        if (download := self._downloads.get(message.update_id)) is None:
             return
-        mask = unpack_mask(message.mask)
-        if message.is_raw_required:
-            interest.pending_raw |= mask
+        if isinstance(message, messages.OfferChunks):
+            download.handle_offer(link, message)
         else:
-            interest.pending |= mask
-        if supply is not None:
-            supply.send_pending(link, interest)
-
-    def _handle_cancel(self, connection: Connection, message: messages.CancelChunks) -> None:
-        link, supply = self._get_receiver(connection, message)
-        mask = unpack_mask(message.mask)
-        if (interest := link.interests.get(message.update_id)) is not None:
-            interest.pending &= ~mask
-            interest.pending_raw &= ~mask
-        if supply is not None:
-            link.pipe.cancel_chunks(supply.store, mask)
-
-    def _handle_acknowledgement(
-        self, connection: Connection, message: messages.AcknowledgeChunks
-    ) -> None:
-        link, supply = self._get_receiver(connection, message)
-        if supply is not None:
-            supply.handle_acknowledgement(link, unpack_mask(message.mask))
-
-    def _handle_pause(self, connection: Connection, message: messages.PausePushes) -> None:
-        link, supply = self._get_receiver(connection, message)
-        if supply is not None:
-            supply.handle_pause(link, message.is_paused)
-
-    async def _handle_bad_chunk(
-        self, connection: Connection, message: messages.ReportBadChunk
-    ) -> None:
-        """Find out whether the wire or this node's copy is at fault, and replace the copy."""
-        link, supply = self._get_receiver(connection, message)
-        update_id, index = message.update_id, message.index
-        if supply is None or index < 0 or not supply.available >> index & 1:
-            return
-        download = self._downloads[update_id]
-        if await asyncio.to_thread(supply.store.recheck_chunk, index):
-            await asyncio.sleep(REOFFER_DELAY_SECONDS)
-            supply.reoffer_chunk(link, index)
-        elif not self.on_corruption(supply.store.data, f"chunk {index=} differs from its digest"):
-            logger.error(
-                "repairing a corrupt stored chunk: update_id=%s index=%d", update_id, index
-            )
-            supply.store.unverify_chunk(index)
-            download.fetch_chunks(1 << index)
-
-    def _handle_offer(self, connection: Connection, message: messages.OfferChunks) -> None:
-        link, download = self._get_source(connection, message)
-        if download is not None:
-            download.handle_offer(link, unpack_mask(message.mask), message.rank)
-
-    def _handle_revocation(self, connection: Connection, message: messages.RevokeChunks) -> None:
-        link, download = self._get_source(connection, message)
-        if download is not None:
-            download.handle_revocation(link, unpack_mask(message.mask))
+            download.handle_refusal(link, message)

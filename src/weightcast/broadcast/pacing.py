@@ -1,72 +1,51 @@
-"""Limits a download to the CPU time that the host's workers can spare. No I/O.
+"""Limits the CPU time of a process's transfers and background work, so that inference keeps P7.
 
-A token bucket holds seconds of lost inference. It refills at a constant rate and is charged with
-the loss that the owner measures, so a transfer that costs the workers nothing is not limited. An
-empty bucket pauses the download, because chunks cost less in bursts. See journal/pacing.md.
+The rule: the process may use the cores that are idle, and CPU_SHARE of the host in any case. A
+token bucket holds CPU seconds, and threads pause while it is empty. See journal/pacing.md.
 """
 
-import math
-import random
+import threading
+import time
+from collections.abc import Callable
 
-from weightcast.format.manifest import MAX_CHUNK_COUNT
-
-LOSS_RATE = 0.1  # The sustained share of throughput that a transfer may take.
-BURST_SECONDS = 0.03  # With LOSS_RATE, this bounds the loss in a window of 1 s.
-MAX_DEBT_SECONDS = 0.1
-# A pause ends at a random balance in this range, so that the hosts' bursts do not coincide.
-RESUME_BALANCE_SECONDS = (0.005, 0.025)
-COST_MEMORY_SECONDS = 1.0
-PROBE_CHUNK_COUNT = 2  # The limit after a pause, while the cost of a chunk is unknown.
-# Prompt activation outranks pacing: a host may always catch up within this duration.
-MAX_PACED_SECONDS = 22.0
+CPU_SHARE = 0.06
+# Of the cores that others leave idle. Below 1, so that the rate falls back when inference returns.
+IDLE_SHARE = 0.8
+BURST_SECONDS = 0.01  # Per core. With CPU_SHARE, this bounds the loss in a window of 1 s.
 
 
 class Pacer:
+    """Thread-safe. It limits nothing until the first `set_load`."""
+
     def __init__(self) -> None:
-        self.is_paused = False
-        self.has_paused = False  # During the latest download.
-        self.complete_peer_share = 0.0  # Among this host and its relays: a sample of the fleet.
-        self.payload_ratio = 1.0  # Payload bytes per content byte, in the latest download.
-        self._balance_seconds = BURST_SECONDS
-        self._resume_balance_seconds = 0.0
-        self._recent_loss_seconds = 0.0
-        self._recent_chunk_count = 0.0
-        self._outstanding_limit = MAX_CHUNK_COUNT
-        self._unsampled_chunk_count = 0
+        self.is_urgent: Callable[[], bool] = lambda: False  # Then activation outranks throughput.
+        self.pause_end_seconds = 0.0  # Of the latest pause.
+        self._rate = self._burst_seconds = self._balance_seconds = 0.0
+        self._sample_seconds = self._sample_cpu_seconds = 0.0
+        self._lock = threading.Lock()
 
-    def start_download(self) -> None:
-        """Forget the cost of a chunk, which depends on its size and encoding."""
-        self._recent_loss_seconds = self._recent_chunk_count = self.complete_peer_share = 0.0
-        self.has_paused = False
+    def set_load(self, core_count: float, available_core_count: float) -> None:
+        """`available_core_count` is the recent idle time plus this process's own CPU time."""
+        self._rate = max(CPU_SHARE * core_count, IDLE_SHARE * available_core_count)
+        self._burst_seconds = BURST_SECONDS * core_count
 
-    def record_chunk(self) -> None:
-        self._unsampled_chunk_count += 1
+    def compute_delay(self, now_seconds: float, cpu_seconds: float) -> float:
+        """Charge the process's CPU time since the previous call, and return how long to pause."""
+        with self._lock:
+            if now_seconds >= self.pause_end_seconds and self._rate:
+                balance_seconds = self._balance_seconds + self._sample_cpu_seconds - cpu_seconds
+                balance_seconds += self._rate * (now_seconds - self._sample_seconds)
+                # The limit on debt forgives work that is not paced, such as the process's start.
+                burst_seconds = self._burst_seconds
+                self._balance_seconds = min(max(balance_seconds, -burst_seconds), burst_seconds)
+                self._sample_seconds, self._sample_cpu_seconds = now_seconds, cpu_seconds
+                if self._balance_seconds < 0 and not self.is_urgent():
+                    # Until the bucket is full: chunks cost less in bursts.
+                    refill_seconds = burst_seconds - self._balance_seconds
+                    self.pause_end_seconds = now_seconds + refill_seconds / self._rate
+            return max(self.pause_end_seconds - now_seconds, 0.0)
 
-    def record_sample(self, elapsed_seconds: float, loss_seconds: float) -> None:
-        """Charge the inference time that was lost since the previous sample."""
-        balance_seconds = self._balance_seconds + LOSS_RATE * elapsed_seconds - loss_seconds
-        self._balance_seconds = min(max(balance_seconds, -MAX_DEBT_SECONDS), BURST_SECONDS)
-        if self._unsampled_chunk_count:
-            decay = 0.5 ** (min(elapsed_seconds, COST_MEMORY_SECONDS) / COST_MEMORY_SECONDS)
-            self._recent_loss_seconds = self._recent_loss_seconds * decay + loss_seconds
-            self._recent_chunk_count *= decay
-            self._recent_chunk_count += self._unsampled_chunk_count
-        self._unsampled_chunk_count = 0
-        if self.is_paused:
-            self.is_paused = self._balance_seconds < self._resume_balance_seconds
-        elif self._balance_seconds <= 0:
-            self.is_paused = self.has_paused = True
-            self._resume_balance_seconds = random.uniform(*RESUME_BALANCE_SECONDS)
-        self._outstanding_limit = 0 if self.is_paused else MAX_CHUNK_COUNT
-        if self.has_paused and not self._recent_chunk_count:
-            self._outstanding_limit = min(self._outstanding_limit, PROBE_CHUNK_COUNT)
-        elif self._recent_loss_seconds > 0 and not self.is_paused:
-            chunk_cost_seconds = self._recent_loss_seconds / self._recent_chunk_count
-            affordable_count = min(self._balance_seconds / chunk_cost_seconds, MAX_CHUNK_COUNT)
-            self._outstanding_limit = math.ceil(affordable_count)
-
-    def get_allowance(self) -> int:
-        """Return how many chunks a download may have requested or in a decoder now."""
-        if self._outstanding_limit == MAX_CHUNK_COUNT:  # No limit. An origin records no samples.
-            return MAX_CHUNK_COUNT
-        return self._outstanding_limit - self._unsampled_chunk_count
+    def wait_for_budget(self) -> None:
+        """Call it on a thread before each few milliseconds of work."""
+        if self._rate and (delay := self.compute_delay(time.monotonic(), time.process_time())):
+            time.sleep(delay)

@@ -1,264 +1,210 @@
-"""Chooses a parent for each chunk of one download. No I/O; the caller passes the time.
+"""Decides which source sends each chunk of one download. No I/O; the caller passes the time.
 
-A chunk is requested from whichever source offers it and has room in its window, so fast sources
-deliver more, and each chunk follows its own spanning tree. The masks are kept by segment, so
-that the cost of a chunk does not depend on the size of the version.
+Every chunk is assigned to its parent, which streams it without further messages. When one parent
+falls behind the others, the receiver asks every source what it has, and moves the late chunks to
+those that have them. See journal/data-path.md.
 """
 
+import math
 import random
-from collections import defaultdict
-from collections.abc import Hashable
-from dataclasses import dataclass, field
-from typing import Generic, TypeVar
+from collections import deque
+from collections.abc import Collection, Hashable, Mapping
+from dataclasses import dataclass
+from typing import Generic, NamedTuple, TypeVar
 
-from weightcast.broadcast.masks import SEGMENT_LENGTH, get_lowest_index, split_mask
+from weightcast.broadcast.masks import create_stripe, take_highest
 from weightcast.broadcast.messages import SourceRank
 
 SourceT = TypeVar("SourceT", bound=Hashable)
 
-MIN_WINDOW = 2
-MAX_WINDOW = 32
-# A request is overdue after max(seconds, multiple of the mean latency). Duplicates cost bandwidth,
-# so the limit is short only when nothing else is left to request.
-OVERDUE_LIMIT = (0.5, 8.0)
-FINAL_OVERDUE_LIMIT = (0.04, 2.5)
-LOST_LIMIT = (5.0, 20.0)  # Then even the same source may be asked again.
-FALLBACK_IDLE_LIMIT = (0.15, 3.0)
-SLOW_LATENCY_MULTIPLE = 2.0  # A source this much slower than the mean gets a smaller window.
-INITIAL_LATENCY_SECONDS = 0.05
-FALLBACK_HANG_SECONDS = 1.0  # Then a request to an origin no longer counts against the window.
+TICK_SECONDS = 0.04
+LATE_SECONDS = 0.1
+PACED_LATE_SECONDS = 1.0  # A paced host's parents are usually paced too, and pause at other times.
+RESUBSCRIBE_SECONDS = 2.0  # After this long without a byte, every subscription is repeated.
+# A parent is late if it has this multiple of the share left that the typical one had LATE_SECONDS
+# ago. The typical parent is the slowest of those that deliver the fastest 40% of the chunks.
+LATE_MULTIPLE = 1.125
+TYPICAL_QUANTILE = 0.4
+
+
+class SubscriptionChange(NamedTuple):
+    """The masks of a SubscribeChunks."""
+
+    assigned: int
+    requested: int
+    raw: int
+    cancelled: int
+    is_query: bool
 
 
 @dataclass(slots=True)
 class _Source:
-    offered: dict[int, int] = field(default_factory=dict)  # By segment index.
-    # Includes every segment in which it offers a missing, unrequested chunk.
-    open_segments: dict[int, None] = field(default_factory=dict)
+    activity_seconds: float  # When it last sent a byte, or was given moved chunks.
+    assigned: int = 0  # It is the parent of these.
+    moved: int = 0  # Taken from their parents and requested from this source.
+    subscribed: int = 0  # As the source was last told.
+    offered: int = 0
+    refused: int = 0  # It cannot read these.
+    failed: int = 0  # It sent these damaged, or too late; any other source is preferred.
     rank: SourceRank = SourceRank.RELAY
-    request_times: dict[int, float] = field(default_factory=dict)  # Oldest first.
-    overdue: set[int] = field(default_factory=set)  # Requests that other sources may duplicate.
-    window: float = MIN_WINDOW
-    min_latency_seconds: float = float("inf")
+    is_assignment_declined: bool = False
+    is_queried: bool = False
+    window: int = 1  # Limits `moved`, and doubles each time that all of those have arrived.
 
 
-class ChunkSchedule(Generic[SourceT]):
-    def __init__(self, missing: int, now_seconds: float, generator: random.Random) -> None:
-        self._sources: dict[SourceT, _Source] = {}
-        self.missing = missing
-        self.outstanding_count = 0  # Requested and not overdue.
-        self._requested: defaultdict[int, int] = defaultdict(int)  # Those chunks, by segment index.
+class Schedule(Generic[SourceT]):
+    def __init__(self, chunk_count: int, now_seconds: float, generator: random.Random) -> None:
+        self._all_chunks = self._missing = create_stripe(chunk_count)
         self._generator = generator
-        self._latency_seconds = INITIAL_LATENCY_SECONDS
-        # Origins may be behind a much slower link than the relays, so requests to them start with
-        # one, and return to one whenever a push shows that seeding goes on.
-        self._fallback_window = 1
-        self._fallback_latency_seconds = 0.0
-        self._activity_seconds = now_seconds  # Of the last push, or chunk from a regular source.
+        self._sources: dict[SourceT, _Source] = {}
+        self._raw_required = 0
+        self._activity_seconds = self._resubscription_seconds = now_seconds
+        self._typical_shares: deque[tuple[float, float]] = deque(
+            [(now_seconds, 1.0)]
+        )  # With times.
 
-    @property
-    def missing(self) -> int:
-        return self._missing
+    def set_sources(self, assignments: Mapping[SourceT, int], now_seconds: float) -> None:
+        """`assignments` has every source. Masks are disjoint or equal, and need not cover all."""
+        self._sources = {key: self._sources.get(key) or _Source(now_seconds) for key in assignments}
+        for key, mask in assignments.items():
+            self._sources[key].assigned = mask
 
-    @missing.setter
-    def missing(self, mask: int) -> None:
-        self._missing = mask
-        self._missing_segments = defaultdict(int, split_mask(mask))
-        self.missing_count = mask.bit_count()
-        for source in self._sources.values():
-            source.open_segments = dict.fromkeys(source.offered)
-
-    def handle_offer(self, key: SourceT, mask: int, rank: SourceRank, now_seconds: float) -> None:
-        source = self._sources.get(key) or self._sources.setdefault(key, _Source())
-        if rank is not SourceRank.RELAY and not any(source.offered.values()):
-            self._activity_seconds = now_seconds
-        for segment, segment_mask in split_mask(mask):
-            source.offered[segment] = source.offered.get(segment, 0) | segment_mask
-            source.open_segments[segment] = None
-        source.rank = rank
-
-    def handle_revocation(self, key: SourceT, mask: int) -> None:
-        """Forget the offers and requests in `mask`, after a revocation or a failed chunk."""
+    def handle_offer(self, key: SourceT, mask: int, rank: SourceRank, is_declined: bool) -> None:
         if (source := self._sources.get(key)) is not None:
-            for segment in source.offered:
-                source.offered[segment] &= ~(mask >> segment * SEGMENT_LENGTH)
-            for index in [index for index in source.request_times if mask >> index & 1]:
-                self._finish_request(source, index)
+            source.offered, source.rank, source.is_assignment_declined = mask, rank, is_declined
+            source.moved &= mask
+            source.is_queried = False
 
-    def remove_source(self, key: SourceT) -> None:
-        self.handle_revocation(key, -1)
-        self._sources.pop(key, None)
+    def handle_refusal(self, key: SourceT, mask: int) -> None:
+        if (source := self._sources.get(key)) is not None:
+            source.refused |= mask
+            source.moved &= ~mask
 
-    def handle_chunk(self, key: SourceT, index: int, now_seconds: float) -> list[SourceT]:
-        """Record a verified chunk; return the other sources whose request for it to cancel."""
-        segment, offset = divmod(index, SEGMENT_LENGTH)
-        if self._missing_segments[segment] >> offset & 1:
-            self._missing_segments[segment] ^= 1 << offset
-            self._missing ^= 1 << index
-            self.missing_count -= 1
-        source = self._sources.get(key)
-        self._record_fallback_latency(index, now_seconds)
-        if source is None or index not in source.request_times:
-            self._activity_seconds, self._fallback_window = now_seconds, 1
-        else:
-            self._record_latency(source, now_seconds - source.request_times[index])
-            self._finish_request(source, index)
-            if source.rank is SourceRank.RELAY:
-                self._activity_seconds = now_seconds
-            else:
-                self._fallback_window += 1
-        duplicates = [key for key, other in self._sources.items() if index in other.request_times]
-        for duplicate in duplicates:
-            self._finish_request(self._sources[duplicate], index)
-            self._sources[duplicate].window = 1
-        return duplicates
+    def handle_failure(self, key: SourceT | None, mask: int, is_raw_required: bool) -> None:
+        """Fetch chunks again that `key` sent damaged, or that the receiver has discarded."""
+        if is_raw_required:
+            self._raw_required |= mask
+        for other_key, source in self._sources.items():
+            source.subscribed &= ~mask
+            source.moved &= ~mask
+            if other_key == key:
+                source.failed |= mask
 
-    def handle_duplicate(self, key: SourceT, index: int) -> None:
-        if (source := self._sources.get(key)) is not None and index in source.request_times:
-            self._finish_request(source, index)
-
-    def handle_tick(self, now_seconds: float) -> None:
-        """Let other sources duplicate the requests that have taken too long."""
-        is_final = self.missing_count <= self.outstanding_count or self._is_idle(now_seconds)
-        limit_seconds = self._scale_limit(FINAL_OVERDUE_LIMIT if is_final else OVERDUE_LIMIT)
-        for source in self._sources.values():
-            for index, request_seconds in list(source.request_times.items()):
-                if now_seconds - request_seconds < limit_seconds:
-                    break
-                if now_seconds - request_seconds > self._scale_limit(LOST_LIMIT):
-                    self._finish_request(source, index)
-                elif index not in source.overdue:
-                    source.overdue.add(index)
-                    self._clear_requested(index)
-
-    def plan_requests(self, now_seconds: float, max_count: int) -> dict[SourceT, int]:
-        """Return the mask to request from each source, at most `max_count` chunks in all."""
-        if max_count <= 0:
-            self._activity_seconds = now_seconds  # A paced download is not a stalled one.
-            return {}
-        candidates = [
-            (key, source)
+    def is_refused_by_all(self, index: int, keys: Collection[SourceT]) -> bool:
+        """Return whether `keys` have refused the chunk, and no other source may still send it."""
+        return all(
+            (source.refused if key in keys else source.refused | ~source.offered) >> index & 1
             for key, source in self._sources.items()
-            if source.open_segments
-            and len(source.request_times) + 1 <= source.window
-            and not source.overdue
-            and self._find_chunks(source)
-        ]
-        if not candidates:
-            return {}
-        common_offers: dict[int, int] = {}
-        fallback_count = self._get_fallback_allowance(now_seconds)
-        self._generator.shuffle(candidates)
-        requests: dict[SourceT, int] = {}
-        # Sources take turns, so that a few chunks spread over many sources.
-        for key, source in candidates:
-            is_fallback = source.rank is not SourceRank.RELAY
-            if is_fallback and fallback_count <= 0:
-                continue
-            if (chunks := self._find_chunks(source, min_rank=source.rank)) is None:
-                continue
-            segment, useful = chunks
-            if segment not in common_offers:
-                common_offers[segment] = self._find_common_offers(segment)
-            offset = self._choose_index(useful & ~common_offers[segment] or useful)
-            index = segment * SEGMENT_LENGTH + offset
-            self._requested[segment] |= 1 << offset
-            self.outstanding_count += 1
-            source.request_times[index] = now_seconds
-            requests[key] = requests.get(key, 0) | 1 << index
-            fallback_count -= is_fallback
-            if (max_count := max_count - 1) <= 0:
-                break
-            if len(source.request_times) + 1 <= source.window:
-                candidates.append((key, source))
-        return requests
-
-    def _find_chunks(self, source: _Source, min_rank: int = 0) -> tuple[int, int] | None:
-        """Return a segment, and the chunks in it that could be requested from `source`.
-
-        Chunks that a source with a rank below `min_rank` offers are left out.
-        """
-        chunks, closed_segments = None, []
-        for segment in source.open_segments:
-            needed = self._missing_segments[segment] & ~self._requested[segment]
-            if not (useful := source.offered[segment] & needed):
-                closed_segments.append(segment)
-            elif min_rank:
-                for other in self._sources.values():
-                    if other.rank < min_rank and not other.overdue:
-                        useful &= ~other.offered.get(segment, 0)
-            if useful:
-                chunks = segment, useful
-                break
-        for segment in closed_segments:
-            del source.open_segments[segment]
-        return chunks
-
-    def _find_common_offers(self, segment: int) -> int:
-        """Return the chunks of `segment` that two sources of the same rank offer."""
-        offered, offered_twice = [0] * len(SourceRank), 0
-        for source in self._sources.values():
-            if not source.overdue:
-                mask = source.offered.get(segment, 0)
-                offered_twice |= offered[source.rank] & mask
-                offered[source.rank] |= mask
-        return offered_twice
-
-    def _get_fallback_allowance(self, now_seconds: float) -> int:
-        """Return how many more chunks to request from sources that are not relays."""
-        limit_seconds = FALLBACK_IDLE_LIMIT[1] * self._fallback_latency_seconds
-        if not self._is_idle(now_seconds) or now_seconds - self._activity_seconds < limit_seconds:
-            return 0
-        hang_seconds = max(FALLBACK_HANG_SECONDS, limit_seconds)
-        return self._fallback_window - sum(
-            now_seconds - request_seconds < hang_seconds
-            for source in self._sources.values()
-            if source.rank is not SourceRank.RELAY
-            for request_seconds in source.request_times.values()
         )
 
-    def _record_fallback_latency(self, index: int, now_seconds: float) -> None:
-        """If another source has delivered `index`, the sample is a lower bound."""
-        for source in self._sources.values():
-            if index in source.request_times and source.rank is not SourceRank.RELAY:
-                latency_seconds = now_seconds - source.request_times[index]
-                mean_seconds = self._fallback_latency_seconds or latency_seconds
-                self._fallback_latency_seconds = (mean_seconds + latency_seconds) / 2
-
-    def _choose_index(self, mask: int) -> int:
-        """Pick at random, so that a source's receivers take different chunks and can trade them."""
-        start = self._generator.randrange(get_lowest_index(mask), mask.bit_length())
-        return start + get_lowest_index(mask >> start)
-
-    def _record_latency(self, source: _Source, latency_seconds: float) -> None:
-        """Grow the window while it adds no queueing delay, as TCP Vegas does."""
-        self._latency_seconds += (latency_seconds - self._latency_seconds) / 8
-        source.min_latency_seconds = min(source.min_latency_seconds, latency_seconds)
-        queued_count = source.window * (1 - source.min_latency_seconds / max(latency_seconds, 1e-9))
-        if latency_seconds > SLOW_LATENCY_MULTIPLE * self._latency_seconds:
-            source.window = max(source.window / 2, 1)
-        elif queued_count > 1:
-            source.window = max(source.window - 0.5, MIN_WINDOW)
-        elif len(source.request_times) + 1 > source.window:
-            source.window = min(source.window + 0.5, MAX_WINDOW)
-
-    def _finish_request(self, source: _Source, index: int) -> None:
-        del source.request_times[index]
-        if index in source.overdue:
-            source.overdue.remove(index)
-        else:
-            self._clear_requested(index)
-
-    def _clear_requested(self, index: int) -> None:
-        segment, offset = divmod(index, SEGMENT_LENGTH)
-        self._requested[segment] ^= 1 << offset
-        self.outstanding_count -= 1
-        if self._missing_segments[segment] >> offset & 1:
+    def plan_subscriptions(
+        self, now_seconds: float, received: int, active_keys: Collection[SourceT], is_paced: bool
+    ) -> dict[SourceT, SubscriptionChange]:
+        """Call it every TICK_SECONDS. `active_keys` have sent bytes since the previous call."""
+        self._missing = self._all_chunks & ~received
+        late_start_seconds = now_seconds - (PACED_LATE_SECONDS if is_paced else LATE_SECONDS)
+        for key in active_keys:
+            self._activity_seconds = self._sources[key].activity_seconds = now_seconds
+        if now_seconds - max(self._activity_seconds, self._resubscription_seconds) > (
+            RESUBSCRIBE_SECONDS
+        ):
+            self._resubscription_seconds = now_seconds
             for source in self._sources.values():
-                if segment in source.offered:
-                    source.open_segments[segment] = None
+                source.subscribed = source.refused = 0
+                source.is_queried = False
+        unmoved = self._missing & ~self._update_moved_chunks(late_start_seconds)
+        late_groups = self._find_late_chunks(now_seconds, late_start_seconds, unmoved)
+        for mask, count in late_groups:
+            unmoved &= ~self._move_chunks(now_seconds, mask, count)
+        changes = {}
+        for key, source in self._sources.items():
+            assigned = self._get_accepted_chunks(source) & unmoved
+            previous, source.subscribed = source.subscribed & self._missing, assigned | source.moved
+            is_query = bool(late_groups) and not source.is_queried
+            source.is_queried |= is_query
+            requested = source.moved & ~previous
+            change = SubscriptionChange(
+                assigned & ~previous,
+                requested,
+                requested & self._raw_required,
+                previous & ~source.subscribed,
+                is_query,
+            )
+            if any(change):
+                changes[key] = change
+        return changes
 
-    def _scale_limit(self, limit: tuple[float, float]) -> float:
-        return max(limit[0], limit[1] * self._latency_seconds)
+    def _get_accepted_chunks(self, source: _Source) -> int:
+        """Return the assigned chunks that `source` is expected to send."""
+        if source.is_assignment_declined:
+            return 0
+        return source.assigned & ~(source.refused | source.failed | self._raw_required)
 
-    def _is_idle(self, now_seconds: float) -> bool:
-        return now_seconds - self._activity_seconds > self._scale_limit(FALLBACK_IDLE_LIMIT)
+    def _update_moved_chunks(self, late_start_seconds: float) -> int:
+        """Take chunks back from silent sources, and return those that remain moved."""
+        moved = 0
+        for source in self._sources.values():
+            if source.moved and not source.moved & self._missing:
+                source.window = min(2 * source.window, self._all_chunks.bit_length())
+            source.moved &= self._missing
+            if source.moved and source.activity_seconds < late_start_seconds:
+                source.failed |= source.moved
+                source.moved, source.window = 0, 1
+            moved |= source.moved
+        return moved
+
+    def _find_late_chunks(
+        self, now_seconds: float, late_start_seconds: float, unmoved: int
+    ) -> list[tuple[int, int]]:
+        """Return masks, each with the number of its chunks to move."""
+        # The ranks of a distributed publisher have equal masks, and count as one parent.
+        parents = {self._get_accepted_chunks(item): item for item in self._sources.values()}
+        parents.pop(0, None)
+        shares = self._typical_shares
+        shares.append((now_seconds, self._compute_typical_share(parents)))
+        while shares[1][0] <= late_start_seconds:
+            shares.popleft()
+        is_stalled = self._activity_seconds < late_start_seconds
+        allowed_share = 0.0 if is_stalled else LATE_MULTIPLE * shares[0][1]
+        groups, orphans = [], unmoved
+        for accepted, source in parents.items():
+            orphans &= ~accepted
+            mask = accepted & unmoved
+            late_count = mask.bit_count() - math.ceil(allowed_share * accepted.bit_count())
+            if source.activity_seconds >= late_start_seconds:
+                mask &= mask - 1  # A parent sends its lowest chunk first, so that is in transit.
+            if mask and late_count > 0:
+                groups.append((mask, late_count))
+        return [(orphans, orphans.bit_count()), *groups] if orphans else groups
+
+    def _compute_typical_share(self, masks: Collection[int]) -> float:
+        """Return the share of its chunks that the typical parent has yet to deliver."""
+        sizes = [((mask & self._missing).bit_count(), mask.bit_count()) for mask in masks]
+        remaining_count = TYPICAL_QUANTILE * sum(size for _, size in sizes)
+        for share, size in sorted((count / size, size) for count, size in sizes):
+            if (remaining_count := remaining_count - size) <= 0:
+                return share
+        return 1.0
+
+    def _move_chunks(self, now_seconds: float, mask: int, count: int) -> int:
+        """Move up to `count` chunks of `mask` to other sources than their parent; return them."""
+        sources = list(self._sources.values())
+        self._generator.shuffle(sources)
+        moved = 0
+        for rank in (*SourceRank, None):  # Last come the sources that have failed on a chunk.
+            offered_by_rank = 0
+            for source in sources:
+                offered = mask & ~moved & source.offered & ~source.refused
+                if rank is not None:
+                    offered &= ~source.failed if source.rank is rank else 0
+                offered_by_rank |= offered
+                free_count = min(
+                    source.window - source.moved.bit_count(), count - moved.bit_count()
+                )
+                if chunks := take_highest(offered & ~self._get_accepted_chunks(source), free_count):
+                    if not source.moved:
+                        source.activity_seconds = now_seconds
+                    source.moved |= chunks
+                    moved |= chunks
+            mask &= ~offered_by_rank
+        return moved

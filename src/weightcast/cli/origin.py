@@ -26,7 +26,6 @@ def run_origin(
     ] = None,
 ) -> None:
     """Run one replica of the manifest log and the archive."""
-    from weightcast.broadcast.decoders import configure_origin_decoders
     from weightcast.config import load_config, select_advertised_address
     from weightcast.format.heap import configure_server_heap
     from weightcast.origin.process import serve_origin
@@ -37,5 +36,4 @@ def run_origin(
     if address not in config.origins:
         address = select_advertised_address(listen, advertise)
     configure_server_heap()
-    configure_origin_decoders()
     run_service(partial(serve_origin, config, listen, address, data_directory, archive_limit_bytes))

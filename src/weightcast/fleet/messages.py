@@ -49,7 +49,7 @@ class RosterSummary(msgspec.Struct, frozen=True, array_like=True):
 class HostAssignment(msgspec.Struct, frozen=True, array_like=True):
     """Pushed to a host by the origin that it selected."""
 
-    sources: tuple[str, ...]
+    parents: tuple[str, ...]
     plan: RetentionPlan
 
 

@@ -36,20 +36,32 @@ def read_memory_headrooms() -> Iterator[int]:
 
 def get_core_count() -> int:
     """Return the number of cores that this process may use, by its affinity and its CPU quota."""
-    return min([len(os.sched_getaffinity(0)), *_read_core_quotas()])
+    quotas = (math.ceil(core_count) for core_count, _ in _find_cpu_quotas())
+    return min([len(os.sched_getaffinity(0)), *quotas])
+
+
+def read_cpu_quotas() -> Iterator[tuple[float, float]]:
+    """Yield, for each group with a CPU quota, the quota in cores and the CPU seconds used."""
+    for core_count, directory in _find_cpu_quotas():
+        with contextlib.suppress(OSError):  # Version 2, then version 1.
+            fields = dict(map(str.split, (directory / "cpu.stat").read_text().splitlines()))
+            if "usage_usec" in fields:
+                yield core_count, int(fields["usage_usec"]) / 1e6
+            else:
+                yield core_count, int((directory / "cpuacct.usage").read_text()) / 1e9
 
 
 @cache
-def _read_core_quotas() -> list[int]:
-    core_counts = []
+def _find_cpu_quotas() -> list[tuple[float, Path]]:
+    quotas = []
     for directory in _find_directories("cpu"):
         for names in _QUOTA_FILE_NAMES:
             with contextlib.suppress(OSError, ValueError):  # A file is missing, or says "max".
                 text = " ".join((directory / name).read_text() for name in names)
                 quota, period = map(int, text.split())
                 if quota > 0:
-                    core_counts.append(math.ceil(quota / period))
-    return core_counts
+                    quotas.append((quota / period, directory))
+    return quotas
 
 
 def _find_directories(controller: str) -> Iterator[Path]:

@@ -41,20 +41,19 @@ class ChunkHasher:
         return _compute_root(self._leaves)
 
 
-def hash_chunk(content: memoryview) -> bytes:
+def hash_chunk(content: bytes | memoryview) -> bytes:
     """Return the digest of one chunk's content. Releases the GIL while it hashes."""
-    return ChunkHasher(content).compute_digest()
+    return ChunkHasher(memoryview(content)).compute_digest()
 
 
-def compute_version_digest(manifest: Manifest, chunk_digests: bytes | bytearray) -> str:
-    """Combine file names, sizes and the concatenated chunk digests into the version digest."""
+def compute_version_digest(manifest: Manifest, chunk_digests: list[bytes]) -> str:
+    """Combine file names, sizes and the chunk digests into the version digest."""
     layout = ChunkLayout(manifest)
-    table = bytes(chunk_digests)
     hasher = blake3(key=_VERSION_KEY)
     for file_index, file in enumerate(manifest.files):
         name = file.name.encode()
         indexes = layout.get_file_chunks(file_index)
-        root = _compute_root([table[i * DIGEST_SIZE : (i + 1) * DIGEST_SIZE] for i in indexes])
+        root = _compute_root(chunk_digests[indexes.start : indexes.stop])
         hasher.update(
             len(name).to_bytes(8, "little") + name + file.size.to_bytes(8, "little") + root
         )

@@ -1,6 +1,7 @@
 """The manifest: which files a version has, and how one upload splits them into chunks."""
 
 from bisect import bisect_right
+from collections.abc import Callable
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -58,6 +59,9 @@ class ChunkRange(NamedTuple):
     length: int
 
 
+RangeReader = Callable[[ChunkRange, memoryview], None]  # Fills the buffer with the range.
+
+
 class ChunkLayout:
     """Maps chunk indexes, which count through the files in order, to byte ranges."""
 
@@ -70,6 +74,12 @@ class ChunkLayout:
 
     def get_file_chunks(self, file_index: int) -> range:
         return range(self._first_indexes[file_index], self._first_indexes[file_index + 1])
+
+    def find_chunks(self, byte_range: ChunkRange) -> range:
+        """Return the indexes of the chunks that overlap `byte_range`."""
+        file_index, offset, length = byte_range
+        first, end = offset // self._chunk_size, -(-(offset + length) // self._chunk_size)
+        return self.get_file_chunks(file_index)[first:end]
 
     def locate_chunk(self, index: int) -> ChunkRange:
         assert 0 <= index < self.chunk_count, f"{index=} is outside {self.chunk_count=}"

@@ -6,12 +6,13 @@ import errno
 import mmap
 import os
 import resource
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from weightcast.errors import InsufficientSpaceError
 
 NO_DESCRIPTOR = -1
+ALLOCATION_STEP_BYTES = 4 << 20
 _MAP_FIXED = 0x10
 _call_mmap = ctypes.CFUNCTYPE(
     ctypes.c_void_p,
@@ -50,7 +51,10 @@ class MappedFile:
     many files leave the rest to sockets. `descriptor` is then NO_DESCRIPTOR: use `view` instead.
     """
 
-    def __init__(self, descriptor: int, size: int) -> None:
+    def __init__(
+        self, descriptor: int, size: int, before_step: Callable[[], None] = lambda: None
+    ) -> None:
+        """`before_step` runs before each few milliseconds of the allocation."""
         self.descriptor = descriptor
         self.size = size
         self.close_callbacks: set[Callable[[MappedFile], None]] = set()
@@ -58,8 +62,10 @@ class MappedFile:
         keeps_descriptor = not _are_descriptors_scarce(descriptor)
         try:
             os.ftruncate(descriptor, size)
+            for offset in range(0, size, ALLOCATION_STEP_BYTES):
+                before_step()
+                os.posix_fallocate(descriptor, offset, min(ALLOCATION_STEP_BYTES, size - offset))
             if size:
-                os.posix_fallocate(descriptor, 0, size)
                 map_file = mmap.mmap if keeps_descriptor else map_without_descriptor
                 self._mapping = map_file(descriptor, size, access=mmap.ACCESS_WRITE)
         except OSError:
@@ -70,11 +76,13 @@ class MappedFile:
         self.view = memoryview(bytearray() if self._mapping is None else self._mapping)
 
     @classmethod
-    def open_path(cls, path: Path, size: int) -> "MappedFile":
+    def open_path(
+        cls, path: Path, size: int, before_step: Callable[[], None] = lambda: None
+    ) -> "MappedFile":
         """Create or resize `path` and map it. Existing content is kept."""
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
-            return cls(os.open(path, os.O_RDWR | os.O_CREAT, 0o644), size)
+            return cls(os.open(path, os.O_RDWR | os.O_CREAT, 0o644), size, before_step)
         except OSError as error:
             if error.errno not in (errno.ENOSPC, errno.EDQUOT):
                 raise
@@ -109,3 +117,8 @@ class MappedFile:
         descriptor, self.descriptor = self.descriptor, NO_DESCRIPTOR
         if descriptor != NO_DESCRIPTOR:
             os.close(descriptor)
+
+
+def close_files(files: Iterable[MappedFile]) -> None:
+    for file in files:
+        file.close()

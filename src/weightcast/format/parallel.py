@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from functools import cache
 from typing import TypeVar
 
+from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.control_group import get_core_count
-from weightcast.format.digest import hash_chunk
 from weightcast.format.version_data import VersionData
 
 MAX_THREAD_COUNT = 8
@@ -71,9 +71,9 @@ def run_in_parallel(
 
 
 def hash_all_chunks(data: VersionData) -> None:
-    """Fill the chunk digest table of `data` from its content. Blocks; call it off the loop."""
+    """Fill the chunk table of `data` from its content. Blocks; call it off the loop."""
 
     def hash_one_chunk(index: int) -> None:
-        data.set_chunk_digest(index, hash_chunk(data.get_chunk(index)))
+        data.table.set_row(index, ChunkRow.from_content(data.get_chunk(index)))
 
     run_in_parallel(hash_one_chunk, range(data.layout.chunk_count))

@@ -11,7 +11,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from weightcast.errors import InvalidWeightsError
-from weightcast.format.version_data import VersionData
+from weightcast.format.manifest import ChunkRange, Manifest, RangeReader
 
 SAFETENSORS_SUFFIX = ".safetensors"
 LENGTH_PREFIX_SIZE = 8
@@ -178,15 +178,6 @@ def encode_header(
     return len(header).to_bytes(LENGTH_PREFIX_SIZE, "little") + header
 
 
-def read_headers(data: VersionData) -> dict[str, Header]:
-    """Return the header of each safetensors file of a complete version, by file name."""
-    return {
-        spec.name: decode_header(file.view, spec.size, spec.name)
-        for spec, file in zip(data.manifest.files, data.files, strict=True)
-        if spec.name.endswith(SAFETENSORS_SUFFIX)
-    }
-
-
 def get_name_prefix(file_name: str) -> str:
     """Return what a schema puts before the names of the tensors in `file_name`."""
     directory = posixpath.dirname(file_name)
@@ -211,6 +202,18 @@ def build_schema(headers: Mapping[str, Header]) -> Schema:
     return schema
 
 
-def read_schema(data: VersionData) -> Schema:
-    """Return the schema of a complete version."""
-    return build_schema(read_headers(data))
+def read_schema(manifest: Manifest, read_range: RangeReader) -> Schema:
+    """Return the schema of a version, reading only its headers."""
+
+    def read_prefix(file_index: int, length: int) -> memoryview:
+        prefix = memoryview(bytearray(length))
+        read_range(ChunkRange(file_index, 0, length), prefix)
+        return prefix
+
+    headers = {}
+    for index, file in enumerate(manifest.files):
+        if file.name.endswith(SAFETENSORS_SUFFIX):
+            prefix = read_prefix(index, min(LENGTH_PREFIX_SIZE, file.size))
+            prefix = read_prefix(index, parse_data_offset(prefix, file.size, file.name))
+            headers[file.name] = decode_header(prefix, file.size, file.name)
+    return build_schema(headers)

@@ -2,37 +2,37 @@
 
 from collections.abc import Sequence
 
-from weightcast.format.digest import DIGEST_SIZE, compute_version_digest
-from weightcast.format.manifest import ChunkLayout, Manifest
+from weightcast.errors import ChecksumMismatchError
+from weightcast.format.chunk_table import ChunkTable
+from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
 from weightcast.format.mapped_file import MappedFile
 
 
 class VersionData:
-    """A manifest, one mapped file per entry of `manifest.files`, and the chunk digest table.
+    """A manifest, one mapped file per entry of `manifest.files`, and the chunk table.
 
-    It does not own the files: a slot, an origin or a publisher reuses them for later versions.
+    It does not own the files: a slot or a publisher reuses them for later versions.
     """
 
     def __init__(self, manifest: Manifest, files: Sequence[MappedFile]) -> None:
         self.manifest = manifest
         self.files = files
         self.layout = ChunkLayout(manifest)
-        self.chunk_digests = bytearray(self.layout.chunk_count * DIGEST_SIZE)
+        self.table = ChunkTable(manifest)
 
     @property
     def update_id(self) -> str:
         return self.manifest.update_id
 
-    def get_chunk(self, index: int) -> memoryview:
-        file_index, offset, length = self.layout.locate_chunk(index)
+    def get_range(self, byte_range: ChunkRange) -> memoryview:
+        file_index, offset, length = byte_range
+        if file_index >= len(self.files) or offset + length > self.files[file_index].size:
+            raise ChecksumMismatchError(f"update_id={self.update_id} has no {byte_range}")
         return self.files[file_index].view[offset : offset + length]
 
-    def get_chunk_digest(self, index: int) -> bytes:
-        return bytes(self.chunk_digests[index * DIGEST_SIZE : (index + 1) * DIGEST_SIZE])
-
-    def set_chunk_digest(self, index: int, digest: bytes) -> None:
-        self.chunk_digests[index * DIGEST_SIZE : (index + 1) * DIGEST_SIZE] = digest
+    def get_chunk(self, index: int) -> memoryview:
+        return self.get_range(self.layout.locate_chunk(index))
 
     def compute_digest(self) -> str:
-        """Return the version digest that the chunk digest table implies; reads no content."""
-        return compute_version_digest(self.manifest, self.chunk_digests)
+        """Return the version digest that the chunk table implies; reads no content."""
+        return self.table.compute_digests().digest

@@ -102,6 +102,7 @@ class LogClient:
         update_id: str,
         request_id: str,
         metadata: Mapping[str, Any] | None,
+        table_digest: str = "",
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> LogEntry:
         """Publish the version after `expected_head`, or return the entry that has `request_id`.
@@ -117,6 +118,7 @@ class LogClient:
             publisher_epoch=epoch,
             request_id=request_id,
             metadata=normalize_metadata(metadata),
+            table_digest=table_digest,
         )
         start_time = time.monotonic()
         quorum = Quorum(await self.read_settings(timeout_seconds=timeout_seconds))

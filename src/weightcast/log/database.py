@@ -8,7 +8,10 @@ from weightcast.errors import ChecksumMismatchError, ConfigurationError
 
 
 def open_database(path: Path, format_version: int, schema: str) -> sqlite3.Connection:
-    """Open or create `path`. Raises ChecksumMismatchError if the two stored versions disagree."""
+    """Open or create `path`. An earlier format must be valid as it is; only its number is raised.
+
+    Raises ChecksumMismatchError if the two stored versions disagree.
+    """
     _make_private(path)
     database = sqlite3.connect(path, check_same_thread=False)
     try:
@@ -17,9 +20,10 @@ def open_database(path: Path, format_version: int, schema: str) -> sqlite3.Conne
         database.execute("PRAGMA synchronous = FULL")
         (stored_version,) = database.execute("PRAGMA user_version").fetchone()
         (version_copy,) = database.execute("PRAGMA application_id").fetchone()
-        if stored_version == version_copy == 0:
+        if 0 <= stored_version == version_copy < format_version:
             database.executescript(
-                f"BEGIN; {schema} PRAGMA user_version = {format_version}; "
+                f"BEGIN; {'' if stored_version else schema} "
+                f"PRAGMA user_version = {format_version}; "
                 f"PRAGMA application_id = {format_version}; COMMIT;"
             )
         elif stored_version != format_version:

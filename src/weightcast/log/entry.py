@@ -8,6 +8,7 @@ from blake3 import blake3
 
 from weightcast.config import KIB
 from weightcast.errors import InvalidMetadataError, LimitExceededError
+from weightcast.format.chunk_table import UploadDigests
 
 MAX_METADATA_BYTES = 64 * KIB
 MAX_METADATA_DEPTH = 32
@@ -24,6 +25,15 @@ class LogEntry(msgspec.Struct, frozen=True):
     publisher_epoch: int
     request_id: str
     metadata: dict[str, Any]
+    # Fields after format 1 have a default, and count in the entry's digest only if they differ.
+    table_digest: str = ""  # Of the upload's chunk table.
+
+    @property
+    def digests(self) -> UploadDigests:
+        return UploadDigests(self.digest, self.table_digest)
+
+
+_LATER_FIELDS = [field for field in msgspec.structs.fields(LogEntry) if not field.required]
 
 
 class ClusterSettings(msgspec.Struct, frozen=True):
@@ -44,7 +54,10 @@ def compute_entry_digest(entry: LogEntry | None) -> str:
     """Return the value that the next entry stores as `parent_entry_digest`."""
     if entry is None:
         return ""
-    fields = msgspec.structs.astuple(entry)
+    fields = list(msgspec.structs.astuple(entry)[: -len(_LATER_FIELDS)])
+    for field in _LATER_FIELDS:
+        if (value := getattr(entry, field.name)) != field.default:
+            fields.append((field.name, value))
     return blake3(msgspec.msgpack.encode(fields, order="deterministic")).hexdigest()
 
 

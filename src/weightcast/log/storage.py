@@ -26,7 +26,7 @@ from weightcast.log.messages import AcceptorState
 
 logger = logging.getLogger(__name__)
 
-LOG_FORMAT_VERSION = 1
+LOG_FORMAT_VERSION = 2  # Format 1 has the same tables, and no entry with a `table_digest`.
 LOG_FILE_NAME = "log.sqlite3"
 _SCHEMA = """
 CREATE TABLE acceptor (

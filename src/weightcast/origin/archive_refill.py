@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import ArchiveState, ReadArchiveState
-from weightcast.archive.repair import PEER_TIMEOUT_SECONDS, copy_pack
+from weightcast.archive.reader import ArchiveReader
+from weightcast.archive.repair import copy_pack
 from weightcast.archive.store import ArchiveStore
 from weightcast.errors import (
     ChecksumMismatchError,
@@ -24,6 +25,7 @@ from weightcast.transport.persistent import OriginConnections
 logger = logging.getLogger(__name__)
 
 SCAN_INTERVAL_SECONDS = 1.0
+PEER_TIMEOUT_SECONDS = 5.0
 PEER_STATE_TIMEOUT_SECONDS = 1.0
 MIN_RETRY_DELAY_SECONDS = 0.5
 MAX_RETRY_DELAY_SECONDS = 10.0
@@ -48,6 +50,7 @@ class ArchiveRefill:
         self._address = address
         self._peers = peers
         self._client = ArchiveClient(peers)
+        self._reader = ArchiveReader(peers, timeout_seconds=PEER_TIMEOUT_SECONDS)
         self._log = log
         self._store = store
         self._retention = retention
@@ -59,9 +62,6 @@ class ArchiveRefill:
     def handle_corruption(self) -> None:
         self._complete_version = 0
         self.wakeup.set()
-
-    def has_failed(self, update_id: str) -> bool:
-        return update_id in self._retries
 
     def count_missing_versions(self, arriving_update_ids: Container[str]) -> int:
         """Count the versions that this origin lacks although a peer may hold them."""
@@ -176,4 +176,4 @@ class ArchiveRefill:
             )
         for pack in packs:
             if not self._store.is_rebuildable(pack.update_id):
-                await copy_pack(self._store, self._client, pack)
+                await copy_pack(self._store, self._reader, pack)

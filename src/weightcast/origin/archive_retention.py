@@ -29,13 +29,13 @@ class RetentionMarks(msgspec.Struct, frozen=True):
 
 class ArchiveRetention:
     def __init__(
-        self, log: LogService, store: ArchiveStore, get_resident_ids: Callable[[], Collection[str]]
+        self, log: LogService, store: ArchiveStore, get_upload_ids: Callable[[], Collection[str]]
     ) -> None:
         self.horizon = PinHorizon()
         self.first_kept_version = 1
         self._log = log
         self._store = store
-        self._get_resident_ids = get_resident_ids
+        self._get_upload_ids = get_upload_ids
         self._versions: dict[str, int] = {}  # By update ID. It caches those of stored packs.
         self._indexed_version = 0
         # Entries above the head that a proposer has offered. The log's own list of accepted
@@ -130,7 +130,7 @@ class ArchiveRetention:
         protected = {
             *(entry.update_id for entry in self.get_pending_entries()),
             *self._store.get_writing_update_ids(),
-            *self._get_resident_ids(),
+            *self._get_upload_ids(),
             *(
                 update_id
                 for update_id in packs

@@ -1,4 +1,4 @@
-"""An origin's fleet state: the roster, each host's broadcast sources, and the retention plan.
+"""An origin's fleet state: the roster, each host's broadcast parents, and the retention plan.
 
 All of it is rebuilt from heartbeats. Every origin keeps it, and pushes assignments to the hosts
 that selected it (its followers).
@@ -78,10 +78,9 @@ class FleetService:
         self.departure_counts: Counter[str] = Counter(disconnected=0, silent=0)  # By reason.
         self._log = log_service
         self._other_origins = [peer for peer in peers if peer.address != address]
-        self._topology = Topology(config.origins)
+        self._topology = Topology()
         self._planner = RetentionPlanner()
         self._links: dict[str, _HostLink] = {}
-        self._cached_sources: dict[str, tuple[str, ...]] = {}  # Most pushes change only the plan.
         self._addresses: dict[Connection, str] = {}
         self._push_addresses: OrderedDict[str, None] = OrderedDict()  # A queue without repeats.
         self._request_deadlines: dict[int, float] = {}
@@ -140,12 +139,11 @@ class FleetService:
             raise LimitExceededError(
                 f"this connection reports host {self._addresses[connection]}, not {address}"
             )
-        if previous is not None and previous.zone != report.zone:
-            self._invalidate_sources(self._topology.remove_host(address))
         if previous is None or previous.zone != report.zone:
-            self._invalidate_sources(self._topology.add_host(address, report.zone))
+            self._topology.add_host(address, report.zone)
         self._links[address] = link
-        self._schedule_pushes({address})
+        self._schedule_pushes([address])
+        self._rebuild_trees()
 
     def _unlink_connection(self, connection: Connection) -> None:
         address = self._addresses.pop(connection)
@@ -156,17 +154,15 @@ class FleetService:
         logger.info("host left: address=%s reason=%s", address, reason)
         self.departure_counts[reason] += 1
         del self._links[address]
-        self._cached_sources.pop(address, None)
         self.roster.remove_host(address)
         self._planner.remove_host(address)
-        self._invalidate_sources(self._topology.remove_host(address))
+        self._topology.remove_host(address)
+        self._rebuild_trees()
         self._is_planning_due.set()
         self._roster_changed.set()
 
-    def _invalidate_sources(self, addresses: set[str]) -> None:
-        for address in addresses:
-            self._cached_sources.pop(address, None)
-        self._schedule_pushes(sorted(addresses))
+    def _rebuild_trees(self) -> None:
+        self._schedule_pushes(self._topology.rebuild_trees(time.monotonic()))
 
     def _schedule_pushes(self, addresses: Iterable[str]) -> None:
         for address in addresses:
@@ -224,6 +220,7 @@ class FleetService:
                     del self._request_deadlines[version]
                     self._is_planning_due.set()
             self.sessions.expire_sessions()
+            self._rebuild_trees()
 
     async def _settle_roster(self) -> None:
         """Wait until hosts stop arriving, and this roster is as large as the other origins'."""
@@ -266,11 +263,8 @@ class FleetService:
                 address = self._push_addresses.popitem(last=False)[0]
                 link = self._links.get(address)
                 if link is not None and link.selection_id:
-                    if (sources := self._cached_sources.get(address)) is None:
-                        sources = self._cached_sources[address] = self._topology.get_sources(
-                            address
-                        )
-                    link.connection.send(HostAssignment(sources, self._planner.get_plan(address)))
+                    parents = self._topology.get_parents(address)
+                    link.connection.send(HostAssignment(parents, self._planner.get_plan(address)))
             if not self._push_addresses:
                 self._is_push_due.clear()
             cpu_seconds = time.thread_time() - start_seconds

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from weightcast.archive.reader import ArchiveReader
 from weightcast.errors import HeadChangedError, PublisherFencedError, RequestConflictError
+from weightcast.format.chunk_table import UploadDigests
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.request import PublishRequest
@@ -59,7 +60,7 @@ class LogWriter:
         request: PublishRequest,
         snapshot: Snapshot,
         head: LogEntry | None,
-        digest: str,
+        digests: UploadDigests,
     ) -> LogEntry:
         """Append the entry of a durable upload, or return the one that has the request's ID."""
         while True:
@@ -67,7 +68,8 @@ class LogWriter:
                 entry = await self._log.append(
                     epoch=self._epoch,
                     expected_head=head,
-                    digest=digest,
+                    digest=digests.digest,
+                    table_digest=digests.table_digest,
                     update_id=snapshot.data.update_id,
                     request_id=request.request_id,
                     metadata=request.metadata,
@@ -76,8 +78,8 @@ class LogWriter:
             except HeadChangedError:  # An unknown outcome was a success, or the log was restored.
                 head = (await self._read_and_check(request, snapshot)).head
                 continue
-            check_retry_digest(entry, digest)
-            self._schema_check.record_commit(digest, snapshot)
+            check_retry_digest(entry, digests.digest)
+            self._schema_check.record_commit(entry.digest, snapshot)
             return entry
 
     @contextlib.contextmanager

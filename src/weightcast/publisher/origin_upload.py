@@ -13,9 +13,15 @@ from weightcast.errors import (
     VersionUnavailableError,
     WeightcastError,
 )
+from weightcast.format.chunk_table import UploadDigests
+from weightcast.format.digest import hash_chunk
+from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.request import PublishRequest
 from weightcast.runtime import wait_for_event
+from weightcast.store.content import ContentStore
+from weightcast.store.deltas import PayloadCache
+from weightcast.store.interface import PayloadHeader
 from weightcast.tasks import create_logged_task
 from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
@@ -36,9 +42,11 @@ class OriginUpload:
         self._origins = origins
         self._node = node
         self._manifest = data.manifest
-        self.chunks = node.start_upload(data)
+        self._chunks = ContentStore(data, cache=PayloadCache())
+        self._chunks.base_update_id = data.manifest.base_update_id
+        self._transfer = node.serve_version(self._chunks, is_complete=False)
         self._failure: WeightcastError | None = None  # Set once a majority is impossible.
-        self._digest = ""
+        self._digests = UploadDigests("", "")
         self._has_digest = asyncio.Event()
         self._is_decided = asyncio.Event()
         self._stored_count = 0
@@ -54,8 +62,18 @@ class OriginUpload:
             for origin in self._origins
         ]
 
-    def set_digest(self, digest: str) -> None:
-        self._digest = digest
+    def add_chunk(self, index: int, chunk: EncodedChunk) -> None:
+        """Call it from any thread, once the chunk's content and row are in place."""
+        if chunk.encoding is not Encoding.RAW:
+            table, digest = self._chunks.table, hash_chunk(chunk.payload)
+            table.set_row(index, row := table.get_row(index)._replace(payload_digest=digest))
+            self._chunks.cache_payload(
+                index, PayloadHeader(chunk.encoding, digest, row), chunk.payload
+            )
+        self._transfer.add_chunks(1 << index, is_verified=True)
+
+    def set_digests(self, digests: UploadDigests) -> None:
+        self._digests = digests
         self._has_digest.set()
 
     def fail(self, error: WeightcastError) -> None:
@@ -97,7 +115,7 @@ class OriginUpload:
         """Stop serving. Origins that are behind then pull from the others."""
         for task in self._tasks:
             task.cancel()
-        await self._node.withdraw(self._manifest.update_id)
+        await self._node.withdraw_version(self._manifest.update_id)
 
     async def _store_on_origin(
         self, origin: PersistentConnection, begin_message: BeginUpload, request: PublishRequest
@@ -107,7 +125,7 @@ class OriginUpload:
                 await origin.call(begin_message, Empty, timeout_seconds=request.remaining_seconds)
                 if not await wait_for_event(self._has_digest, request.remaining_seconds):
                     return
-                finish_message = FinishUpload(self._manifest.update_id, self._digest)
+                finish_message = FinishUpload(self._manifest.update_id, self._digests)
                 await origin.call(finish_message, Empty, timeout_seconds=request.remaining_seconds)
             except WeightcastError as error:
                 if request.remaining_seconds > RETRY_DELAY_SECONDS:

@@ -3,12 +3,12 @@
 import threading
 from enum import Enum, auto
 
+from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.config import MIB
-from weightcast.format.codec import encode_chunk
-from weightcast.format.codec_pool import CodecPool
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import MIN_CHUNK_SIZE
 from weightcast.format.parallel import MAX_CODING_THREAD_COUNT, run_in_parallel
+from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_meter import LinkMeter
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE
@@ -44,7 +44,7 @@ class UploadPipeline:
         upload: OriginUpload,
         request: PublishRequest,
         link_meter: LinkMeter,
-        encoders: CodecPool,
+        encoders: EncoderPool,
     ) -> None:
         self._snapshot = snapshot
         self._base = base
@@ -142,5 +142,5 @@ class UploadPipeline:
 
     def _add_chunk(self, index: int, chunk: EncodedChunk) -> None:
         self._link_meter.add_payload(len(chunk.payload))
-        self._upload.chunks.add_chunk(index, chunk)
+        self._upload.add_chunk(index, chunk)
         self._added_indexes.append(index)

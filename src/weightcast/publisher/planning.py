@@ -1,14 +1,14 @@
 """Builds the manifest of an upload: its base, where each tensor is in that base, its chunk size."""
 
 import secrets
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 import numpy
 
+from weightcast.codec.base_ranges import read_base_range
 from weightcast.config import KIB, MIB
-from weightcast.format.codec import read_base_range
 from weightcast.format.manifest import (
     MAX_CHUNK_SIZE,
     MAX_EXTENT_COUNT,
@@ -19,6 +19,7 @@ from weightcast.format.manifest import (
     Extent,
     FileSpec,
     Manifest,
+    RangeReader,
 )
 from weightcast.format.safetensors import Header, get_name_prefix
 from weightcast.format.version_data import VersionData
@@ -32,8 +33,6 @@ MAX_SPARSE_UPDATE_FRACTION = 0.2
 _MAX_SIZE_CHUNK_COUNT = 1024  # The fewest dense chunks of MAX_CHUNK_SIZE.
 _SAMPLE_COUNT = 48
 _SAMPLE_LENGTH = 1 * KIB
-
-RangeReader = Callable[[ChunkRange, memoryview], None]
 
 
 class Base(NamedTuple):

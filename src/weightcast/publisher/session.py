@@ -6,11 +6,12 @@ import msgspec
 
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
-from weightcast.errors import PublishOutcomeUnknownError, RankFailedError, WeightcastError
-from weightcast.format.codec_pool import CodecPool
+from weightcast.errors import PublishOutcomeUnknownError, RankFailedError
+from weightcast.format.chunk_table import UploadDigests
 from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.format.parallel import get_thread_count
 from weightcast.log.entry import LogEntry
+from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_meter import LinkMeter
 from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_digest
 from weightcast.publisher.loop_thread import LoopThread
@@ -20,7 +21,6 @@ from weightcast.publisher.planning import choose_chunk_size, plan_delta_upload
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
-from weightcast.tasks import create_logged_task
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
@@ -36,7 +36,7 @@ class PublishSession:
         self._base: Snapshot | None = None
         self._upload: OriginUpload | None = None
         self._pipeline: UploadPipeline | None = None
-        self._encoders = CodecPool()
+        self._encoders = EncoderPool()
         self._loop = LoopThread()
         try:
             self._loop.call(lambda: self._connect(config))
@@ -68,12 +68,14 @@ class PublishSession:
                     request,
                 )
                 if state.existing_entry is None:
-                    digest = self._upload_snapshot(snapshot, request, state)
-                    entry = self._commit_snapshot(snapshot, request, state, digest)
+                    digests = self._upload_snapshot(snapshot, request, state)
+                    entry = self._commit_snapshot(snapshot, request, state, digests)
                 else:
                     entry = state.existing_entry
                     self._close_upload()
-                    digest = self._compute_digest(snapshot, snapshot.load_all_chunks, request)
+                    digest = self._compute_digests(
+                        snapshot, snapshot.load_all_chunks, request
+                    ).digest
                     self._group.run_on_all(lambda: check_retry_digest(entry, digest), None, request)
         except BaseException:
             self._close_upload()
@@ -87,6 +89,7 @@ class PublishSession:
     def close(self) -> None:
         self._close_upload()
         self._loop.call(self._origins.close)
+        self._loop.call(self._node.close)
         self._loop.close()
         self._encoders.close()
         if self._base is not None:
@@ -95,19 +98,12 @@ class PublishSession:
     def _connect(self, config: ClusterConfig) -> None:
         self._origins = OriginConnections(config, Role.PUBLISH)
         self._log = LogWriter(self._origins)
-        self._node = BroadcastNode(config, kind=NodeKind.PUBLISHER, address="", zone="")
-        self._node.set_sinks(config.origins)
-        self._node_task = create_logged_task(self._node.run())
-        self._node_task.add_done_callback(lambda _: self._fail_upload_without_node())
+        self._node = BroadcastNode(config, NodeKind.PUBLISHER)
+        self._node.set_upload_addresses(config.origins)
 
-    def _fail_upload_without_node(self) -> None:
-        """A node that has ended sends nothing, so an upload would wait for its timeout."""
-        task = self._node_task
-        if self._upload is not None and task.done() and not task.cancelled():
-            cause = f"this Publisher's sender failed with {task.exception()!r}; create a new one"
-            self._upload.fail(WeightcastError(f"nothing was published: {cause}"))
-
-    def _upload_snapshot(self, snapshot: Snapshot, request: PublishRequest, state: LogState) -> str:
+    def _upload_snapshot(
+        self, snapshot: Snapshot, request: PublishRequest, state: LogState
+    ) -> UploadDigests:
         """Return the version digest once a majority of the origins has stored the bytes."""
         manifest = self._group.run_on_leader(
             lambda: self._plan_upload(snapshot, state.head), Manifest, request
@@ -121,9 +117,13 @@ class PublishSession:
             pipeline = self._pipeline = UploadPipeline(
                 snapshot, base, upload, request, link_meter, self._encoders
             )
-            digest = self._compute_digest(snapshot, pipeline.load_chunks, request)
-            self._loop.call_soon(upload.set_digest, digest)
-            self._group.run_on_all(pipeline.add_deferred_chunks, None, request)
+
+            def add_all_chunks() -> None:
+                pipeline.load_chunks()
+                pipeline.add_deferred_chunks()
+
+            digests = self._compute_digests(snapshot, add_all_chunks, request)
+            self._loop.call_soon(upload.set_digests, digests)
             self.encoded_bytes += link_meter.added_bytes
 
             def wait_until_durable() -> bool:
@@ -135,15 +135,15 @@ class PublishSession:
             if self._group.rank == 0:  # Only the leader knows that it will not commit.
                 self._loop.call_soon(upload.abort)
             raise
-        return digest
+        return digests
 
     def _commit_snapshot(
-        self, snapshot: Snapshot, request: PublishRequest, state: LogState, digest: str
+        self, snapshot: Snapshot, request: PublishRequest, state: LogState, digests: UploadDigests
     ) -> LogEntry:
         committed_entries: list[LogEntry] = []
 
         def commit() -> LogEntry:
-            operation = self._log.commit(request, snapshot, state.head, digest)
+            operation = self._log.commit(request, snapshot, state.head, digests)
             committed_entries.append(self._loop.run(operation))
             return committed_entries[0]
 
@@ -154,18 +154,18 @@ class PublishSession:
                 return committed_entries[0]
             raise PublishOutcomeUnknownError(f"rank 0 may have committed: {error}") from error
 
-    def _compute_digest(
+    def _compute_digests(
         self, snapshot: Snapshot, load_chunks: Callable[[], None], request: PublishRequest
-    ) -> str:
+    ) -> UploadDigests:
         def hash_own_chunks() -> list[tuple[int, bytes]]:
             load_chunks()
             snapshot.detach_source()
-            return snapshot.get_chunk_digests()
+            return snapshot.get_table_rows()
 
         for parts in self._group.run_on_all(hash_own_chunks, list[tuple[int, bytes]], request):
-            for offset, digests in parts:
-                snapshot.data.chunk_digests[offset : offset + len(digests)] = digests
-        return snapshot.data.compute_digest()
+            for offset, rows in parts:
+                snapshot.data.table.rows[offset : offset + len(rows)] = rows
+        return snapshot.data.table.compute_digests()
 
     def _get_base(self, snapshot: Snapshot, update_id: str | None) -> Snapshot | None:
         base = self._base
@@ -197,7 +197,6 @@ class PublishSession:
             await self._upload.close()
         self._upload = OriginUpload(self._origins, self._node, snapshot.data)
         self._upload.begin(epoch, request)
-        self._fail_upload_without_node()
         return self._upload
 
     def _close_upload(self) -> None:

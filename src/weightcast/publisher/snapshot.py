@@ -9,13 +9,13 @@ from functools import cached_property
 
 import msgspec
 
-from weightcast.format.digest import DIGEST_SIZE, hash_chunk
-from weightcast.format.file_pool import FilePool
+from weightcast.format.chunk_table import ROW_SIZE, ChunkRow
 from weightcast.format.manifest import ChunkLayout, ChunkRange, FileSpec, Manifest
 from weightcast.format.mapped_file import MappedFile
 from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.format.safetensors import Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
+from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.input_files import MANY_FILES_COUNT, InputFiles
 from weightcast.publisher.model_format import ModelFormat
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, Base, plan_dense_upload
@@ -63,7 +63,7 @@ class Snapshot:
         return {get_name_prefix(name) + alias for name, item in headers for alias in item.aliases}
 
     def set_manifest(self, manifest: Manifest) -> None:
-        """Change the upload's ID, base or chunk size. It clears the chunk digests."""
+        """Change the upload's ID, base or chunk size. It clears the chunk table."""
         self.data = VersionData(manifest, self.data.files)
 
     def list_chunks(self) -> list[int]:
@@ -71,15 +71,15 @@ class Snapshot:
         layout = self.data.layout
         return [index for i in self.local_file_indexes for index in layout.get_file_chunks(i)]
 
-    def get_chunk_digests(self) -> list[tuple[int, bytes]]:
-        """Return this rank's parts of the chunk digest table, each with its offset."""
+    def get_table_rows(self) -> list[tuple[int, bytes]]:
+        """Return this rank's parts of the chunk table, each with its offset."""
         file_chunks = map(self.data.layout.get_file_chunks, self.local_file_indexes)
-        bounds = [(item.start * DIGEST_SIZE, item.stop * DIGEST_SIZE) for item in file_chunks]
-        return [(start, bytes(self.data.chunk_digests[start:end])) for start, end in bounds]
+        bounds = [(item.start * ROW_SIZE, item.stop * ROW_SIZE) for item in file_chunks]
+        return [(start, bytes(self.data.table.rows[start:end])) for start, end in bounds]
 
     def read_range(self, byte_range: ChunkRange, destination: memoryview) -> None:
         if self._source is None:
-            destination[:] = self._get_range(byte_range)
+            destination[:] = self.data.get_range(byte_range)
         else:
             self._source.copy_range(byte_range, destination)
 
@@ -104,7 +104,7 @@ class Snapshot:
         self._copy_range(self.data.layout.locate_chunk(index))
 
     def hash_chunk(self, index: int) -> None:
-        self.data.set_chunk_digest(index, hash_chunk(self.data.get_chunk(index)))
+        self.data.table.set_row(index, ChunkRow.from_content(self.data.get_chunk(index)))
 
     def load_all_chunks(self) -> None:
         def load_and_unmap_chunk(index: int) -> None:
@@ -137,10 +137,6 @@ class Snapshot:
         self._source = None
         self._pool.release(self.data)
 
-    def _get_range(self, byte_range: ChunkRange) -> memoryview:
-        file_index, offset, length = byte_range
-        return self.data.files[file_index].view[offset : offset + length]
-
     def _copy_range(self, byte_range: ChunkRange) -> None:
         if self._source is not None:
-            self._source.copy_range(byte_range, self._get_range(byte_range))
+            self._source.copy_range(byte_range, self.data.get_range(byte_range))

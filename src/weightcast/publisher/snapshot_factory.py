@@ -5,10 +5,10 @@ import os
 from collections.abc import ItemsView, Mapping, Sequence
 from typing import Any
 
-from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import Manifest
 from weightcast.format.safetensors import Header
 from weightcast.publisher.draft import Draft
+from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.input_files import InputFiles
 from weightcast.publisher.model_format import ModelFormat
 from weightcast.publisher.snapshot import Snapshot

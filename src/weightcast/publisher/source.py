@@ -13,8 +13,8 @@ import msgspec
 import numpy
 from numpy.typing import NDArray
 
+from weightcast.codec.base_ranges import copy_bytes
 from weightcast.errors import InvalidWeightsError
-from weightcast.format.codec import copy_bytes
 from weightcast.format.manifest import ChunkRange, FileSpec, validate_files
 from weightcast.format.safetensors import Header
 

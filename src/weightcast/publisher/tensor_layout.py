@@ -12,8 +12,8 @@ from typing import Any
 import msgspec
 import numpy
 
+from weightcast.codec.base_ranges import copy_bytes
 from weightcast.config import KIB
-from weightcast.format.codec import copy_bytes
 from weightcast.publisher.model_format import ModelFormat
 from weightcast.publisher.source import Segment, SourceFile
 from weightcast.publisher.tensor_files import MAX_SHARD_SIZE, collect_tensors, iterate_named_tensors

@@ -10,8 +10,8 @@ import msgspec
 import numpy
 from numpy.typing import NDArray
 
+from weightcast.codec.base_ranges import copy_bytes
 from weightcast.errors import InvalidWeightsError
-from weightcast.format.codec import copy_bytes
 from weightcast.publisher.source import MemorySegment, Segment
 
 # A slice of this view is the cheapest way from an address to a buffer. It allocates nothing.

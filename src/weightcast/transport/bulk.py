@@ -6,6 +6,7 @@ the listener can route the socket; its secret follows inside TLS when TLS is ena
 
 import contextlib
 import hmac
+import select
 import socket
 
 import msgspec
@@ -15,6 +16,8 @@ from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, configure_sock
 from weightcast.transport.handshake import BULK_MARKER
 
 TICKET_PART_SIZE = 16
+_MAX_PACKET_BYTES = 1 << 16  # After receive offload.
+_BATCH_TIMEOUT_MILLISECONDS = 1000
 
 
 class BulkTicket(msgspec.Struct, frozen=True):
@@ -30,6 +33,17 @@ def receive_exactly(bulk_socket: socket.socket, buffer: memoryview) -> None:
         if received_size == 0:
             raise ConnectionResetError("the peer closed the bulk connection")
         buffer = buffer[received_size:]
+
+
+def wait_for_bytes(bulk_socket: socket.socket, byte_count: int) -> None:
+    """Block until a read of `byte_count` bytes is unlikely to. That saves a wake-up per packet."""
+    if byte_count > _MAX_PACKET_BYTES and type(bulk_socket) is socket.socket:
+        poller = select.poll()
+        poller.register(bulk_socket, select.POLLIN)
+        bulk_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+        poller.poll(_BATCH_TIMEOUT_MILLISECONDS)
+        # A blocking read would wait for the same number of bytes, even after it has taken some.
+        bulk_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
 
 
 def interrupt_socket(bulk_socket: socket.socket) -> None:

@@ -10,16 +10,16 @@ import shutil
 import threading
 import time
 import uuid
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from weightcast.config import KIB, MIB
+from weightcast.config import KIB
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError
-from weightcast.format.control_group import get_core_count
 from weightcast.format.manifest import FileSpec, Manifest, validate_manifest
-from weightcast.format.mapped_file import MappedFile
+from weightcast.format.mapped_file import ALLOCATION_STEP_BYTES, MappedFile
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
 from weightcast.versions import layout
@@ -27,8 +27,6 @@ from weightcast.versions.integrity import FileStatus, compare_with_manifest, sca
 from weightcast.versions.layout import RecordHeader, SlotState
 
 _RESERVED_RECORD_BYTES = 128 * KIB  # So that a commit succeeds on a full file system.
-_PREFAULT_CPU_SHARE = 0.1  # Of the host, whose workers are generating meanwhile.
-_PREFAULT_RANGE_BYTES = 4 * MIB
 _MADV_POPULATE_WRITE = 23
 _READ_ONLY_MODE = 0o440  # The agent writes through the mapping that it made before.
 _TIMESTAMP_RESOLUTION_SECONDS = 1.0  # The coarsest of Linux's own file systems.
@@ -55,7 +53,8 @@ class Slot:
     A file is never resized, because a worker whose pin was revoked may still read its mapping.
     """
 
-    def __init__(self, data_directory: Path) -> None:
+    def __init__(self, data_directory: Path, wait_for_budget: Callable[[], None]) -> None:
+        self._wait_for_budget = wait_for_budget
         self._data_directory = data_directory
         self._spare_path = data_directory / layout.SLOTS_DIRECTORY / uuid.uuid4().hex
         self._path = self._spare_path
@@ -125,15 +124,13 @@ class Slot:
 
     def prefault(self, stop: threading.Event) -> None:
         """Populate the page tables, so that a download writes at memory speed."""
-        busy_share = min(_PREFAULT_CPU_SHARE * get_core_count(), 1.0)
         with self._lock:
             for file in self._files.values():
-                for offset in range(0, file.size, _PREFAULT_RANGE_BYTES):
-                    start_seconds = time.thread_time()
-                    view = file.view[offset : offset + _PREFAULT_RANGE_BYTES]
-                    _advise_range(view, _MADV_POPULATE_WRITE)
-                    if stop.wait((time.thread_time() - start_seconds) * (1 / busy_share - 1)):
+                for offset in range(0, file.size, ALLOCATION_STEP_BYTES):
+                    if stop.is_set():
                         return
+                    self._wait_for_budget()
+                    _advise_range(file.view[offset:][:ALLOCATION_STEP_BYTES], _MADV_POPULATE_WRITE)
 
     def commit(self, entry: LogEntry) -> None:
         """Make the content pinnable as `entry.version`."""
@@ -183,7 +180,7 @@ class Slot:
                 path = self._files_path / spec.name
                 with contextlib.suppress(FileNotFoundError):
                     path.chmod(0o600)
-                self._files[spec] = MappedFile.open_path(path, spec.size)
+                self._files[spec] = MappedFile.open_path(path, spec.size, self._wait_for_budget)
                 self.size += spec.size
                 path.chmod(_READ_ONLY_MODE)
                 self._statuses[spec.name] = FileStatus(spec.size, path.stat().st_ino, 0)

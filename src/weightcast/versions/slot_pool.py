@@ -5,42 +5,37 @@ import logging
 import shutil
 import stat
 import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError, WeightcastError
-from weightcast.format.control_group import get_core_count
 from weightcast.format.manifest import Manifest
 from weightcast.format.parallel import hash_all_chunks
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
-from weightcast.tasks import lower_thread_priority
 from weightcast.versions.layout import SLOTS_DIRECTORY, VERSIONS_DIRECTORY
 from weightcast.versions.slot import Slot
 
 logger = logging.getLogger(__name__)
 
-# Allocation takes 0.7 CPU seconds per GiB. At this niceness, divided by the square root of the
-# core count, its thread takes at most about 7% of a host whose workers are busy on every core.
-ALLOCATION_NICENESS = 13
-
 
 class SlotPool:
     """Spare slots keep their mappings, because refilling one is ten times faster than a new one."""
 
-    def __init__(self, directory: Path, max_slot_count: int) -> None:
+    def __init__(
+        self, directory: Path, max_slot_count: int, wait_for_budget: Callable[[], None]
+    ) -> None:
+        self._wait_for_budget = wait_for_budget
         self._directory = directory
         self._max_slot_count = max_slot_count
         self._slots: set[Slot] = set()
         self._spare_slots: list[Slot] = []
         self._stop_prefault = threading.Event()
         self._allocation_lock = asyncio.Lock()
-        niceness = round(ALLOCATION_NICENESS / get_core_count() ** 0.5)
-        self._allocator = ThreadPoolExecutor(
-            1, "allocator", lambda: lower_thread_priority(niceness)
-        )
+        self._allocator = ThreadPoolExecutor(1, "allocator")
         self.is_out_of_space = False  # The last allocation failed.
 
     @property
@@ -67,7 +62,7 @@ class SlotPool:
         version_paths = [path for path in paths if path.name.isdecimal() and path.is_dir()]
         versions = []
         for path in sorted(version_paths, key=lambda path: int(path.name), reverse=True):
-            slot = Slot(self._directory)
+            slot = Slot(self._directory, self._wait_for_budget)
             try:
                 entry, data = slot.load(path)
                 if not self.can_add_slot:
@@ -139,7 +134,7 @@ class SlotPool:
     def _select_slot(self, manifest: Manifest) -> Slot | None:
         """Return the spare slot that fits `manifest` best, adding one if there is none."""
         if not self._spare_slots and self.can_add_slot:
-            slot = Slot(self._directory)
+            slot = Slot(self._directory, self._wait_for_budget)
             self._slots.add(slot)
             self._spare_slots.append(slot)
         candidates = reversed(self._spare_slots)  # Among equals, the last released is prefaulted.

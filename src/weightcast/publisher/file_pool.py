@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 
 from weightcast.format.manifest import Manifest
-from weightcast.format.mapped_file import MappedFile
+from weightcast.format.mapped_file import MappedFile, close_files
 from weightcast.format.version_data import VersionData
 
 
@@ -48,13 +48,13 @@ class FilePool:
             for spec in manifest.files
         ]
         for unused_files in files_by_size.values():
-            _close_files(unused_files)
+            close_files(unused_files)
         files = []
         try:
             for spec, reused_file in zip(manifest.files, reused_files, strict=True):
                 files.append(reused_file or self._create_file(spec.size))
         except BaseException:
-            _close_files(files + [file for file in reused_files[len(files) :] if file])
+            close_files(files + [file for file in reused_files[len(files) :] if file])
             raise
         return VersionData(manifest, files)
 
@@ -64,7 +64,7 @@ class FilePool:
             self._free_versions.append(list(data.files))
             is_full = len(self._free_versions) > self._max_free_versions
             oldest_files = self._free_versions.popleft() if is_full else []
-        _close_files(oldest_files)
+        close_files(oldest_files)
 
     def prepare(self, manifest: Manifest) -> None:
         """Unless files are free, allocate and touch a set, so that the next `acquire` is fast."""
@@ -81,12 +81,7 @@ class FilePool:
             self._max_free_versions = 0
             free_versions, self._free_versions = self._free_versions, deque()
         for files in free_versions:
-            _close_files(files)
-
-
-def _close_files(files: list[MappedFile]) -> None:
-    for file in files:
-        file.close()
+            close_files(files)
 
 
 def _touch_pages(view: memoryview) -> None:

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from weightcast.errors import ChecksumMismatchError
 
+VALUE_TYPES = {2: numpy.uint16, 4: numpy.uint32}  # Of a compressed chunk, by width.
 _LENGTH = struct.Struct("<I")
 # numpy keeps the GIL for up to 500 elements, and handing it over would cost more than a sample.
 SAMPLE_COUNT = 240

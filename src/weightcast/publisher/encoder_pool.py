@@ -17,11 +17,20 @@ import subprocess
 import sys
 from collections.abc import Iterator
 
-from weightcast.format import codec_process
-from weightcast.format.codec_process import READY, REPLY, REQUEST, SOCKETS_PER_PROCESS, Operation
+from xxhash import xxh3_128_digest
+
+from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.mapped_file import NO_DESCRIPTOR, MappedFile
 from weightcast.format.version_data import VersionData
+from weightcast.publisher import encoder_process
+from weightcast.publisher.encoder_process import (
+    READY,
+    REPLY,
+    REQUEST,
+    SOCKETS_PER_PROCESS,
+    Operation,
+)
 from weightcast.transport.bulk import receive_exactly
 
 logger = logging.getLogger(__name__)
@@ -125,7 +134,7 @@ class _Process:
             self._free_channels.put(channel)
 
 
-class CodecPool:
+class EncoderPool:
     """Thread-safe. `target` and `base` must have the same files in every call.
 
     Chunk `index` prefers process `index % process_count`, which already has its pages mapped.
@@ -162,7 +171,7 @@ class CodecPool:
             child_sockets = [c.child_socket for item in processes for c in item.channels]
             descriptors = [child_socket.fileno() for child_socket in child_sockets]
             parent_process = subprocess.Popen(
-                [sys.executable, "-P", "-m", codec_process.__name__, *map(str, descriptors)],
+                [sys.executable, "-P", "-m", encoder_process.__name__, *map(str, descriptors)],
                 pass_fds=descriptors,  # A process exits when the other end of its socket closes.
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
@@ -194,24 +203,13 @@ class CodecPool:
             reply = self._process_chunk(index + attempt, Operation.ENCODE, [target, base], index)
             if reply is not None:
                 digest, payload = reply
-                target.set_chunk_digest(index, digest)
+                target.table.set_row(
+                    index, ChunkRow(digest, xxh3_128_digest(target.get_chunk(index)), digest)
+                )
                 if payload:
                     return EncodedChunk(Encoding.DELTA, payload)
                 return EncodedChunk(Encoding.RAW, target.get_chunk(index))
         return None
-
-    def rebuild_chunk(
-        self, payload: bytes | memoryview, target: VersionData, index: int, base: VersionData
-    ) -> bytes | None:
-        """Write the chunk from `base` and the delta in `payload`, and return its digest.
-
-        Returns None if the chunk's process is not available, or if `payload` is malformed.
-        """
-        return self._compute_digest(Operation.REBUILD, [target, base], index, payload)
-
-    def hash_chunk(self, data: VersionData, index: int) -> bytes | None:
-        """Returns None if the chunk's process is not available."""
-        return self._compute_digest(Operation.HASH, [data], index)
 
     def close(self) -> None:
         has_forked = self.count_ready_processes() > 0
@@ -226,18 +224,6 @@ class CodecPool:
                 parent_process.kill()
             with contextlib.suppress(subprocess.TimeoutExpired):
                 parent_process.wait(REPLY_TIMEOUT_SECONDS)
-
-    def _compute_digest(
-        self,
-        operation: Operation,
-        versions: list[VersionData],
-        index: int,
-        payload: bytes | memoryview = b"",
-    ) -> bytes | None:
-        if not self._processes:
-            return None
-        reply = self._process_chunk(index, operation, versions, index, payload)
-        return None if reply is None else reply[0]
 
     def _process_chunk(
         self,

@@ -13,8 +13,9 @@ import struct
 import sys
 from enum import IntEnum
 
+from weightcast.codec.delta_decoder import rebuild_content
+from weightcast.codec.delta_encoder import encode_sparse_delta
 from weightcast.errors import ChecksumMismatchError
-from weightcast.format.delta import encode_sparse_delta, rebuild_content
 from weightcast.format.digest import DIGEST_SIZE, LEAF_SIZE, ChunkHasher, hash_chunk
 from weightcast.format.heap import trim_heap
 

@@ -1,0 +1,69 @@
+"""An agent's part in the broadcast: its slots as sources and sinks, and its recent payloads."""
+
+import asyncio
+from collections.abc import Callable
+
+from weightcast.broadcast.node import BroadcastNode, Download
+from weightcast.format.heap import trim_heap
+from weightcast.format.version_data import VersionData
+from weightcast.store.content import ContentStore
+from weightcast.store.deltas import PayloadCache
+from weightcast.tasks import call_on_loop
+
+IDLE_SECONDS = 5.0  # Without traffic for this long, compressed payloads are freed.
+
+
+class Relay:
+    """`on_corruption(data, cause)` runs on the event loop."""
+
+    def __init__(
+        self, node: BroadcastNode, on_corruption: Callable[[VersionData, str], object]
+    ) -> None:
+        self.node = node
+        self._on_corruption = on_corruption
+        self._cache = PayloadCache()
+        self._downloads: dict[ContentStore, Download] = {}
+        self._loop = asyncio.get_running_loop()
+
+    async def run(self) -> None:
+        """Free memory between transfers. Cancellation closes every link."""
+        byte_count, is_trimmed = 0, False
+        try:
+            while True:
+                await asyncio.sleep(IDLE_SECONDS)
+                previous_count = byte_count
+                byte_count = self.node.uploaded_bytes + self.node.downloaded_bytes
+                if byte_count == previous_count and not is_trimmed:
+                    self._cache.remove_compressed_payloads()
+                    trim_heap()
+                is_trimmed = byte_count == previous_count
+        finally:
+            self.node.close()
+
+    def serve_version(self, data: VersionData) -> None:
+        self.node.serve_version(self._create_store(data, None))
+
+    def start_download(self, data: VersionData, base: VersionData | None) -> Download:
+        store = self._create_store(data, base)
+        download = self._downloads[store] = self.node.start_download(store)
+        return download
+
+    async def withdraw_version(self, data: VersionData) -> None:
+        """Stop using the files of `data`. A download that had it as its base goes on without."""
+        for store, download in list(self._downloads.items()):
+            if store.data is data:
+                del self._downloads[store]
+            elif store.base is data:
+                store.base = None
+                if not download.ended.is_set():
+                    store.base_update_id = None
+                    download.restart_subscriptions()
+                    await download.transfer.wait_until_unused()
+        await self.node.withdraw_version(data.update_id)
+
+    def _create_store(self, data: VersionData, base: VersionData | None) -> ContentStore:
+        def report_corruption(index: int) -> None:
+            cause = f"chunk {index=} differs from its checksum"
+            call_on_loop(self._loop, self._on_corruption, data, cause)
+
+        return ContentStore(data, base, self._cache, report_corruption)

@@ -1,0 +1,197 @@
+"""The threads at the two ends of a link's bulk socket. They copy and hash without the GIL."""
+
+import asyncio
+import logging
+import os
+import queue
+import socket
+import struct
+import threading
+import zlib
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+
+import numpy
+
+from weightcast.broadcast.pacing import Pacer
+from weightcast.broadcast.transfer import Subscription
+from weightcast.config import MIB
+from weightcast.errors import ChecksumMismatchError, ProtocolError, WeightcastError
+from weightcast.format.chunk_table import ROW_SIZE, ChunkRow
+from weightcast.format.digest import DIGEST_SIZE
+from weightcast.format.encoding import Encoding
+from weightcast.format.manifest import MAX_CHUNK_SIZE
+from weightcast.store.interface import FileRange, PayloadHeader
+from weightcast.tasks import call_on_loop, lower_thread_priority
+from weightcast.transport.bulk import interrupt_socket, receive_exactly, wait_for_bytes
+
+logger = logging.getLogger(__name__)
+
+THREAD_NICENESS = 10
+MAX_READ_BYTES = 1 * MIB  # Progress is recorded, and the pacer asked, after each read.
+# Update ID, chunk index, payload length, encoding, payload digest, the chunk's row; then a CRC-32.
+_HEADER = struct.Struct(f"<16sIIB{DIGEST_SIZE}s{ROW_SIZE}s")
+_CRC_SIZE = 4
+_ENCODINGS = list(Encoding)
+
+PayloadHandler = Callable[[str, int, PayloadHeader, memoryview], None]  # Update ID and index first.
+
+
+def _compute_crc(header: bytes | memoryview) -> bytes:
+    return zlib.crc32(header).to_bytes(_CRC_SIZE, "little")
+
+
+class Stream(ABC):
+    """Created on the event loop, where `on_closed` runs after the thread has ended."""
+
+    def __init__(self, on_closed: Callable[[], object]) -> None:
+        self.byte_count = 0
+        self._loop = asyncio.get_running_loop()
+        self._on_closed = on_closed
+        self._socket: socket.socket | None = None
+        self._lock = threading.Lock()
+        self._is_interrupted = False
+
+    def start(self, open_socket: Callable[[], socket.socket]) -> None:
+        name = type(self).__name__
+        threading.Thread(target=self._run, args=(open_socket,), name=name, daemon=True).start()
+
+    def interrupt(self) -> None:
+        with self._lock:
+            self._is_interrupted = True
+            if self._socket is not None:
+                interrupt_socket(self._socket)
+
+    @abstractmethod
+    def _transfer_chunks(self, bulk_socket: socket.socket) -> None: ...
+
+    def _run(self, open_socket: Callable[[], socket.socket]) -> None:
+        try:
+            lower_thread_priority(THREAD_NICENESS)
+            bulk_socket = open_socket()
+            with self._lock:
+                self._socket = bulk_socket
+            if not self._is_interrupted:
+                self._transfer_chunks(bulk_socket)
+        except OSError as error:
+            logger.debug("bulk socket closed: error=%r", error)
+        except WeightcastError as error:
+            logger.warning("closing bulk socket: error=%r", str(error))
+        finally:
+            with self._lock:
+                if self._socket is not None:
+                    self._socket.close()
+                self._socket = None
+            call_on_loop(self._loop, self._on_closed)
+
+
+class SendingStream(Stream):
+    """Sends one chunk of each subscription in `ready` in turn.
+
+    `on_unreadable(update_id, index, cause)` runs on the event loop.
+    """
+
+    def __init__(
+        self, on_closed: Callable[[], object], on_unreadable: Callable[[str, int, str], object]
+    ) -> None:
+        super().__init__(on_closed)
+        self.ready: queue.SimpleQueue[Subscription | None] = queue.SimpleQueue()
+        self._on_unreadable = on_unreadable
+
+    def interrupt(self) -> None:
+        super().interrupt()
+        self.ready.put(None)
+
+    def _transfer_chunks(self, bulk_socket: socket.socket) -> None:
+        while self._send_next_chunk(bulk_socket):
+            pass
+
+    def _send_next_chunk(self, bulk_socket: socket.socket) -> bool:
+        """Its locals end with each chunk, so an idle stream keeps no payload or mapping alive."""
+        if (subscription := self.ready.get()) is None:
+            return False
+        if (chunk := subscription.take_chunk()) is None:
+            return True
+        transfer, index, is_raw = chunk
+        with transfer.use_source() as is_open:
+            if not is_open:  # Another transfer of the same update may take its place.
+                subscription.change_chunks(0, 1 << index, is_raw << index, 0)
+                return True
+            try:
+                base_update_id = None if is_raw else subscription.base_update_id
+                header, payload = transfer.source.read_payload(index, base_update_id)
+            except (WeightcastError, OSError) as error:
+                update_id = subscription.update_id
+                call_on_loop(self._loop, self._on_unreadable, update_id, index, str(error))
+                return True
+        try:
+            self._send_payload(bulk_socket, subscription.update_id, index, header, payload)
+        finally:
+            if isinstance(payload, FileRange):
+                os.close(payload.descriptor)
+        return True
+
+    def _send_payload(
+        self,
+        bulk_socket: socket.socket,
+        update_id: str,
+        index: int,
+        header: PayloadHeader,
+        payload: bytes | memoryview | FileRange,
+    ) -> None:
+        length = payload.length if isinstance(payload, FileRange) else len(payload)
+        fields = _HEADER.pack(
+            bytes.fromhex(update_id), index, length, *header[:2], header.row.encode()
+        )
+        has_tls = type(bulk_socket) is not socket.socket
+        bulk_socket.sendall(fields + _compute_crc(fields), 0 if has_tls else socket.MSG_MORE)
+        if isinstance(payload, FileRange):
+            descriptor, offset, end = payload.descriptor, payload.offset, payload.offset + length
+            while offset < end:
+                if has_tls:
+                    sent_size = len(content := os.pread(descriptor, end - offset, offset))
+                    bulk_socket.sendall(content)
+                else:
+                    sent_size = os.sendfile(bulk_socket.fileno(), descriptor, offset, end - offset)
+                if sent_size == 0:
+                    raise ChecksumMismatchError(f"the file of chunk {index=} was truncated")
+                offset += sent_size
+        else:
+            bulk_socket.sendall(payload)
+        self.byte_count += len(fields) + _CRC_SIZE + length
+
+
+class ReceivingStream(Stream):
+    """Calls `on_payload` on its thread. While that blocks, TCP slows the source down."""
+
+    def __init__(
+        self, on_closed: Callable[[], object], on_payload: PayloadHandler, pacer: Pacer
+    ) -> None:
+        super().__init__(on_closed)
+        self.is_busy = False  # With a payload that has arrived, so its source is not at fault.
+        self._on_payload = on_payload
+        self._pacer = pacer
+
+    def _transfer_chunks(self, bulk_socket: socket.socket) -> None:
+        fields = memoryview(bytearray(_HEADER.size + _CRC_SIZE))
+        while True:
+            receive_exactly(bulk_socket, fields)
+            self._receive_chunk(bulk_socket, fields)
+
+    def _receive_chunk(self, bulk_socket: socket.socket, fields: memoryview) -> None:
+        update_id, index, length, encoding, digest, row = _HEADER.unpack_from(fields)
+        if _compute_crc(fields[: _HEADER.size]) != fields[_HEADER.size :]:
+            raise ProtocolError(f"the header of chunk {index=} failed its checksum")
+        if not 0 < length <= MAX_CHUNK_SIZE or encoding >= len(_ENCODINGS):
+            raise ProtocolError(f"a chunk header has {length=} and {encoding=}")
+        payload = numpy.empty(length, numpy.uint8).data
+        for start in range(0, length, MAX_READ_BYTES):
+            self._pacer.wait_for_budget()
+            part = payload[start : start + MAX_READ_BYTES]
+            wait_for_bytes(bulk_socket, len(part))
+            receive_exactly(bulk_socket, part)
+            self.byte_count += len(part)
+        header = PayloadHeader(_ENCODINGS[encoding], digest, ChunkRow.decode(row))
+        self.is_busy = True
+        self._on_payload(update_id.hex(), index, header, payload)
+        self.is_busy = False

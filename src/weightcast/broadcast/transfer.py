@@ -1,0 +1,155 @@
+"""The state of one version's transfer that threads share: which chunks are here, and who waits.
+
+A chunk goes from the thread that receives it to the threads that send it without the event loop.
+"""
+
+import asyncio
+import contextlib
+import threading
+from collections.abc import Callable, Iterator
+from typing import Protocol
+
+from weightcast.broadcast.masks import create_stripe, get_lowest_index
+from weightcast.format.manifest import ChunkLayout
+from weightcast.store.interface import ChunkSource
+from weightcast.tasks import wait_uninterrupted
+
+
+class Transfer:
+    def __init__(self, source: ChunkSource, *, is_complete: bool) -> None:
+        self.source = source
+        self.layout = ChunkLayout(source.manifest)
+        self.all_chunks = create_stripe(self.layout.chunk_count)
+        # Held as a payload that matches its digest; and those whose content is verified too.
+        self.received = self.verified = self.all_chunks if is_complete else 0
+        self.is_closed = False
+        self.subscriptions: tuple[Subscription, ...] = ()  # Replaced on the event loop.
+        self._users: set[object] = set()
+        self._condition = threading.Condition(threading.Lock())
+
+    def add_chunks(self, mask: int, *, is_verified: bool) -> None:
+        with self._condition:
+            self.received |= mask
+            if is_verified:
+                self.verified |= mask
+        for subscription in self.subscriptions:
+            subscription.handle_chunks(mask)
+
+    def remove_chunks(self, mask: int) -> None:
+        with self._condition:
+            self.received &= ~mask
+            self.verified &= ~mask
+
+    @contextlib.contextmanager
+    def use_source(self) -> Iterator[bool]:
+        """Yield whether the source is open; if so it stays open. Never wait for a peer inside."""
+        token = object()
+        with self._condition:
+            self._users.add(token)
+        try:
+            yield not self.is_closed
+        finally:
+            with self._condition:
+                self._users.remove(token)
+                self._condition.notify_all()
+
+    async def wait_until_unused(self) -> None:
+        """Return once every thread that is in `use_source` now has left it, even if cancelled."""
+        with self._condition:
+            tokens = set(self._users)
+
+        def wait_for_users() -> None:
+            with self._condition:
+                self._condition.wait_for(lambda: tokens.isdisjoint(self._users))
+
+        if tokens:
+            await wait_uninterrupted([asyncio.create_task(asyncio.to_thread(wait_for_users))])
+
+
+class SubscriptionQueue(Protocol):
+    def put(self, item: "Subscription", /) -> None: ...
+
+
+class Subscription:
+    """The chunks of one update that a receiver awaits. It may precede the transfer.
+
+    While it has a chunk to send, it is in `queue` once. `on_news` runs on any thread.
+    """
+
+    def __init__(
+        self, update_id: str, queue: SubscriptionQueue, on_news: Callable[["Subscription"], object]
+    ) -> None:
+        self.update_id = update_id
+        self.base_update_id: str | None = None
+        self.transfer: Transfer | None = None
+        self.is_queried = False
+        self.last_offer: object = None
+        self._queue = queue
+        self._on_news = on_news
+        self._assigned = self._requested = self._raw = 0
+        self._is_queued = False
+        self._lock = threading.Lock()
+
+    @property
+    def lacks_deltas(self) -> bool:
+        """Whether this node would send raw chunks, although the receiver has the upload's base."""
+        if self.transfer is None or self.base_update_id is None:
+            return False
+        source = self.transfer.source
+        return source.base_update_id != self.base_update_id == source.manifest.base_update_id
+
+    def get_available_chunks(self) -> int:
+        if (transfer := self.transfer) is None:
+            return 0
+        has_same_base = transfer.source.base_update_id == self.base_update_id
+        return transfer.received if has_same_base else transfer.verified
+
+    def attach_transfer(self, transfer: Transfer | None) -> None:
+        with self._lock:
+            if (previous := self.transfer) is not None:
+                previous.subscriptions = tuple(s for s in previous.subscriptions if s is not self)
+            if transfer is not None:
+                transfer.subscriptions += (self,)
+            self.transfer = transfer
+            self._enqueue_if_sendable()
+
+    def change_chunks(self, assigned: int, requested: int, raw: int, cancelled: int) -> None:
+        with self._lock:
+            kept = ~(cancelled | assigned | requested)
+            self._assigned = self._assigned & kept | assigned
+            self._requested = self._requested & kept | requested & ~raw
+            self._raw = self._raw & kept | raw
+            self._enqueue_if_sendable()
+
+    def handle_chunks(self, mask: int) -> None:
+        with self._lock:
+            if mask & (self._assigned | self._requested | self._raw):
+                self._enqueue_if_sendable()
+            has_news, self.is_queried = self.is_queried, False
+        if has_news:
+            self._on_news(self)
+
+    def take_chunk(self) -> tuple[Transfer, int, bool] | None:
+        """Return the lowest chunk that can be sent, and whether it must not be a delta."""
+        with self._lock:
+            self._is_queued = False
+            if self.transfer is None or not (sendable := self._get_sendable_chunks()):
+                return None
+            index = get_lowest_index(sendable)
+            is_raw, kept = bool(self._raw >> index & 1), ~(1 << index)
+            self._assigned &= kept
+            self._requested &= kept
+            self._raw &= kept
+            self._enqueue_if_sendable()
+            return self.transfer, index, is_raw
+
+    def _get_sendable_chunks(self) -> int:
+        if self.transfer is None:
+            return 0
+        pending = self._requested if self.lacks_deltas else self._requested | self._assigned
+        return pending & self.get_available_chunks() | self._raw & self.transfer.verified
+
+    def _enqueue_if_sendable(self) -> None:
+        if not self._is_queued and self._get_sendable_chunks():
+            self._is_queued = True
+            self._queue.put(self)

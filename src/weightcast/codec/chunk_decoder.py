@@ -1,0 +1,74 @@
+"""Rebuilds a chunk from a payload of any encoding. Thread-safe."""
+
+import numpy
+from xxhash import xxh3_128_digest
+
+from weightcast.codec import delta_decoder
+from weightcast.codec.base_ranges import copy_base_range, copy_bytes, create_range_reader
+from weightcast.codec.byte_planes import (
+    VALUE_TYPES,
+    PayloadReader,
+    PlaneDecoder,
+)
+from weightcast.errors import ChecksumMismatchError
+from weightcast.format.digest import LEAF_SIZE
+from weightcast.format.encoding import EncodedChunk, Encoding
+from weightcast.format.parallel import get_thread_count
+from weightcast.format.version_data import VersionData
+
+
+def decode_payload(chunk: EncodedChunk, content: memoryview) -> None:
+    """Write `content`, which must hold the base if `chunk` is a delta. The caller verifies it."""
+    reader = PayloadReader(chunk.payload)
+    if chunk.encoding == Encoding.RAW:
+        copy_bytes(content, reader.read_bytes(len(content)))
+    elif chunk.encoding == Encoding.COMPRESSED:
+        _decompress_chunk(reader, content)
+    else:
+        delta_decoder.apply_delta(reader, content)
+    if not reader.is_at_end:
+        raise ChecksumMismatchError(f"a payload of {len(chunk.payload)} bytes has trailing bytes")
+
+
+def decode_chunk(
+    chunk: EncodedChunk, target: VersionData, index: int, base: VersionData | None
+) -> None:
+    """Write the content into `target.get_chunk(index)`. The caller must then verify it.
+
+    `base` may share the files of `target`, unless the manifest has `base_extents`.
+    """
+    content = target.get_chunk(index)
+    if chunk.encoding == Encoding.DELTA:
+        if base is None:
+            raise ChecksumMismatchError(f"chunk {index=} is a delta, but there is no base")
+        if base.files is not target.files:
+            byte_range = target.layout.locate_chunk(index)
+            copy_base_range(target.manifest, byte_range, create_range_reader(base), content)
+    decode_payload(chunk, content)
+
+
+def decode_and_checksum_chunk(
+    chunk: EncodedChunk, target: VersionData, index: int, base: VersionData | None
+) -> bytes:
+    """Do what `decode_chunk` does, and return the XXH3-128 of the content that it wrote."""
+    content = target.get_chunk(index)
+    if (
+        chunk.encoding == Encoding.DELTA
+        and base is not None
+        and base.files is not target.files
+        and target.manifest.base_extents is None
+    ):
+        base_content = base.get_range(target.layout.locate_chunk(index))
+        block_size = LEAF_SIZE if get_thread_count() == 1 else len(content)
+        return delta_decoder.rebuild_content(chunk.payload, base_content, content, block_size)
+    decode_chunk(chunk, target, index, base)
+    return xxh3_128_digest(content)
+
+
+def _decompress_chunk(reader: PayloadReader, content: memoryview) -> None:
+    width = reader.read_bytes(1)[0]
+    if width not in VALUE_TYPES:
+        raise ChecksumMismatchError(f"a compressed chunk has the invalid value {width=}")
+    values = numpy.frombuffer(content, VALUE_TYPES[width], len(content) // width)
+    PlaneDecoder(reader, width, len(values)).read_values(values)
+    content[values.nbytes :] = reader.read_bytes(len(content) - values.nbytes)

@@ -1,0 +1,126 @@
+"""Applies patches. A malformed one raises ChecksumMismatchError."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+import numpy
+from numpy.typing import NDArray
+from xxhash import xxh3_128
+
+from weightcast.codec.byte_planes import (
+    BATCH_LENGTH,
+    PayloadReader,
+    PlaneDecoder,
+    skip_planes,
+)
+from weightcast.codec.patch_format import BIAS, PATCH_HEADER, PatchKind, Words, split_words
+from weightcast.errors import ChecksumMismatchError
+
+MAX_PATCH_COUNT = 1024
+
+
+def apply_delta(reader: PayloadReader, content: memoryview) -> None:
+    """Read patches to the end of the payload, and apply them to the base in `content`."""
+    for _ in range(MAX_PATCH_COUNT):
+        _apply_patch(reader, content)
+        if reader.is_at_end:
+            return
+    raise ChecksumMismatchError(f"a delta has more than {MAX_PATCH_COUNT} patches")
+
+
+def rebuild_content(
+    payload: bytes | memoryview, base_content: memoryview, content: memoryview, block_size: int
+) -> bytes:
+    """Write `content` from its base and the delta in `payload`, and return its XXH3-128.
+
+    Each block is copied, patched and hashed while it is in the cache. A chain, or a patch with many
+    changes, is applied to all of `content` at once.
+    """
+    reader, hasher = PayloadReader(payload), xxh3_128()
+    if not _is_short_sparse_patch(payload, len(content)):
+        numpy.frombuffer(content, numpy.uint8)[:] = numpy.frombuffer(base_content, numpy.uint8)
+        apply_delta(reader, content)
+        return xxh3_128(content).digest()
+    _, gap_plane_count, change_count, _, _ = PATCH_HEADER.unpack(
+        reader.read_bytes(PATCH_HEADER.size)
+    )
+    words, base_words = split_words(content)[0], split_words(base_content)[0]
+    [(indexes, differences)] = _read_changes(reader, len(words), gap_plane_count, change_count)
+    bounds = [*range(0, len(words), block_size // 2), len(words)]
+    change_bounds = indexes.searchsorted(bounds).tolist()
+    for (start, end), (first, last) in zip(pairwise(bounds), pairwise(change_bounds), strict=True):
+        words[start:end] = base_words[start:end]
+        numpy.add.at(words, indexes[first:last], differences[first:last])
+        hasher.update(content[2 * start : 2 * end])
+    return hasher.digest()
+
+
+def is_empty_delta(payload: bytes | memoryview) -> bool:
+    """Return whether `payload` is too short to change a word."""
+    return len(payload) < PATCH_HEADER.size + 8
+
+
+def _is_short_sparse_patch(payload: bytes | memoryview, content_length: int) -> bool:
+    """Return whether `payload` is one patch, over the whole content, with one batch of changes."""
+    reader = PayloadReader(payload)
+    kind, gap_plane_count, change_count, offset, length = PATCH_HEADER.unpack(
+        reader.read_bytes(PATCH_HEADER.size)
+    )
+    if (kind, offset, length) != (PatchKind.SPARSE, 0, content_length) or length % 8:
+        return False
+    skip_planes(reader, gap_plane_count + 2 if change_count else 0)
+    return reader.is_at_end and change_count <= BATCH_LENGTH
+
+
+def _apply_patch(reader: PayloadReader, content: memoryview) -> None:
+    header = PATCH_HEADER.unpack(reader.read_bytes(PATCH_HEADER.size))
+    kind, gap_plane_count, change_count, offset, length = header
+    if offset + length > len(content):
+        raise ChecksumMismatchError(
+            f"a patch with {offset=} {length=} exceeds {len(content)} bytes"
+        )
+    words, tail = split_words(content[offset : offset + length])
+    if kind == PatchKind.LITERAL:
+        tail = content[offset : offset + length]
+    elif kind == PatchKind.DENSE:
+        decoder = PlaneDecoder(reader, 4, len(words) // 2)
+        for start in range(0, len(words), 2 * BATCH_LENGTH):
+            batch = words[start : start + 2 * BATCH_LENGTH]
+            differences = numpy.empty_like(batch)
+            decoder.read_values(differences.view(numpy.uint32))
+            differences -= BIAS
+            batch += differences
+    elif kind == PatchKind.SPARSE:
+        for changes in _read_changes(reader, len(words), gap_plane_count, change_count):
+            numpy.add.at(words, *changes)
+    else:
+        raise ChecksumMismatchError(f"a patch has the invalid {kind=}")
+    tail[:] = reader.read_bytes(len(tail))
+
+
+def _read_changes(
+    reader: PayloadReader, word_count: int, gap_plane_count: int, change_count: int
+) -> Iterator[tuple[NDArray[numpy.int64], Words]]:
+    """Yield the ascending indexes and the differences of a sparse patch, in one or more batches."""
+    if change_count == 0:
+        yield numpy.empty(0, numpy.int64), numpy.empty(0, numpy.uint16)
+        return
+    if change_count > word_count or not 1 <= gap_plane_count <= 4:
+        raise ChecksumMismatchError(
+            f"invalid patch: {gap_plane_count=} {change_count=} {word_count=}"
+        )
+    gap_decoder = PlaneDecoder(reader, gap_plane_count, change_count)
+    difference_decoder = PlaneDecoder(reader, 2, change_count)
+    last_index = 0
+    for start in range(0, change_count, BATCH_LENGTH):
+        gaps = numpy.empty(min(BATCH_LENGTH, change_count - start), numpy.uint32)
+        gap_decoder.read_values(gaps)
+        indexes = gaps.cumsum(dtype=numpy.int64)
+        if last_index:
+            indexes += last_index
+        if (last_index := indexes[-1]) >= word_count:
+            raise ChecksumMismatchError(f"a patch changes word {last_index} of {word_count}")
+        differences = numpy.empty(len(gaps), numpy.uint16)
+        difference_decoder.read_values(differences)
+        differences -= BIAS
+        yield indexes, differences

@@ -1,0 +1,131 @@
+"""Finds the words that differ between two buffers, and writes them as patches."""
+
+from itertools import groupby
+
+import numpy
+from numpy.typing import NDArray
+
+from weightcast.codec.byte_planes import (
+    encode_planes,
+    estimate_plane_ratio,
+    sample_values,
+)
+from weightcast.codec.patch_format import BIAS, PATCH_HEADER, PatchKind, Words, split_words
+from weightcast.format.digest import LEAF_SIZE, ChunkHasher
+
+# Above this fraction of changed words, listing them costs more time than it saves on a fast link.
+MAX_SPARSE_FRACTION = 0.25
+_BLOCK_COUNT = 30
+_SAMPLES_PER_BLOCK = 16
+_SAMPLE_COUNT = _BLOCK_COUNT * _SAMPLES_PER_BLOCK  # Small enough that numpy keeps the GIL.
+_MAX_LITERAL_FRACTION = 0.875
+_MAX_FRACTION_BESIDE_LITERALS = 0.1
+
+
+def encode_sparse_delta(
+    content: memoryview, base_content: memoryview, hasher: ChunkHasher | None = None
+) -> bytes | None:
+    """Return a delta, or None if a sample shows that most of the content has changed.
+
+    With a `hasher` of `content`, each leaf is compared and hashed while it is in the L2 cache. That
+    takes less CPU time, but releases the GIL seven times per leaf, so it does not suit threads.
+    """
+    words, base_words = split_words(content)[0], split_words(base_content)[0]
+    # An odd stride samples both halves of fp32 values.
+    stride = max(0, len(words) // _SAMPLE_COUNT - 1) | 1
+    is_changed = words[::stride][:_SAMPLE_COUNT] != base_words[::stride][:_SAMPLE_COUNT]
+    if numpy.count_nonzero(is_changed) <= MAX_SPARSE_FRACTION * len(is_changed):
+        return _encode_sparse_patch(content, base_content, 0, hasher)
+    if len(is_changed) < _SAMPLE_COUNT:
+        return None
+    # A replaced or added tensor may share the chunk with tensors that barely changed.
+    change_counts = is_changed.reshape(-1, _SAMPLES_PER_BLOCK).sum(axis=1).tolist()
+    are_literal = [count > _SAMPLES_PER_BLOCK // 2 for count in change_counts]
+    sparse_counts = [count for count in change_counts if count <= _SAMPLES_PER_BLOCK // 2]
+    if sum(are_literal) > _MAX_LITERAL_FRACTION * len(are_literal) or (
+        sum(sparse_counts) > _MAX_FRACTION_BESIDE_LITERALS * _SAMPLES_PER_BLOCK * len(sparse_counts)
+    ):
+        return None
+    return _encode_blocks(content, base_content, are_literal, 2 * stride * _SAMPLES_PER_BLOCK)
+
+
+def estimate_dense_ratio(content: memoryview, base_content: memoryview) -> float:
+    """Return the expected size of a dense delta as a fraction of the content's, from a sample."""
+    pairs, base_pairs = (
+        sample_values(split_words(buffer)[0].view(numpy.uint32)).view(numpy.uint16)
+        for buffer in (content, base_content)
+    )
+    return estimate_plane_ratio(_subtract_pairs(pairs, base_pairs))
+
+
+def encode_dense_delta(content: memoryview, base_content: memoryview) -> bytes:
+    words, tail = split_words(content)
+    planes = encode_planes(_subtract_pairs(words, split_words(base_content)[0]), 4)
+    return b"".join([PATCH_HEADER.pack(PatchKind.DENSE, 0, 0, 0, len(content)), *planes, tail])
+
+
+def _subtract_pairs(words: Words, base_words: Words) -> NDArray[numpy.uint32]:
+    differences = words - base_words
+    differences += BIAS
+    return differences.view(numpy.uint32)
+
+
+def _encode_blocks(
+    content: memoryview, base_content: memoryview, are_literal: list[bool], block_length: int
+) -> bytes:
+    parts: list[bytes | memoryview] = []
+    start = 0
+    for is_literal, blocks in groupby(are_literal):
+        end = start + block_length * len(list(blocks))
+        if end == block_length * len(are_literal):
+            end = len(content)
+        run = content[start:end]
+        if is_literal:
+            parts += (PATCH_HEADER.pack(PatchKind.LITERAL, 0, 0, start, len(run)), run)
+        else:
+            parts.append(_encode_sparse_patch(run, base_content[start:end], start))
+        start = end
+    return b"".join(parts)
+
+
+def _find_changes(
+    words: Words, base_words: Words, hasher: ChunkHasher | None
+) -> tuple[NDArray[numpy.intp], Words]:
+    """Return the indexes and the biased differences of the words that differ."""
+    # Comparing four words at a time makes the only full-length mask four times smaller.
+    groups, base_groups = words.view(numpy.uint64), base_words.view(numpy.uint64)
+    block_length = len(groups) + 1 if hasher is None else LEAF_SIZE // groups.itemsize
+    index_parts, difference_parts = [], []
+    for start in range(0, len(groups) or 1, block_length):
+        block, base_block = (array[start : start + block_length] for array in (groups, base_groups))
+        group_indexes = (block != base_block).nonzero()[0]
+        differences = block.take(group_indexes).view(numpy.uint16)
+        differences -= base_block.take(group_indexes).view(numpy.uint16)
+        group_indexes += start
+        index_parts.append(group_indexes)
+        difference_parts.append(differences)
+        if hasher is not None:
+            hasher.hash_prefix(groups.itemsize * (start + len(block)))
+    differences = numpy.concatenate(difference_parts)
+    positions = (differences != 0).nonzero()[0]
+    indexes = numpy.concatenate(index_parts).take(positions >> 2) << 2 | positions & 3
+    return indexes, differences.take(positions) + BIAS
+
+
+def _encode_sparse_patch(
+    content: memoryview, base_content: memoryview, offset: int, hasher: ChunkHasher | None = None
+) -> bytes:
+    words, tail = split_words(content)
+    indexes, differences = _find_changes(words, split_words(base_content)[0], hasher)
+    if not len(indexes):
+        return PATCH_HEADER.pack(PatchKind.SPARSE, 0, 0, offset, len(content)) + tail
+    gaps = numpy.empty(len(indexes), numpy.uint32)
+    gaps[0] = indexes[0]
+    numpy.subtract(indexes[1:], indexes[:-1], out=gaps[1:], casting="unsafe")
+    gap_plane_count = max(1, (int(gaps.max()).bit_length() + 7) // 8)
+    header = PATCH_HEADER.pack(
+        PatchKind.SPARSE, gap_plane_count, len(indexes), offset, len(content)
+    )
+    return b"".join(
+        [header, *encode_planes(gaps, gap_plane_count), *encode_planes(differences, 2), tail]
+    )

@@ -1,0 +1,78 @@
+"""The hashes of one upload's chunks, which its log entry binds."""
+
+from typing import NamedTuple
+
+from blake3 import blake3
+from xxhash import xxh3_128_digest
+
+from weightcast.errors import ChecksumMismatchError
+from weightcast.format.digest import DIGEST_SIZE, compute_version_digest, hash_chunk
+from weightcast.format.manifest import ChunkLayout, Manifest
+
+CHECKSUM_SIZE = 16
+ROW_SIZE = 2 * DIGEST_SIZE + CHECKSUM_SIZE
+_NO_CHECKSUM = bytes(CHECKSUM_SIZE)
+_TABLE_KEY = b"weightcast chunk table digest v2"
+
+
+class ChunkRow(NamedTuple):
+    """An upload of format 1 has only `digest`."""
+
+    digest: bytes  # BLAKE3 of the content: a node of the version digest's Merkle tree.
+    checksum: bytes = _NO_CHECKSUM  # XXH3-128 of the content.
+    payload_digest: bytes = bytes(DIGEST_SIZE)  # BLAKE3 of the payload that the publisher sent.
+
+    @classmethod
+    def decode(cls, row: bytes) -> "ChunkRow":
+        return cls(row[:DIGEST_SIZE], row[DIGEST_SIZE:-DIGEST_SIZE], row[-DIGEST_SIZE:])
+
+    @classmethod
+    def from_content(cls, content: memoryview) -> "ChunkRow":
+        """Return the row of a chunk that is sent raw."""
+        digest = hash_chunk(content)
+        return cls(digest, xxh3_128_digest(content), digest)
+
+    def encode(self) -> bytes:
+        return b"".join(self)
+
+    def matches_content(self, content: memoryview) -> bool:
+        """Detect accidental damage. Bytes from a peer need `digest` or `payload_digest` instead."""
+        if self.checksum == _NO_CHECKSUM:
+            return hash_chunk(content) == self.digest
+        return xxh3_128_digest(content) == self.checksum
+
+
+class UploadDigests(NamedTuple):
+    digest: str  # Of the version's file names and bytes.
+    table_digest: str  # Of every row; empty for an upload of format 1.
+
+
+class ChunkTable:
+    """Threads may set different rows at the same time."""
+
+    def __init__(self, manifest: Manifest, rows: bytes | None = None) -> None:
+        self._manifest = manifest
+        self._layout = ChunkLayout(manifest)
+        size = self._layout.chunk_count * ROW_SIZE
+        if rows is not None and len(rows) != size:
+            raise ChecksumMismatchError(f"a chunk table has {len(rows)} bytes, expected {size}")
+        self.rows = bytearray(size if rows is None else rows)
+
+    def get_row(self, index: int) -> ChunkRow:
+        return ChunkRow.decode(bytes(self.rows[index * ROW_SIZE : (index + 1) * ROW_SIZE]))
+
+    def set_row(self, index: int, row: ChunkRow) -> None:
+        self.rows[index * ROW_SIZE : (index + 1) * ROW_SIZE] = row.encode()
+
+    def compute_digests(self) -> UploadDigests:
+        """Each file's rows are hashed apart, so a holder of some files can verify only those."""
+        rows = bytes(self.rows)
+        chunk_digests = [rows[i : i + DIGEST_SIZE] for i in range(0, len(rows), ROW_SIZE)]
+        digest = compute_version_digest(self._manifest, chunk_digests)
+        if rows == b"".join(item.ljust(ROW_SIZE, b"\0") for item in chunk_digests):
+            return UploadDigests(digest, "")
+        hasher = blake3(key=_TABLE_KEY)
+        for file_index in range(len(self._manifest.files)):
+            indexes = self._layout.get_file_chunks(file_index)
+            hasher.update(blake3(rows[indexes.start * ROW_SIZE : indexes.stop * ROW_SIZE]).digest())
+        return UploadDigests(digest, hasher.hexdigest())
