@@ -1,0 +1,156 @@
+"""The CPU time that one update costs an agent and an origin, beside the least that it could.
+
+python benchmarks/update_cost.py --agent-count 16 --link-mbit 1000     # As root.
+
+Hosts have no workers. Each update is charged all CPU time, of child processes too, from its publish
+until SETTLE_SECONDS after the last host has it. The minimal relay receives, hashes with BLAKE3 and
+forwards with sendfile, in a chain of as many hosts on equal links.
+"""
+
+import argparse
+import mmap
+import os
+import socket
+import statistics
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from blake3 import blake3
+
+import weightcast
+from weightcast.bench.learner import measure_memcpy_seconds
+from weightcast.bench.synthetic_model import SyntheticModel
+from weightcast.bench.workload import ModelSpec, UpdateKind
+from weightcast.cluster.local import ClusterSpec, LocalCluster
+from weightcast.config import KIB, MIB, parse_address
+
+SETTLE_SECONDS = 1.0
+TIMEOUT_SECONDS = 120.0
+RELAY_CHUNK_BYTES = 512 * KIB
+
+
+def read_cpu_seconds(process_id: int) -> float:
+    tasks = Path(f"/proc/{process_id}/task")
+    children = [int(item) for path in tasks.glob("*/children") for item in path.read_text().split()]
+    return time.clock_gettime(~process_id << 3 | 2) + sum(map(read_cpu_seconds, children))
+
+
+def read_anonymous_mib(process_id: int) -> float:
+    """Return the resident memory, besides the page cache."""
+    lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
+    return sum(int(x.split()[1]) for x in lines if x.startswith(("RssAnon", "RssShmem"))) / KIB
+
+
+def run_minimal_relay(size: int, address: str, next_address: str) -> None:
+    descriptor = os.memfd_create("slot")
+    os.ftruncate(descriptor, size)
+    view = memoryview(mmap.mmap(descriptor, size, mmap.MAP_SHARED | mmap.MAP_POPULATE))
+    view[:] = bytes(size)
+    listener = socket.create_server(parse_address(address))
+    output = socket.create_connection(parse_address(next_address)) if next_address else None
+    if output:
+        output.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+    print("ready", flush=True)
+    source, start_seconds = listener.accept()[0], time.process_time()
+    for offset in range(0, size, RELAY_CHUNK_BYTES):
+        chunk = view[offset : offset + RELAY_CHUNK_BYTES]
+        source.recv_into(chunk, len(chunk), socket.MSG_WAITALL)
+        blake3(chunk).digest()
+        while output and chunk:
+            sent_size = os.sendfile(output.fileno(), descriptor, offset, len(chunk))
+            offset, chunk = offset + sent_size, chunk[sent_size:]
+    print(time.process_time() - start_seconds, flush=True)
+
+
+def measure_minimal_relay(cluster: LocalCluster, hosts: list, size: int) -> float:
+    processes, next_address = [], ""
+    for host in hosts:
+        address = cluster.network.allocate_address(host)
+        command = [sys.executable, __file__, "relay", str(size), address, next_address]
+        processes.append(subprocess.Popen(host.wrap_command(command), stdout=subprocess.PIPE))
+        processes[-1].stdout.readline()
+        next_address = address
+    with socket.create_connection(parse_address(next_address)) as connection:
+        connection.sendall(os.urandom(MIB) * (size // MIB))
+    cpu_times = [float(process.communicate(timeout=TIMEOUT_SECONDS)[0]) for process in processes]
+    return statistics.median(cpu_times[1:])  # The first in the list forwards nothing.
+
+
+def measure_update(cluster: LocalCluster, publisher, model: SyntheticModel) -> dict[str, float]:
+    groups = {"agent": cluster.agents, "origin": cluster.origins}
+    start_times = {name: [read_cpu_seconds(p.pid) for p in group] for name, group in groups.items()}
+    tensors, start_seconds = model.get_tensors(), time.monotonic()
+    version = publisher.publish(tensors).version
+    figures = {"commit_s": time.monotonic() - start_seconds}
+    for agent in cluster.agents:
+        while not (agent.data_directory / "versions" / str(version)).exists():
+            assert time.monotonic() - start_seconds < TIMEOUT_SECONDS, agent.read_log()
+            time.sleep(0.002)
+    figures["last_host_s"] = time.monotonic() - start_seconds
+    time.sleep(SETTLE_SECONDS)
+    for name, group in groups.items():
+        figures[f"{name}_cpu_s"] = statistics.median(
+            read_cpu_seconds(process.pid) - seconds
+            for process, seconds in zip(group, start_times[name], strict=True)
+        )
+    figures["origin_mib"] = max(read_anonymous_mib(origin.pid) for origin in cluster.origins)
+    return figures
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--agent-count", type=int, default=16)
+    parser.add_argument("--link-mbit", type=float)
+    parser.add_argument("--model-mib", type=int, default=256)
+    parser.add_argument("--changed-fraction", type=float, default=0.01)
+    parser.add_argument("--version-count", type=int, default=5)
+    parser.add_argument("--update", type=UpdateKind, action="append")
+    parser.add_argument("--host-core-count", type=int, default=0, help="Divided among the agents.")
+    parser.add_argument("--log-directory", type=Path)
+    options = parser.parse_args()
+    size = options.model_mib * MIB
+    model = SyntheticModel(ModelSpec(size_bytes=size, changed_fraction=options.changed_fraction))
+    spec = ClusterSpec(
+        agent_count=options.agent_count,
+        workers_per_agent=0,
+        gateway_count=0,
+        link_mbit=options.link_mbit,
+        host_cores=sorted(os.sched_getaffinity(0))[: options.host_core_count],
+        log_directory=options.log_directory,
+    )
+    with LocalCluster(spec) as cluster:
+        os.environ.update(cluster.variables)
+        with weightcast.Publisher() as publisher:
+            for kind in (
+                UpdateKind.DENSE,
+                UpdateKind.SPARSE,
+                UpdateKind.SPARSE,
+            ):  # Fills the slots.
+                model.apply_update(kind)
+                measure_update(cluster, publisher, model)
+            for kind in options.update or ["sparse", "dense", "incompressible"]:
+                rows = []
+                for _ in range(options.version_count):
+                    model.apply_update(UpdateKind(kind))
+                    rows.append(measure_update(cluster, publisher, model))
+                columns = {name: sorted(row[name] for row in rows) for name in rows[0]}
+                cells = (
+                    f"{name}={statistics.median(values):.3f} ({values[0]:.3f}-{values[-1]:.3f})"
+                    for name, values in columns.items()
+                )
+                print(kind, *cells, flush=True)
+        memcpy_seconds = statistics.median(measure_memcpy_seconds(model) for _ in range(5))
+        print(f"{memcpy_seconds=:.3f}")
+        if options.link_mbit and options.agent_count > 1:
+            hosts = [cluster.network.add_host() for _ in cluster.agents]
+            relay_cpu_s = sorted(measure_minimal_relay(cluster, hosts, size) for _ in range(3))
+            print("minimal relay_cpu_s:", *(f"{seconds:.3f}" for seconds in relay_cpu_s))
+
+
+if __name__ == "__main__":
+    if sys.argv[1:2] == ["relay"]:
+        run_minimal_relay(int(sys.argv[2]), *sys.argv[3:])
+    else:
+        main()
