@@ -63,4 +63,4 @@ the `test` extra.
 |---|---|---|---|
 | msgspec | 0.19 | 0.21 | `DecodeError` became a `ValueError` |
 | torch | 2.4 | 2.6 | 2.4 lacks the public DTensor module, and 2.5 the public `fully_shard`, which the tests need |
-| transformers | 4.56 | 5.0 | The engine relies on the loader of release 5 |
+| transformers | 4.56 | 5.4 | Of the 5.x releases, those before 5.4 fail to decode Mamba, and those before 5.2 report GPT-2's legacy buffers as unused |
