@@ -76,6 +76,7 @@ class _SequenceState:
         # Bamba would restart at position 0 in each pass. Learned positions may have an offset.
         is_rotary = getattr(network.config, "rope_parameters", None) is not None
         self._needs_positions = is_rotary and "position_ids" in arguments
+        self._needs_cache_position = "cache_position" in arguments  # In older releases.
         self._cache: Any = None
         self._token_ids: list[int] = []
 
@@ -84,9 +85,11 @@ class _SequenceState:
         # Without a cache that this object holds, only a pass over the whole sequence is correct.
         input_ids = self._token_ids if self._cache is None else new_token_ids
         options = {self._cache_name: self._cache} if self._cache_name else {}
+        positions = torch.arange(len(self._token_ids) - len(input_ids), len(self._token_ids))
         if self._needs_positions:
-            end = len(self._token_ids)
-            options["position_ids"] = torch.arange(end - len(input_ids), end)[None]
+            options["position_ids"] = positions[None]
+        if self._needs_cache_position and self._cache is not None:
+            options["cache_position"] = positions
         output = self._network(
             torch.tensor([input_ids]),
             use_cache=self._cache_name is not None,

@@ -25,7 +25,7 @@ _COMPUTE_DTYPES = (torch.bfloat16, torch.float16, torch.float32)
 _LOCAL_OPTIONS: dict[str, Any] = {"local_files_only": True, "trust_remote_code": False}
 _IGNORABLE_PATTERNS = (
     # Old checkpoints store these buffers, which a model now computes from its configuration.
-    r"(rotary_emb\.inv_freq|position_ids|(attn|attention)\.masked_bias)$",
+    r"\.(rotary_emb\.inv_freq|position_ids|(attn|attention)\.(masked_)?bias)$",
     r"^(vision_model|multi_modal_projector)\.",  # Requests with images are refused.
 )
 _MAX_REPORTED_NAME_COUNT = 4
