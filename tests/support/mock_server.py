@@ -18,6 +18,7 @@ import hashlib
 import json
 import os
 import random
+import tempfile
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -116,6 +117,7 @@ class MockServer:
         self.server_type = server_type
         self.name = name
         self.port = 0
+        self.checkpoint = ""  # The directory that it started on. By default it has an empty config.
         self.release = "0.36.0" if server_type == "vllm" else "1.0.1"
         self.settings: dict[str, Any] = {"lora_strict_loading": True}  # SGLang's options.
         self.reports_original_logprobs = True  # As the documentation says to start SGLang.
@@ -146,6 +148,10 @@ class MockServer:
         return not self._is_resumed.is_set()
 
     async def start(self) -> None:
+        self._temporary_directory = None if self.checkpoint else tempfile.TemporaryDirectory()
+        if self._temporary_directory:
+            self.checkpoint = self._temporary_directory.name
+            Path(self.checkpoint, "config.json").write_text("{}")
         application = web.Application()
         application.router.add_route("*", "/{path:.*}", self._handle_request)
         self._runner = web.AppRunner(application, shutdown_timeout=0.01, access_log=None)
@@ -155,6 +161,9 @@ class MockServer:
 
     async def close(self) -> None:
         await self._runner.cleanup()
+        if self._temporary_directory:
+            self._temporary_directory.cleanup()
+            self.checkpoint = ""
 
     def restart(self) -> None:
         """Lose all state and every connection, with no interval in which the port is closed."""
@@ -183,7 +192,7 @@ class MockServer:
         if route == "GET /v1/models":
             name = self._directory if self.server_type == "sglang" else ""
             names = (name or self.name, *self.adapters)
-            return web.json_response({"data": [{"id": name} for name in names]})
+            return web.json_response({"data": [{"id": n, "root": self.checkpoint} for n in names]})
         if route == "GET /health":
             return web.Response()
         if route == "POST /tokenize":
@@ -244,7 +253,7 @@ class MockServer:
     async def _run_sglang_route(self, route: str, body: Any) -> Any:
         match route, body.get("action"):
             case "GET /server_info", _:
-                return {"version": self.release} | self.settings
+                return {"version": self.release, "model_path": self.checkpoint} | self.settings
             case "GET /model_info", _:
                 return {"weight_version": self.label}
             case "POST /update_weight_version", _:
@@ -411,6 +420,7 @@ async def _serve_directory() -> None:
     server = MockServer(arguments.server_type, weights, arguments.served_model_name)
     if arguments.server_type == "sglang":
         server.reports_original_logprobs = os.environ.get("SGLANG_RETURN_ORIGINAL_LOGPROB") == "1"
+    server.checkpoint = arguments.directory
     server.port, server.step_interval_seconds = arguments.port, arguments.step_interval_seconds
     await server.start()
     await asyncio.Event().wait()

@@ -157,6 +157,44 @@ async def test_stopped_worker_does_not_leave_the_server_paused(host, server, ope
     assert not server.is_paused
 
 
+CONFIGURATION = {"hidden_size": 8, "rope_theta": 1e4, "rope_scaling": None, "eos_token_id": 2}
+
+
+def encode_configuration(**settings) -> dict[str, bytes]:
+    """Return CONFIGURATION as a later release of transformers saves it."""
+    rope = {"rope_theta": 1e4, "rope_type": "default"}
+    saved = {"hidden_size": 8, "rope_parameters": rope, "use_cache": False, "eos_token_id": [2]}
+    return {"config.json": json.dumps(saved | settings).encode()}
+
+
+@pytest.mark.parametrize(
+    ("files", "cause"),
+    [
+        (encode_configuration(rope_parameters={"rope_theta": 1e6}), "['rope_theta']"),
+        (encode_configuration(rope_parameters={"rope_type": "yarn"}), "['rope_type']"),
+        ({"generation_config.json": b'{"eos_token_id": [2, 3]}'}, "['eos_token_id']"),
+        ({"chat_template.jinja": b"{{ messages }}"}, "['chat template']"),
+        ({"tokenizer.json": b'{"model": {"vocab": {"a": 0}}}'}, "['vocabulary']"),
+    ],
+)
+async def test_first_version_is_compared_with_the_initial_checkpoint(
+    host, server, open_executor, files, cause
+):
+    Path(server.checkpoint, "config.json").write_text(json.dumps(CONFIGURATION))
+    matching_files = encode_files(WEIGHTS) | encode_configuration()
+    await install_version(host, 1, matching_files | files)
+    async with open_executor() as executor:
+        await wait_for_engine_error(executor, cause)
+        assert server.pause_count == 0
+        await install_version(host, 2, matching_files)
+        await check_served(executor, WEIGHTS, version=2)
+
+
+async def test_initial_checkpoint_that_cannot_be_read_is_named(server, check_refused):
+    server.checkpoint = "organization/model"
+    await check_refused(encode_files(WEIGHTS), "checkpoint='organization/model'")
+
+
 async def test_old_release_is_refused_before_it_is_paused(server, check_refused):
     server.release = {"vllm": "0.28.0+cpu", "sglang": "0.5.23.post1"}[server.server_type]
     await check_refused(encode_files(WEIGHTS), f"release='{server.release}'; upgrade it")

@@ -8,6 +8,7 @@ import contextlib
 import re
 
 from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.initial_checkpoint import check_initial_checkpoint
 from weightcast.engines.external.model import ExternalModel, create_load_name
 from weightcast.engines.external.server_api import Checksums, ReloadableServerApi
 from weightcast.engines.external.verification import ExpectedWeights, check_output_head
@@ -126,6 +127,8 @@ class ReloadEngine(Engine):
             raise ServerError(f"{label.removeprefix(_DAMAGE_PREFIX)}; restart the server")
         if (match := _LABEL_PATTERN.fullmatch(label)) is None:
             self._initial_checksums = None
+            checkpoint = await self.api.read_initial_checkpoint()
+            await asyncio.to_thread(check_initial_checkpoint, checkpoint, expected.directory)
         elif match[1] != expected.configuration_digest:
             raise InvalidWeightsError(
                 "the version changes the configuration, the tokenizer or the set of tensors, "

@@ -196,6 +196,10 @@ class ReloadableServerApi(ServerApi, ABC):
             )
 
     @abstractmethod
+    async def read_initial_checkpoint(self) -> str:
+        """Return the path or model ID that the server started on."""
+
+    @abstractmethod
     async def read_label(self) -> str:
         """Return the server's weight version, a string that a restart resets."""
 

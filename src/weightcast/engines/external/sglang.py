@@ -13,6 +13,7 @@ from weightcast.engines.external.tensor_names import find_buffer_names
 
 class _ServerInfo(msgspec.Struct):
     version: str
+    model_path: str
     allow_auto_truncate: bool = False
     enable_deterministic_inference: bool = False
     lora_strict_loading: bool = False
@@ -87,6 +88,9 @@ class SglangApi(ReloadableServerApi):
         }
         if causes := [cause for cause, is_present in faults.items() if is_present]:
             raise ServerError(f"restart SGLang with other options: {'; '.join(causes)}")
+
+    async def read_initial_checkpoint(self) -> str:
+        return (await self.client.get("/server_info", _ServerInfo)).model_path
 
     async def read_label(self) -> str:
         return (await self.client.get("/model_info", _ModelInfo)).weight_version or ""

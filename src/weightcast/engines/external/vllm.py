@@ -15,6 +15,14 @@ class _Release(msgspec.Struct):
     version: str
 
 
+class _ModelCard(msgspec.Struct):
+    root: str
+
+
+class _ModelList(msgspec.Struct):
+    data: list[_ModelCard]  # The base model is first.
+
+
 class _WeightInfo(msgspec.Struct):
     weight_version: str
 
@@ -68,6 +76,9 @@ class VllmApi(ReloadableServerApi):
 
     async def check_settings(self, *, loads_adapters: bool = False) -> None:
         self.check_release((await self.client.get("/version", _Release)).version)
+
+    async def read_initial_checkpoint(self) -> str:
+        return (await self.client.get("/v1/models", _ModelList)).data[0].root
 
     async def read_label(self) -> str:
         with _explain_missing_route():
