@@ -44,7 +44,7 @@ def assert_files_match_directory(files, directory):
     assert list_values(safetensors.torch.load(files["model.safetensors"])) == list_values(expected)
 
 
-@pytest.mark.parametrize("model_type", ["qwen3_moe", "mixtral", "gpt_neox", "gpt2"])
+@pytest.mark.parametrize("model_type", ["qwen3_moe", "mixtral", "nemotron_h", "gpt2"])
 def test_state_dict_has_the_tensors_of_the_saved_directory(tmp_path, model_type):
     model = create_model(model_type)
     model.save_pretrained(tmp_path)
@@ -52,7 +52,7 @@ def test_state_dict_has_the_tensors_of_the_saved_directory(tmp_path, model_type)
     sorted_tensors = dict(sorted(model.state_dict().items()))
     random_state = torch.get_rng_state()
     with torch.inference_mode():
-        for weights in (sorted_tensors, model.named_parameters(), saved_tensors):
+        for weights in (sorted_tensors, iter(sorted_tensors.items()), saved_tensors):
             assert_files_match_directory(take_snapshot(weights, tmp_path), tmp_path)
     assert torch.equal(torch.get_rng_state(), random_state)
 
@@ -113,9 +113,11 @@ def test_state_dict_of_a_peft_model_is_refused(tmp_path, file_name, expected_mes
 
 
 def test_state_dict_follows_an_older_checkpoint_but_real_changes_are_refused(cluster, tmp_path):
-    """The checkpoint is laid out like GPT-2's: with causal masks, and without a prefix."""
+    """The checkpoint is laid out like GPT-2's: with causal masks, no prefix and an implicit tie."""
     model = create_model("gpt2")
-    model.save_pretrained(tmp_path)
+    fields = model.config.to_dict()
+    del fields["tie_word_embeddings"]
+    (tmp_path / "config.json").write_text(json.dumps(fields))
     write_files(tmp_path, ["tokenizer.json"])
     masks = {f"h.{index}.attn.bias": torch.ones(1, 1, 4, 4) for index in range(2)}
     safetensors.torch.save_file(

@@ -8,6 +8,7 @@ weights once, and the result is recorded as views, so that a publish copies noth
 import json
 import logging
 import math
+import tempfile
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -75,6 +76,7 @@ class CheckpointLayout(NamedTuple):
     views: dict[tuple[str, Shape], list[_View]]
     # Loaders add it to the names of a checkpoint that was saved without its output head.
     base_model_prefix: str = ""
+    ties_output_head: bool | None = None  # With the architecture's default applied.
 
     def find_conversion(self, name: str, shape: Shape) -> TensorConversion:
         views = self.views.get((name, shape)) or [_View(name, shape, None, 0)]
@@ -90,9 +92,15 @@ def load_checkpoint_layout(configuration: str) -> CheckpointLayout:
         return CheckpointLayout({})
     try:
         model = _create_empty_model(fields)
-        return CheckpointLayout(_trace_conversion(model), f"{model.base_model_prefix}.")
-    except Exception as error:  # transformers is optional, and its errors have no base class.
-        logger.info("names are not converted: model_type=%r error=%r", fields["model_type"], error)
+        is_tied = getattr(model.config, "tie_word_embeddings", None)
+        return CheckpointLayout(_trace_conversion(model), f"{model.base_model_prefix}.", is_tied)
+    except Exception as error:  # The errors of transformers have no base class.
+        logger.log(
+            logging.INFO if isinstance(error, ImportError | KeyError) else logging.WARNING,
+            "tensor names are published unchanged: model_type=%r error=%r",
+            fields["model_type"],
+            error,
+        )
         return CheckpointLayout({})
 
 
@@ -101,7 +109,10 @@ def _create_empty_model(fields: dict[str, Any]) -> Any:
     import torch
     import transformers
 
-    config: Any = transformers.CONFIG_MAPPING[fields["model_type"]].from_dict(fields)
+    with tempfile.NamedTemporaryFile("w") as file:  # `from_dict` does not decode infinities.
+        json.dump(fields, file)
+        file.flush()
+        config: Any = transformers.CONFIG_MAPPING[fields["model_type"]].from_json_file(file.name)
     if config.architectures:
         model_class = getattr(transformers, config.architectures[0].removeprefix("FSDP"))
     else:

@@ -70,7 +70,7 @@ class ModelFormat:
         """Return false if loaders need the tensor under `name` even if it shares its memory."""
         if self.has_adapter_configuration and name.startswith(ADAPTER_PREFIX):
             return False
-        return self.ties_output_head is not False or not is_output_head_name(name)
+        return not is_output_head_name(name) or self._is_output_head_tied() is not False
 
     def is_adapter(self, names: Iterable[str]) -> bool:
         return self.has_adapter_configuration and (
@@ -96,7 +96,7 @@ class ModelFormat:
         prefix = self._load_layout().base_model_prefix
         schema = _add_prefix(prefix, schema, head_schema)
         head_schema = _add_prefix(prefix, head_schema, schema)
-        if self.ties_output_head:
+        if self._is_output_head_tied():
             types = [item for name, item in schema.items() if is_embedding_name(name)]
             head_schema = {
                 name: item
@@ -104,6 +104,11 @@ class ModelFormat:
                 if name in schema or not (is_output_head_name(name) and item in types)
             }
         return schema, head_schema
+
+    def _is_output_head_tied(self) -> bool | None:
+        if self.ties_output_head is None:
+            return self._load_layout().ties_output_head
+        return self.ties_output_head
 
     def _load_layout(self) -> CheckpointLayout:
         # Without torch the caller has no `state_dict`, and importing it takes seconds.
