@@ -255,13 +255,13 @@ def _encode_event(event: object) -> bytes:
 
 def check_query_and_headers(request: web.Request, applied_headers: Collection[str]) -> None:
     """Refuse every query parameter, and each of our own headers that the route does not apply."""
-    known_names = {name.lower() for name in applied_headers}
-    names = [f"?{name}" for name in request.query]
-    names += [
-        name
-        for name in map(str.lower, request.headers)
-        if name.startswith("x-weightcast-") and name not in known_names
+    own_names = [
+        name for name in map(str.lower, request.headers) if name.startswith("x-weightcast-")
     ]
+    if not (own_names or request.query):
+        return
+    names = [f"?{name}" for name in request.query]
+    names += sorted(set(own_names) - set(map(str.lower, applied_headers)))
     names += [
         f"a repeated {name}"
         for name in applied_headers
