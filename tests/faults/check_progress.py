@@ -70,7 +70,7 @@ def measure_activation_times(
     """Return each version's publish call time and when the slowest healthy worker served it."""
     spans = {}
     for publish in log.publishes:
-        if publish.version is None or publish.version == 1:
+        if publish.version is None or publish.version == 1 or publish.content.is_unloadable:
             continue
         served_times = [
             served_time

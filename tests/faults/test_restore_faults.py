@@ -1,0 +1,32 @@
+"""Every origin is restored from a backup while all other processes keep running."""
+
+import time
+
+from tests.faults.branches import REVOCATION_SECONDS
+from tests.faults.harness import StartScenario
+from tests.faults.timeline import FAULT_MARGIN_SECONDS, ORIGIN_RECOVERY_SECONDS
+
+
+def test_hosts_follow_the_restored_log(start_scenario: StartScenario):
+    harness = start_scenario(seed=71, python_client_count=1)
+    cluster, injector, recorder = harness.cluster, harness.injector, harness.recorder
+    gateway = cluster.gateways[0]
+    kept_session = harness.create_session(harness.advance_fleet())
+    harness.back_up_origins()
+    lost_version = harness.advance_fleet(3)
+    lost_session = harness.create_session(lost_version)
+    streams = [harness.start_request(server, 100_000) for server in (gateway, *cluster.workers)]
+    paused, killed = map(injector.get_host_processes, cluster.agents[:2])
+    with injector.pause(*paused), injector.kill(*killed):
+        head_version = harness.restore_origins()
+        recorder.wait_until_served(head_version, harness.get_other_workers(*paused, *killed))
+        harness.advance_fleet(lost_version - head_version + 1, *paused, *killed)
+    # The checker accepts tokens of a lost version for this long after the last fault.
+    margin_seconds = FAULT_MARGIN_SECONDS + ORIGIN_RECOVERY_SECONDS + REVOCATION_SECONDS
+    time.sleep(harness.history.setup.lease_seconds + margin_seconds)
+    for _, future in streams:
+        future.cancel()
+    assert harness.run_request(gateway, session=kept_session).outcome == "finished"
+    lost_turn = harness.run_request(gateway, session=lost_session)
+    harness.assert_promises_kept()
+    assert lost_turn.status == 410, lost_turn
