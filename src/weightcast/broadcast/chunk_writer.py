@@ -1,9 +1,8 @@
 """Verifies the payloads of one download and writes them to its sink, off the event loop."""
 
-import contextlib
 import logging
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 from weightcast.broadcast.pacing import Pacer
 from weightcast.broadcast.transfer import Transfer
@@ -44,7 +43,9 @@ class ChunkWriter:
         self._trusted_table: ChunkTable | None = None
         self._claimed = 0  # Being written, or written. No other payload is accepted for these.
         self._queued_bytes = 0
-        self._condition = threading.Condition(threading.Lock())
+        self._lock = threading.Lock()
+        self._queue_changed = threading.Condition(self._lock)
+        self._executor = get_thread_pool()
 
     def require_table(self, table: ChunkTable) -> int:
         """Trust only `table` from now on, and discard and return the chunks whose row differs.
@@ -59,29 +60,18 @@ class ChunkWriter:
 
     def write_payload(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
         """Raises ChecksumMismatchError if the sender or the network is at fault."""
-        transfer, bit = self._transfer, 1 << index
         if self._trusted_table is not None:
             header = header._replace(row=self._trusted_table.get_row(index))
         self._verify_payload(index, header, payload)
-        with self._condition:
-            if self._claimed & bit:
+        with self._lock:
+            if self._claimed >> index & 1:
                 self.duplicate_count += 1
                 return
-            self._claimed |= bit
-        with self._use_sink(bit) as is_open:
-            if not is_open:
-                return
-            self._sink.table.set_row(index, header.row)
-            is_complete = self._sink.write_payload(index, header, payload)
-            self._add_chunk(bit, is_verified=is_complete)
-            if is_complete:
-                return
-        if transfer.received & bit:
-            with self._condition:
-                self._condition.wait_for(lambda: self._queued_bytes < MAX_QUEUED_BYTES)
-                self._queued_bytes += len(payload)
-            with contextlib.suppress(RuntimeError):  # The pool refuses work at interpreter exit.
-                get_thread_pool().submit(self._rebuild_chunk, index, header, payload)
+            self._claimed |= 1 << index
+        self._run_step(self._store_payload, index, header, payload)
+        if self._queued_bytes > MAX_QUEUED_BYTES:
+            with self._queue_changed:
+                self._queue_changed.wait_for(lambda: self._queued_bytes <= MAX_QUEUED_BYTES)
 
     def _verify_payload(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
         if hash_chunk(payload) != header.digest:
@@ -93,37 +83,51 @@ class ChunkWriter:
         elif header.encoding is Encoding.DELTA and self._sink.base_update_id is None:
             raise ChecksumMismatchError(f"chunk {index=} is a delta, but there is no base")
 
-    def _rebuild_chunk(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
+    def _store_payload(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
+        self._sink.table.set_row(index, header.row)
+        is_complete = self._sink.write_payload(index, header, payload)
+        self._add_chunk(1 << index, is_verified=is_complete)
+        if not is_complete:
+            with self._lock:
+                self._queued_bytes += len(payload)
+            self._executor.submit(self._run_queued_rebuild, index, header, payload)
+
+    def _run_queued_rebuild(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
         if not self._transfer.is_closed:
             self._pacer.wait_for_budget()
-        with self._use_sink(1 << index) as is_open:
-            if is_open:
-                self._sink.rebuild_chunk(index, header, payload)
-                self._add_chunk(1 << index, is_verified=True)
-        with self._condition:
+        self._run_step(self._rebuild_chunk, index, header, payload)
+        with self._queue_changed:
             self._queued_bytes -= len(payload)
-            self._condition.notify_all()
+            self._queue_changed.notify_all()
+
+    def _rebuild_chunk(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
+        self._sink.rebuild_chunk(index, header, payload)
+        self._add_chunk(1 << index, is_verified=True)
 
     def _add_chunk(self, bit: int, *, is_verified: bool) -> None:
         self._transfer.add_chunks(bit, is_verified=is_verified)
         if self._transfer.verified == self._transfer.all_chunks:
             self._on_end(None)
 
-    @contextlib.contextmanager
-    def _use_sink(self, bit: int) -> Iterator[bool]:
-        """Yield whether the sink is open, and pass any error of the block to the callbacks."""
-        with self._transfer.use_source() as is_open:
-            try:
-                yield is_open
-            except ChecksumMismatchError as error:
-                update_id = self._sink.manifest.update_id
-                logger.warning("rejected delta: update_id=%s error=%r", update_id, str(error))
-                self._release_chunks(bit)
-                self._on_discard(bit)
-            except Exception as error:
-                self._on_end(error)
+    def _run_step(
+        self,
+        step: Callable[[int, PayloadHeader, memoryview], None],
+        index: int,
+        header: PayloadHeader,
+        payload: memoryview,
+    ) -> None:
+        """Call `step` unless the sink is closed, and pass its error to the callbacks."""
+        try:
+            self._transfer.call_if_open(step, index, header, payload)
+        except ChecksumMismatchError as error:
+            update_id = self._sink.manifest.update_id
+            logger.warning("rejected delta: update_id=%s error=%r", update_id, str(error))
+            self._release_chunks(1 << index)
+            self._on_discard(1 << index)
+        except Exception as error:
+            self._on_end(error)
 
     def _release_chunks(self, mask: int) -> None:
         self._transfer.remove_chunks(mask)
-        with self._condition:
+        with self._lock:
             self._claimed &= ~mask

@@ -185,13 +185,8 @@ class BroadcastNode:
         transfer, index = self.find_transfer(message.update_id), message.index
         if transfer is None or index < 0 or not transfer.verified >> index & 1:
             return
-
-        def check_chunk() -> None:
-            with transfer.use_source() as is_open:
-                if is_open:
-                    transfer.source.check_chunk(index)
-
-        await run_in_thread(get_thread_pool(), check_chunk)
+        check = functools.partial(transfer.call_if_open, transfer.source.check_chunk, index)
+        await run_in_thread(get_thread_pool(), check)
 
     def _handle_source_message(
         self, connection: Connection, message: messages.OfferChunks | messages.RefuseChunk

@@ -113,17 +113,16 @@ class SendingStream(Stream):
         if (chunk := subscription.take_chunk()) is None:
             return True
         transfer, index, is_raw = chunk
-        with transfer.use_source() as is_open:
-            if not is_open:  # Another transfer of the same update may take its place.
-                subscription.change_chunks(0, 1 << index, is_raw << index, 0)
-                return True
-            try:
-                base_update_id = None if is_raw else subscription.base_update_id
-                header, payload = transfer.source.read_payload(index, base_update_id)
-            except (WeightcastError, OSError) as error:
-                update_id = subscription.update_id
-                call_on_loop(self._loop, self._on_unreadable, update_id, index, str(error))
-                return True
+        base_update_id = None if is_raw else subscription.base_update_id
+        try:
+            result = transfer.call_if_open(transfer.source.read_payload, index, base_update_id)
+        except (WeightcastError, OSError) as error:
+            call_on_loop(self._loop, self._on_unreadable, subscription.update_id, index, str(error))
+            return True
+        if result is None:  # Another transfer of the same update may take this one's place.
+            subscription.change_chunks(0, 1 << index, is_raw << index, 0)
+            return True
+        header, payload = result
         try:
             self._send_payload(bulk_socket, subscription.update_id, index, header, payload)
         finally:

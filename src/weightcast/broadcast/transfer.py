@@ -4,15 +4,18 @@ A chunk goes from the thread that receives it to the threads that send it withou
 """
 
 import asyncio
-import contextlib
 import threading
-from collections.abc import Callable, Iterator
-from typing import Protocol
+from collections.abc import Callable
+from typing import Protocol, TypeVar
 
 from weightcast.broadcast.masks import create_stripe, get_lowest_index
 from weightcast.format.manifest import ChunkLayout
 from weightcast.store.interface import ChunkSource
 from weightcast.tasks import wait_uninterrupted
+
+POLL_SECONDS = 0.002
+
+ResultT = TypeVar("ResultT")
 
 
 class Transfer:
@@ -25,45 +28,39 @@ class Transfer:
         self.is_closed = False
         self.subscriptions: tuple[Subscription, ...] = ()  # Replaced on the event loop.
         self._users: set[object] = set()
-        self._condition = threading.Condition(threading.Lock())
+        self._lock = threading.Lock()
 
     def add_chunks(self, mask: int, *, is_verified: bool) -> None:
-        with self._condition:
+        with self._lock:
             self.received |= mask
             if is_verified:
                 self.verified |= mask
         for subscription in self.subscriptions:
-            subscription.handle_chunks(mask)
+            if subscription.pending & mask or subscription.is_queried:
+                subscription.handle_chunks()
 
     def remove_chunks(self, mask: int) -> None:
-        with self._condition:
+        with self._lock:
             self.received &= ~mask
             self.verified &= ~mask
 
-    @contextlib.contextmanager
-    def use_source(self) -> Iterator[bool]:
-        """Yield whether the source is open; if so it stays open. Never wait for a peer inside."""
-        token = object()
-        with self._condition:
-            self._users.add(token)
+    def call_if_open(self, function: Callable[..., ResultT], *arguments: object) -> ResultT | None:
+        """Call a function that uses the source and waits for no peer; None if it is closed."""
+        self._users.add(token := object())
         try:
-            yield not self.is_closed
+            return None if self.is_closed else function(*arguments)
         finally:
-            with self._condition:
-                self._users.remove(token)
-                self._condition.notify_all()
+            self._users.remove(token)
 
     async def wait_until_unused(self) -> None:
-        """Return once every thread that is in `use_source` now has left it, even if cancelled."""
-        with self._condition:
-            tokens = set(self._users)
+        """Return once the calls in progress have ended, even if cancelled."""
 
-        def wait_for_users() -> None:
-            with self._condition:
-                self._condition.wait_for(lambda: tokens.isdisjoint(self._users))
+        async def wait_for_users(tokens: set[object]) -> None:
+            while not tokens.isdisjoint(self._users.copy()):
+                await asyncio.sleep(POLL_SECONDS)
 
-        if tokens:
-            await wait_uninterrupted([asyncio.create_task(asyncio.to_thread(wait_for_users))])
+        if self._users:
+            await wait_uninterrupted([asyncio.create_task(wait_for_users(self._users.copy()))])
 
 
 class SubscriptionQueue(Protocol):
@@ -86,7 +83,8 @@ class Subscription:
         self.last_offer: object = None
         self._queue = queue
         self._on_news = on_news
-        self._assigned = self._requested = self._raw = 0
+        self.pending = 0
+        self._assigned = self._raw = 0  # Parts of `pending`. Of other chunks they say nothing.
         self._is_queued = False
         self._lock = threading.Lock()
 
@@ -115,16 +113,15 @@ class Subscription:
 
     def change_chunks(self, assigned: int, requested: int, raw: int, cancelled: int) -> None:
         with self._lock:
-            kept = ~(cancelled | assigned | requested)
+            kept = ~(assigned | requested)
+            self.pending = self.pending & ~cancelled | assigned | requested
             self._assigned = self._assigned & kept | assigned
-            self._requested = self._requested & kept | requested & ~raw
             self._raw = self._raw & kept | raw
             self._enqueue_if_sendable()
 
-    def handle_chunks(self, mask: int) -> None:
+    def handle_chunks(self) -> None:
         with self._lock:
-            if mask & (self._assigned | self._requested | self._raw):
-                self._enqueue_if_sendable()
+            self._enqueue_if_sendable()
             has_news, self.is_queried = self.is_queried, False
         if has_news:
             self._on_news(self)
@@ -136,18 +133,16 @@ class Subscription:
             if self.transfer is None or not (sendable := self._get_sendable_chunks()):
                 return None
             index = get_lowest_index(sendable)
-            is_raw, kept = bool(self._raw >> index & 1), ~(1 << index)
-            self._assigned &= kept
-            self._requested &= kept
-            self._raw &= kept
-            self._enqueue_if_sendable()
-            return self.transfer, index, is_raw
+            self.pending ^= 1 << index
+            if sendable != 1 << index:
+                self._enqueue_if_sendable()
+            return self.transfer, index, bool(self._raw >> index & 1)
 
     def _get_sendable_chunks(self) -> int:
         if self.transfer is None:
             return 0
-        pending = self._requested if self.lacks_deltas else self._requested | self._assigned
-        return pending & self.get_available_chunks() | self._raw & self.transfer.verified
+        pending = self.pending & ~self._assigned if self.lacks_deltas else self.pending
+        return pending & (self.get_available_chunks() & ~self._raw | self.transfer.verified)
 
     def _enqueue_if_sendable(self) -> None:
         if not self._is_queued and self._get_sendable_chunks():
