@@ -39,6 +39,20 @@ def test_two_thousand_workers_fit_on_one_screen_with_the_lagging_host_first():
     assert text.index("host999:7000 ([/red]\\x1b[2J)") < text.index("host0:7000")
 
 
+def test_errors_are_grouped_and_printed_as_text():
+    error = "[link=a]no[/link] \x9b2J\u202e\nconfig.json"
+    worker = WorkerState("worker:1", serving_version=18, engine_error=error, loading_version=20)
+    state = HostState(20, True, "", workers=(worker,))
+    reports = [HostReport(f"host{index}:7000", "", state) for index in range(1000)]
+    settings, summary = ClusterSettings("id", 60, 900), RosterSummary(1000, True)
+    update = RosterUpdate(ChangeCursor(), True, reports, [], summary, 20, settings, {})
+    output = io.StringIO()
+    Console(file=output, width=200).print(render_status(summarize_fleet(update, [])))
+    text = output.getvalue()
+    assert r"worker:1 and 999 more: [link=a]no[/link] \x9b2J\u202e\nconfig.json" in text
+    assert "maximum lag 2" in text and "1,000 admitting, 1,000 loading" in text
+
+
 async def test_status_and_metrics_describe_a_running_cluster(start_cluster):
     cluster = start_cluster(worker_arguments=["--step-interval-seconds=0.05"])
     async with open_http_api(cluster) as api:

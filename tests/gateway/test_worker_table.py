@@ -106,3 +106,11 @@ def test_single_version_worker_gets_only_requests_that_its_engine_can_run():
     assert assign_requests(table, 20, version=1) == {"holder": 20}
     assert assign_requests(table, 20, version=5) == {"reloaded": 20}
     assert assign_requests(table, 20) == {"reloaded": 20}
+
+
+def test_causes_of_a_refusal_end_with_the_next_report():
+    table = WorkerTable(seed=1)
+    add_host(table, "a", refusal_code="not_ready", engine_error="no tensors", loading_version=2)
+    assert (table.get_reported_cause(), table.loading_count) == ("worker a: no tensors", 1)
+    add_host(table, "a")
+    assert (table.get_reported_cause(), table.loading_count) == ("", 0)

@@ -134,7 +134,7 @@ def _render_summary(status: FleetStatus, steps_per_second: float | None, row_cou
     add_row(
         "Workers",
         f"{totals.worker_count:,}, {totals.admitting_worker_count:,} admitting, "
-        f"{totals.draining_worker_count:,} draining",
+        f"{totals.loading_worker_count:,} loading, {totals.draining_worker_count:,} draining",
         "" if totals.admitting_worker_count or not totals.worker_count else "red",
     )
     add_row(

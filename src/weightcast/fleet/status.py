@@ -69,6 +69,7 @@ class FleetTotals(msgspec.Struct):
     failing_host_count: int  # Their agents cannot update.
     worker_count: int
     admitting_worker_count: int
+    loading_worker_count: int
     failing_worker_count: int
     draining_worker_count: int
     max_lag: int
@@ -108,6 +109,7 @@ def summarize_totals(reports: list[HostReport], head_version: int) -> FleetTotal
         failing_host_count=sum(bool(state.update_error) for state in states),
         worker_count=len(workers),
         admitting_worker_count=sum(len(_list_admitting_versions(state)) for state in states),
+        loading_worker_count=sum(bool(worker.loading_version) for worker in workers),
         failing_worker_count=sum(bool(worker.engine_error) for worker in workers),
         draining_worker_count=sum(worker.is_draining for worker in workers),
         max_lag=max([0, *(_compute_lag(state, head_version) for state in states)]),

@@ -144,6 +144,8 @@ class Dispatcher:
         causes = [f"head_version={self.view.head_version}"]
         if reported_cause := self.table.get_reported_cause():
             causes.append(reported_cause)
+        if self.table.loading_count:
+            causes.append(f"loading_worker_count={self.table.loading_count}")
         if self.view.is_stale:
             causes.append(f"no origin has sent the roster for {self.view.age_seconds:.0f} s")
         causes += [str(origin.last_error) for origin in self._origins if origin.last_error]

@@ -25,6 +25,7 @@ class WorkerRecord:
     address: str
     capacity: int = 1
     serving_version: int = 0
+    is_loading: bool = False
     refusal_code: str = "not_ready"  # Empty if it admits new requests.
     keys: frozenset[_IndexKey] = frozenset()
     own_count: int = 0  # Attempts of this process; exact.
@@ -44,6 +45,7 @@ class WorkerRecord:
     def apply_report(self, report: HostReport, state: WorkerState) -> None:
         self.capacity = max(1, state.capacity)
         self.serving_version = state.serving_version
+        self.is_loading = bool(state.loading_version)
         if self.own_count == 0:  # Otherwise its link carries fresher counts.
             self.other_count = state.active_count
         self.refusal_code = report.state.get_worker_refusal_code(state)
@@ -83,6 +85,7 @@ class WorkerTable:
         self._refusal_counts: Counter[str] = Counter()
         self._causes: dict[str, str] = {}  # By the address of a host that reports a failure.
         self.worker_count = 0
+        self.loading_count = 0
 
     @property
     def admitting_count(self) -> int:
@@ -102,6 +105,7 @@ class WorkerTable:
         """Apply a host's report; None removes the host."""
         previous_workers = self._hosts.pop(host_address, {})
         self.worker_count -= len(previous_workers)
+        self.loading_count -= sum(worker.is_loading for worker in previous_workers.values())
         self._refusal_counts.subtract(worker.refusal_code for worker in previous_workers.values())
         self._causes.pop(host_address, None)
         if report is not None:
@@ -113,6 +117,7 @@ class WorkerTable:
                 worker.apply_report(report, state)
                 workers[address] = worker
                 self._refusal_counts[worker.refusal_code] += 1
+                self.loading_count += worker.is_loading
                 self._update_index(worker)
             self.worker_count += len(workers)
         for worker in previous_workers.values():

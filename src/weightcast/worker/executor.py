@@ -281,16 +281,12 @@ class Executor:
 
     def _restore_admitted_version(self, record: AdmissionRecord) -> None:
         """Load the previous version again if the current one has failed and the lease covers it."""
-        version, failure = (
-            self._admitted_version,
-            self._failures.get_failure(record.current_version),
-        )
-        if failure is None or not max(record.lease_version, 1) <= version < record.current_version:
+        version, current_version = self._admitted_version, record.current_version
+        failure = self._failures.get_failure(current_version)
+        if failure is None or not max(record.lease_version, 1) <= version < current_version:
             return
-        if failure is self._restored_failure and self._failures.is_retry_due(
-            record.current_version
-        ):
-            return  # The two versions take turns.
+        if failure is self._restored_failure and self._failures.is_retry_due(current_version):
+            return  # The two versions alternate.
         has_replacement = any(
             s.was_current and not s.is_retiring and s.version >= version for s in self._served
         )
@@ -305,13 +301,13 @@ class Executor:
             self._open_version(version, digest).was_current = True
 
     def _unload_version(self, record: AdmissionRecord) -> None:
-        """Make room for the current version. The one in service goes last."""
+        """Free engine capacity for the current version. The one in service is unloaded last."""
         now, serving = get_boot_seconds(), self._get_serving_version()
         victim = min(self._served, key=lambda s: (s is serving, not s.is_retiring, s.version))
         if not self._engine.is_reload_due(victim.version, record.current_version):
             return
         is_admissible = victim is serving and victim.version >= record.lease_version
-        if is_admissible and not self._is_worth_unloading(victim, record.current_version):
+        if is_admissible and not self._should_unload(victim, record.current_version):
             return
         if self._handoff_start_boot_seconds is None and not victim.is_retiring:
             delay_seconds = random.uniform(0.0, self._engine.max_handoff_delay_seconds)
@@ -324,7 +320,7 @@ class Executor:
             if is_admissible:
                 self._failures.forget_failure(victim.version)
 
-    def _is_worth_unloading(self, serving: ServedVersion, current_version: int) -> bool:
+    def _should_unload(self, serving: ServedVersion, current_version: int) -> bool:
         failure = self._failures.get_failure(current_version)
         # If the version in service has failed too, the cause was the engine and may have ended.
         if failure is None or self._failures.get_failure(serving.version) is not None:
