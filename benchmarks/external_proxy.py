@@ -135,9 +135,11 @@ def main() -> None:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
     with tempfile.TemporaryDirectory() as directory, LocalCluster(spec) as cluster:
-        write_tiny_gguf(Path(directory), seed=1)
-        for name, content in encode_files(create_weights(1)).items():
-            Path(directory, name).write_bytes(content)
+        if options.mock:
+            for name, content in encode_files(create_weights(1)).items():
+                Path(directory, name).write_bytes(content)
+        else:
+            write_tiny_gguf(Path(directory), seed=1)
         command = template.format(directory=directory, port=port, name="direct").split()
         subprocess.Popen(command, process_group=cluster.reaper.process_group)
         os.environ.update(cluster.variables)

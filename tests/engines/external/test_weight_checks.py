@@ -66,6 +66,15 @@ async def test_unused_tensor_is_named_before_the_server_is_touched(server, check
     assert (server.pause_count, server.label) == (0, "default")
 
 
+async def test_shard_that_the_index_omits_is_named(check_refused):
+    index = {"weight_map": dict.fromkeys(TIED_WEIGHTS, "model.safetensors")}
+    files = encode_files(TIED_WEIGHTS) | {
+        "model.safetensors.index.json": json.dumps(index).encode(),
+        "head.safetensors": encode_tensors({HEAD_NAME: WEIGHTS[HEAD_NAME]}),
+    }
+    await check_refused(files, f"head.safetensors/{HEAD_NAME}")
+
+
 async def test_ignored_tensor_may_be_unused(host, open_executor):
     await install_version(host, 1, encode_files(WEIGHTS | {"v_head.weight": OTHER_DATA}))
     async with open_executor(ignored_weights=("v_head.*",)) as executor:

@@ -6,6 +6,7 @@ key `layers.0.self_attn.q_proj.weight`, which is one of the three keys of the se
 """
 
 import fnmatch
+import functools
 import re
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
@@ -24,7 +25,7 @@ _MODULE_PARTS = {
     "w2": ("down_proj",),
     "w3": ("up_proj",),
 }
-_EXPERT_INDEX = re.compile(r"(?<=\.experts)\.\d+(?=\.)")
+_EXPERT_INDEX = re.compile(r"\.experts\.\d+\.")
 # All experts in one tensor, such as `experts.w13_weight_scale` or `experts.gate_up_proj`.
 _FUSED_EXPERTS = re.compile(r"experts\.(w13|w2|gate_up_proj|down_proj)(?:_(\w+))?$")
 # A quantized weight is several tensors, and each format and kernel has other names for them.
@@ -53,11 +54,15 @@ def refuse_unused_weights(names: Iterable[str], ignored_patterns: Sequence[str])
         )
 
 
+def _remove_expert_index(name: str) -> str:
+    return _EXPERT_INDEX.sub(".experts.", name)
+
+
 def split_name(name: str) -> tuple[list[str], str]:
     """Return the paths of the modules that the tensor `name` belongs to, and its parameter."""
     name = ".".join(part for part in name.split(".") if part not in WRAPPER_MODULES)
     name = _FUSED_EXPERTS.sub(lambda match: f"experts.{match[1]}.{match[2] or 'weight'}", name)
-    path, _, parameter = _EXPERT_INDEX.sub("", name).rpartition(".")
+    path, _, parameter = _remove_expert_index(name).rpartition(".")
     module = path.rpartition(".")[2]
     parts = _MODULE_PARTS.get(module, (module,))
     return [path.removesuffix(module) + part for part in parts], parameter
@@ -76,12 +81,14 @@ def _find_layer_index(name: str) -> str | None:
 
 def find_unmatched_names(names: Iterable[str], other_names: Iterable[str]) -> set[str]:
     """Return those of `names` that have a part which none of `other_names` has."""
-    other_keys = set().union(*map(derive_keys, other_names))
-    return {
-        name
-        for name in names
-        if not (derive_keys(name) <= other_keys or _INERT_TENSOR.search(name))
-    }
+    # Experts share their keys, and can be 100,000 tensors.
+    other_keys = set().union(*map(derive_keys, set(map(_remove_expert_index, other_names))))
+
+    @functools.cache
+    def is_matched(name: str) -> bool:
+        return derive_keys(name) <= other_keys or _INERT_TENSOR.search(name) is not None
+
+    return {name for name in names if not is_matched(_remove_expert_index(name))}
 
 
 def exclude_renamed(names: Iterable[str], other_names: Iterable[str]) -> set[str]:
@@ -95,7 +102,9 @@ def exclude_renamed(names: Iterable[str], other_names: Iterable[str]) -> set[str
 
 def find_incomplete_experts(names: Iterable[str]) -> set[str]:
     """Return the expert tensors, without their index, that some experts have and others lack."""
-    counts = Counter(_EXPERT_INDEX.sub(".*", name) for name in names if _EXPERT_INDEX.search(name))
+    counts = Counter(
+        _EXPERT_INDEX.sub(".experts.*.", name) for name in names if _EXPERT_INDEX.search(name)
+    )
     expert_counts: dict[str, int] = {}
     for name, count in counts.items():
         module = name.partition("*")[0]

@@ -6,6 +6,7 @@ import re
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from weightcast.engines.external.client import ServerError
@@ -21,7 +22,8 @@ from weightcast.engines.external.tensor_names import (
     split_name,
 )
 from weightcast.errors import InvalidWeightsError
-from weightcast.versions.tensors import TensorView, map_tensors
+from weightcast.format.safetensors import decode_header
+from weightcast.versions.tensors import TensorView, map_safetensors_files
 
 logger = logging.getLogger(__name__)
 
@@ -43,8 +45,13 @@ _ONLY_CAST_SUFFIXES = (
     "model.norm.weight",
 )
 _SHARED_KEY_VALUE_SETTING = re.compile(rb'"attention_k_eq_v":\s*true')
+_INDEX_NAME = "model.safetensors.index.json"
 _BLOCK_BYTES = 1 << 16
 _ZERO_BLOCK = bytes(_BLOCK_BYTES)
+
+
+class _ShardIndex(msgspec.Struct):
+    weight_map: dict[str, str]
 
 
 def _split_blocks(data: memoryview) -> Iterable[memoryview]:
@@ -89,14 +96,26 @@ def _hash_configuration(directory: Path, tensors: Mapping[str, TensorView]) -> s
     return hasher.hexdigest()[:16]
 
 
+def _list_indexed_files(directory: Path) -> set[str] | None:
+    try:
+        content = (directory / _INDEX_NAME).read_bytes()
+        return set(msgspec.json.decode(content, type=_ShardIndex).weight_map.values())
+    except FileNotFoundError:
+        return None
+    except msgspec.DecodeError as error:
+        raise InvalidWeightsError(f"{_INDEX_NAME} is malformed: {error}") from error
+
+
 def _map_stored_tensors(directory: Path) -> dict[str, TensorView]:
-    """Omit the aliases of tied tensors, which servers do not read. Each follows its tensor."""
-    first_names: dict[int, str] = {}
-    return {
-        name: tensor
-        for name, tensor in map_tensors(directory).items()
-        if first_names.setdefault(id(tensor), name) == name
-    }
+    """Omit aliases, which servers do not read. A tensor in a file that they skip is `FILE/NAME`."""
+    indexed_files = _list_indexed_files(directory)
+    tensors = {}
+    for file_name, view in map_safetensors_files(directory, is_writable=False).items():
+        is_read = "/" not in file_name if indexed_files is None else file_name in indexed_files
+        prefix = "" if is_read else f"{file_name}/"
+        for name, dtype, shape, offset, length in decode_header(view, len(view), file_name).tensors:
+            tensors[prefix + name] = TensorView(dtype, shape, view[offset : offset + length])
+    return tensors
 
 
 def select_norm_names(checksums: Checksums) -> set[str]:
