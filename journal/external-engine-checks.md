@@ -40,7 +40,7 @@ which is a refusal.
 No route reports SGLang's environment, so a load probes behavior: the most probable token's logprob must be equal at temperatures 0, 0.05
 and 2. `top_k=1` cannot select that token, because SGLang then takes its greedy path, which is always raw; a tiny `top_p` does. The probe
 also detects vLLM's processed modes. SGLang's "original" logprobs still follow penalties, bias and grammars, so those are refused with
-`logprobs`. The first sampled request on the CPU build took 31 s, which now falls into the load.
+`logprobs`. On a new installation of the CPU build the first probes took 31 s; after a restart the whole first load took 4.9 s.
 
 ## The initial checkpoint
 
