@@ -2,10 +2,12 @@
 
 import logging
 import threading
+from collections import deque
 from collections.abc import Callable
 
 from weightcast.broadcast.pacing import Pacer
 from weightcast.broadcast.transfer import Transfer
+from weightcast.codec.chunk_decoder import get_decoder_count
 from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.chunk_table import ChunkTable
@@ -42,10 +44,11 @@ class ChunkWriter:
         self._on_end = on_end
         self._trusted_table: ChunkTable | None = None
         self._claimed = 0  # Being written, or written. No other payload is accepted for these.
+        self._queue: deque[tuple[int, PayloadHeader, memoryview]] = deque()  # To be rebuilt.
         self._queued_bytes = 0
+        self._idle_decoder_count = get_decoder_count(sink.manifest.total_size)
         self._lock = threading.Lock()
         self._queue_changed = threading.Condition(self._lock)
-        self._executor = get_thread_pool()
 
     def require_table(self, table: ChunkTable) -> int:
         """Trust only `table` from now on, and discard and return the chunks whose row differs.
@@ -89,16 +92,25 @@ class ChunkWriter:
         self._add_chunk(1 << index, is_verified=is_complete)
         if not is_complete:
             with self._lock:
+                self._queue.append((index, header, payload))
                 self._queued_bytes += len(payload)
-            self._executor.submit(self._run_queued_rebuild, index, header, payload)
+                if not self._idle_decoder_count:
+                    return
+                self._idle_decoder_count -= 1
+            get_thread_pool().submit(self._rebuild_queued_chunks)
 
-    def _run_queued_rebuild(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
-        if not self._transfer.is_closed:
-            self._pacer.wait_for_budget()
-        self._run_step(self._rebuild_chunk, index, header, payload)
-        with self._queue_changed:
-            self._queued_bytes -= len(payload)
-            self._queue_changed.notify_all()
+    def _rebuild_queued_chunks(self) -> None:
+        while True:
+            with self._lock:
+                if not self._queue:
+                    self._idle_decoder_count += 1
+                    return
+                index, header, payload = self._queue.popleft()
+                self._queued_bytes -= len(payload)
+                self._queue_changed.notify_all()
+            if not self._transfer.is_closed:
+                self._pacer.wait_for_budget()
+            self._run_step(self._rebuild_chunk, index, header, payload)
 
     def _rebuild_chunk(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
         self._sink.rebuild_chunk(index, header, payload)

@@ -25,6 +25,7 @@ RESUBSCRIBE_SECONDS = 2.0  # After this long without a byte, every subscription 
 # ago. The typical parent is the slowest of those that deliver the fastest 40% of the chunks.
 LATE_MULTIPLE = 1.125
 TYPICAL_QUANTILE = 0.4
+IN_TRANSIT_CHUNK_COUNT = 2  # Moving these from a parent that is sending would duplicate them.
 
 
 class SubscriptionChange(NamedTuple):
@@ -171,8 +172,9 @@ class Schedule(Generic[SourceT]):
             orphans &= ~accepted
             mask = accepted & unmoved
             late_count = mask.bit_count() - math.ceil(allowed_share * accepted.bit_count())
-            if source.activity_seconds >= late_start_seconds:
-                mask &= mask - 1  # A parent sends its lowest chunk first, so that is in transit.
+            if late_count > 0 and source.activity_seconds >= late_start_seconds:
+                # A parent sends its lowest chunks first, so those are in transit.
+                mask = take_highest(mask, mask.bit_count() - IN_TRANSIT_CHUNK_COUNT)
             if mask and late_count > 0:
                 groups.append((mask, late_count))
         return [(orphans, orphans.bit_count()), *groups] if orphans else groups

@@ -10,11 +10,21 @@ from weightcast.codec.byte_planes import (
     PayloadReader,
     PlaneDecoder,
 )
+from weightcast.config import KIB, MIB
 from weightcast.errors import ChecksumMismatchError
-from weightcast.format.digest import LEAF_SIZE
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.parallel import get_thread_count
 from weightcast.format.version_data import VersionData
+
+# A block and its base should fit the L2 cache. But each block releases the GIL twice, and with more
+# than two threads the hand-overs cost more than the cache misses. See journal/data-path.md.
+_BLOCK_SIZE = 512 * KIB
+_MAX_SIZE_FOR_BLOCKS = 512 * MIB
+
+
+def get_decoder_count(version_size: int) -> int:
+    """Return how many threads should rebuild a version. More would only wait for the GIL."""
+    return min(get_thread_count(), 2 if version_size <= _MAX_SIZE_FOR_BLOCKS else 6)
 
 
 def decode_payload(chunk: EncodedChunk, content: memoryview) -> None:
@@ -57,10 +67,10 @@ def decode_and_checksum_chunk(
         and base is not None
         and base.files is not target.files
         and target.manifest.base_extents is None
+        and get_decoder_count(target.size) <= 2
     ):
         base_content = base.get_range(target.layout.locate_chunk(index))
-        block_size = LEAF_SIZE if get_thread_count() == 1 else len(content)
-        return delta_decoder.rebuild_content(chunk.payload, base_content, content, block_size)
+        return delta_decoder.rebuild_content(chunk.payload, base_content, content, _BLOCK_SIZE)
     decode_chunk(chunk, target, index, base)
     return xxh3_128_digest(content)
 

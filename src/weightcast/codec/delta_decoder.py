@@ -91,8 +91,10 @@ def _apply_patch(reader: PayloadReader, content: memoryview) -> None:
             differences -= BIAS
             batch += differences
     elif kind == PatchKind.SPARSE:
-        for changes in _read_changes(reader, len(words), gap_plane_count, change_count):
-            numpy.add.at(words, *changes)
+        for indexes, differences in _read_changes(
+            reader, len(words), gap_plane_count, change_count
+        ):
+            words[indexes] += differences  # Unlike `numpy.add.at`, it releases the GIL.
     else:
         raise ChecksumMismatchError(f"a patch has the invalid {kind=}")
     tail[:] = reader.read_bytes(len(tail))

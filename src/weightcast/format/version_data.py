@@ -17,6 +17,7 @@ class VersionData:
     def __init__(self, manifest: Manifest, files: Sequence[MappedFile]) -> None:
         self.manifest = manifest
         self.files = files
+        self.size = manifest.total_size
         self.layout = ChunkLayout(manifest)
         self.table = ChunkTable(manifest)
 

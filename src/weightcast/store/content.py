@@ -42,7 +42,6 @@ class ContentStore:
         # The owner clears it before it reuses the base's files.
         self.base = base if base is not None and _is_usable_base(data, base) else None
         self.base_update_id = self.base.update_id if self.base else None
-        self._size = data.manifest.total_size
         self._cache = cache
         self._on_corruption = on_corruption
 
@@ -84,7 +83,7 @@ class ContentStore:
     def cache_payload(self, index: int, header: PayloadHeader, payload: bytes | memoryview) -> None:
         if self._cache:
             held = HeldPayload(self.manifest, self.base_update_id, header, payload)
-            self._cache.add_payload(index, held, self._size)
+            self._cache.add_payload(index, held, self.data.size)
 
     def _holds_content(self, index: int, header: PayloadHeader) -> bool:
         is_original = header.digest == header.row.payload_digest

@@ -17,6 +17,7 @@ from weightcast.transport.handshake import BULK_MARKER
 
 TICKET_PART_SIZE = 16
 _MAX_PACKET_BYTES = 1 << 16  # After receive offload.
+_MAX_UNSENT_BYTES = 1 << 20
 _BATCH_TIMEOUT_MILLISECONDS = 1000
 
 
@@ -93,6 +94,8 @@ def accept_bulk(
 
 def _configure_bulk_socket(bulk_socket: socket.socket) -> None:
     configure_socket(bulk_socket)
+    # Chunks in the socket's buffer can no longer be cancelled.
+    bulk_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
     # BBR paces with timers, which costs about three times CUBIC's CPU per byte.
     with contextlib.suppress(OSError):  # The administrator may not permit CUBIC.
         bulk_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
