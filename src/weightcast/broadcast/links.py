@@ -86,6 +86,8 @@ class ReceiverLink:
                 self._answer_query(subscription)
 
     def _answer_query(self, subscription: Subscription) -> None:
+        if self.subscriptions.get(subscription.update_id) is not subscription:
+            return  # Its empty offer would replace that of the next subscription.
         subscription.is_queried = True  # First, so that a chunk that arrives now is not missed.
         lacks_deltas = subscription.lacks_deltas
         offer = OfferChunks(

@@ -74,6 +74,8 @@ class Schedule(Generic[SourceT]):
         if (source := self._sources.get(key)) is not None:
             source.offered, source.rank, source.is_assignment_declined = mask, rank, is_declined
             source.moved &= mask
+            if is_declined:  # It sends an assigned chunk only after a request.
+                source.subscribed &= source.moved
             source.is_queried = False
 
     def handle_refusal(self, key: SourceT, mask: int) -> None:
