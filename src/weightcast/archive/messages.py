@@ -8,7 +8,7 @@ from msgspec import Struct, msgpack
 
 from weightcast.config import MIB
 from weightcast.format.chunk_table import UploadDigests
-from weightcast.format.manifest import Manifest
+from weightcast.format.manifest import ChunkRange, Manifest
 
 MAX_PAGE_BYTES = 8 * MIB  # Of a reply whose whole content could exceed a frame.
 
@@ -66,6 +66,17 @@ class ReadChunkTable(Struct, frozen=True):
 
 class ChunkTableRows(Struct, frozen=True):
     rows: bytes
+
+
+class ReadRange(Struct, frozen=True):
+    """The reply is a RangeContent of at most MAX_PAGE_BYTES, which the origin rebuilds."""
+
+    update_id: str
+    byte_range: ChunkRange
+
+
+class RangeContent(Struct, frozen=True):
+    content: bytes
 
 
 class ReadSchema(Struct, frozen=True):

@@ -9,8 +9,10 @@ import msgspec
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import (
     ChunkTableRows,
+    RangeContent,
     ReadChunkTable,
     ReadManifest,
+    ReadRange,
     ReadSchema,
     SchemaPage,
 )
@@ -25,7 +27,7 @@ from weightcast.errors import (
     VersionUnavailableError,
 )
 from weightcast.format.chunk_table import ChunkTable, UploadDigests
-from weightcast.format.manifest import Manifest, validate_manifest
+from weightcast.format.manifest import ChunkRange, Manifest, validate_manifest
 from weightcast.format.safetensors import Schema
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
@@ -68,6 +70,12 @@ class ArchiveReader:
             raise ChecksumMismatchError(f"{address} has {actual_digests}, expected {digests}")
         return table
 
+    async def read_range(self, update_id: str, byte_range: ChunkRange) -> bytes:
+        """Return a few bytes of the content, which are not verified against the chunk table."""
+        request = ReadRange(update_id, byte_range)
+        reply, _ = await self._client.call_any(request, RangeContent, self._timeout_seconds)
+        return reply.content
+
     async def read_schema(self, update_id: str, timeout_seconds: float = 60.0) -> Schema:
         """Return the tensor names, dtypes and shapes. Waits while the origins repair a pack."""
         deadline = time.monotonic() + timeout_seconds
@@ -107,9 +115,17 @@ class ArchiveReader:
             ) from error
 
     async def read_chunks(
-        self, sink: ChunkSink, digests: UploadDigests, on_progress: ProgressCallback | None = None
+        self,
+        sink: ChunkSink,
+        digests: UploadDigests,
+        on_progress: ProgressCallback | None = None,
+        *,
+        skipped_chunks: int = 0,
     ) -> None:
-        """Fill `sink`, taking each chunk from any origin where it is intact."""
+        """Fill `sink`, taking each chunk from any origin where it is intact.
+
+        `skipped_chunks` is a mask of chunks to omit, and must not be all of them.
+        """
         manifest = sink.manifest
         table = await self.read_table(manifest, digests)
         node = BroadcastNode(self._config, NodeKind.AGENT, pacer=self._pacer)
@@ -117,6 +133,7 @@ class ArchiveReader:
             node.set_parents([ORIGINS], LinkPurpose.ARCHIVE_READ)
             download = node.start_download(sink)
             download.require_table(table)
+            download.transfer.add_chunks(skipped_chunks, is_verified=True)
             while not download.ended.is_set():
                 await wait_for_event(download.ended, POLL_SECONDS)
                 if on_progress is not None:

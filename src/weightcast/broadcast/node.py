@@ -1,6 +1,7 @@
 """One process's part in the broadcast. Publishers, origins, agents and readers all run it."""
 
 import functools
+import socket
 from collections.abc import Callable, Iterable, Sequence
 
 from weightcast.broadcast import messages
@@ -54,6 +55,11 @@ class BroadcastNode:
     @property
     def downloaded_bytes(self) -> int:
         return self._links.received_bytes
+
+    def list_sending_sockets(self) -> list[socket.socket]:
+        """Callable from any thread, for statistics: a socket may close at any time."""
+        streams = [link.stream for link in list(self._links.receivers.values())]
+        return [item for stream in streams if (item := stream.bulk_socket) is not None]
 
     def attach_server(self, server: Server) -> None:
         server.router.add(messages.OpenLink, functools.partial(self._links.accept_link, server))

@@ -52,6 +52,10 @@ class Stream(ABC):
         self._lock = threading.Lock()
         self._is_interrupted = False
 
+    @property
+    def bulk_socket(self) -> socket.socket | None:
+        return self._socket
+
     def start(self, open_socket: Callable[[], socket.socket]) -> None:
         name = type(self).__name__
         threading.Thread(target=self._run, args=(open_socket,), name=name, daemon=True).start()
@@ -143,8 +147,9 @@ class SendingStream(Stream):
             bytes.fromhex(update_id), index, length, *header[:2], header.row.encode()
         )
         has_tls = type(bulk_socket) is not socket.socket
-        bulk_socket.sendall(fields + _compute_crc(fields), 0 if has_tls else socket.MSG_MORE)
+        fields += _compute_crc(fields)
         if isinstance(payload, FileRange):
+            bulk_socket.sendall(fields, 0 if has_tls else socket.MSG_MORE)
             descriptor, offset, end = payload.descriptor, payload.offset, payload.offset + length
             while offset < end:
                 if has_tls:
@@ -155,9 +160,12 @@ class SendingStream(Stream):
                 if sent_size == 0:
                     raise ChecksumMismatchError(f"the file of chunk {index=} was truncated")
                 offset += sent_size
-        else:
-            bulk_socket.sendall(payload)
-        self.byte_count += len(fields) + _CRC_SIZE + length
+        else:  # One call if possible: after each, a learner's thread may keep the GIL for 5 ms.
+            sent_size = 0 if has_tls else bulk_socket.sendmsg([fields, payload])
+            for part in (fields[sent_size:], payload[max(0, sent_size - len(fields)) :]):
+                if part:
+                    bulk_socket.sendall(part)
+        self.byte_count += len(fields) + length
 
 
 class ReceivingStream(Stream):

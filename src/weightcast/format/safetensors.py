@@ -204,6 +204,11 @@ def build_schema(headers: Mapping[str, Header]) -> Schema:
 
 def read_schema(manifest: Manifest, read_range: RangeReader) -> Schema:
     """Return the schema of a version, reading only its headers."""
+    return build_schema(read_headers(manifest, read_range))
+
+
+def read_headers(manifest: Manifest, read_range: RangeReader) -> dict[str, Header]:
+    """Return the header of each safetensors file of a version, by file name."""
 
     def read_prefix(file_index: int, length: int) -> memoryview:
         prefix = memoryview(bytearray(length))
@@ -216,4 +221,4 @@ def read_schema(manifest: Manifest, read_range: RangeReader) -> Schema:
             prefix = read_prefix(index, min(LENGTH_PREFIX_SIZE, file.size))
             prefix = read_prefix(index, parse_data_offset(prefix, file.size, file.name))
             headers[file.name] = decode_header(prefix, file.size, file.name)
-    return build_schema(headers)
+    return headers

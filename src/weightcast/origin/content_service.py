@@ -15,7 +15,12 @@ from weightcast.archive.store import ArchiveStore
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.broadcast.topology import ORIGINS
 from weightcast.config import MIB, ClusterConfig
-from weightcast.errors import InsufficientSpaceError, VersionUnavailableError, WeightcastError
+from weightcast.errors import (
+    InsufficientSpaceError,
+    ProtocolError,
+    VersionUnavailableError,
+    WeightcastError,
+)
 from weightcast.format.manifest import Manifest
 from weightcast.format.safetensors import read_schema
 from weightcast.log.entry import LogEntry
@@ -67,6 +72,7 @@ class ContentService:
         log_service.can_accept = self._can_accept
         server.router.add(messages.ReadManifest, self._read_manifest)
         server.router.add(messages.ReadChunkTable, self._read_chunk_table)
+        server.router.add(messages.ReadRange, self._read_range)
         server.router.add(messages.ReadSchema, self._read_schema)
         server.router.add(messages.ReadChain, self._read_chain)
         server.router.add(messages.ReadArchiveState, lambda connection, message: self.get_state())
@@ -167,6 +173,17 @@ class ContentService:
         read_table = partial(self._store.read_table, message.update_id)
         table = await run_in_thread(self._store.executor, read_table)
         return messages.ChunkTableRows(bytes(table.rows))
+
+    async def _read_range(
+        self, connection: Connection, message: messages.ReadRange
+    ) -> messages.RangeContent:
+        byte_range = message.byte_range
+        if min(byte_range) < 0 or byte_range.length > messages.MAX_PAGE_BYTES:
+            raise ProtocolError(f"{byte_range} is negative or over {messages.MAX_PAGE_BYTES} bytes")
+        source = PackSource.open_pack(self._store, message.update_id)
+        content = memoryview(bytearray(byte_range.length))
+        await run_in_thread(self._store.executor, partial(source.read_range, byte_range, content))
+        return messages.RangeContent(bytes(content))
 
     async def _read_schema(
         self, connection: Connection, message: messages.ReadSchema
