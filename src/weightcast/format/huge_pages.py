@@ -6,6 +6,7 @@ journal/publisher.md.
 
 import contextlib
 import ctypes
+import fcntl
 import mmap
 import os
 
@@ -29,6 +30,7 @@ def allocate_huge_pages(descriptor: int, offset: int, length: int) -> None:
     if not (length := length - length % HUGE_PAGE_SIZE):
         return
     with contextlib.suppress(OSError), mmap.mmap(-1, length + HUGE_PAGE_SIZE) as reservation:
+        fcntl.fcntl(descriptor, fcntl.F_GET_SEALS)  # Fails on any other file system than tmpfs.
         for page_offset in range(offset, offset + length, HUGE_PAGE_SIZE):
             os.posix_fallocate(descriptor, page_offset, 1)  # The kernel skips an empty range.
         address = ctypes.addressof(ctypes.c_char.from_buffer(reservation))

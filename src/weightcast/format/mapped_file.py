@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from weightcast.errors import InsufficientSpaceError
+from weightcast.format.huge_pages import allocate_huge_pages
 
 NO_DESCRIPTOR = -1
 ALLOCATION_STEP_BYTES = 4 << 20
@@ -64,7 +65,9 @@ class MappedFile:
             os.ftruncate(descriptor, size)
             for offset in range(0, size, ALLOCATION_STEP_BYTES):
                 before_step()
-                os.posix_fallocate(descriptor, offset, min(ALLOCATION_STEP_BYTES, size - offset))
+                length = min(ALLOCATION_STEP_BYTES, size - offset)
+                allocate_huge_pages(descriptor, offset, length)
+                os.posix_fallocate(descriptor, offset, length)
             if size:
                 map_file = mmap.mmap if keeps_descriptor else map_without_descriptor
                 self._mapping = map_file(descriptor, size, access=mmap.ACCESS_WRITE)
