@@ -1,5 +1,6 @@
 """The stored format of the log, and the values that an entry may hold."""
 
+import contextlib
 import random
 import shutil
 import sqlite3
@@ -7,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from weightcast.errors import ConfigurationError, InvalidMetadataError, LimitExceededError
 from weightcast.log.entry import (
@@ -18,7 +20,8 @@ from weightcast.log.entry import (
     validate_request_id,
 )
 from weightcast.log.messages import AcceptorState, Ballot, Proposal
-from weightcast.log.storage import LOG_FILE_NAME, LogStorage
+from weightcast.log.replica import Replica
+from weightcast.log.storage import LOG_FILE_NAME, LOG_FORMAT_VERSION, LogStorage
 
 # Written by release 0.1.0. Never regenerate it: later releases must open it.
 FIXTURE_PATH = Path(__file__).parent / "fixtures" / "log-format-1.sqlite3"
@@ -41,6 +44,31 @@ def test_log_of_format_1_opens_with_the_same_entry_digests(tmp_path):
     assert load_state(tmp_path) == (ACCEPTOR, [FIRST, SECOND])
 
 
+def test_entries_of_format_2_chain_onto_a_log_of_format_1(tmp_path):
+    shutil.copy(FIXTURE_PATH, tmp_path / LOG_FILE_NAME)
+    storage = LogStorage(tmp_path)
+    replica = Replica(3, "id", storage.acceptor, storage.entries, lambda: 0.0, lambda _: True)
+    fourth = LogEntry(4, "d4", "a4", compute_entry_digest(THIRD), 3, "fourth", {}, "t4")
+    fifth = LogEntry(5, "d5", "a5", compute_entry_digest(fourth), 3, "fifth", {}, "t5")
+    for entry in (storage.acceptor.accepted.entry, fourth, fifth):
+        replica.learn_entry(entry)
+    storage.save_state(replica.acceptor, replica.entries[2:])
+    storage.close()
+    assert load_state(tmp_path)[1] == [FIRST, SECOND, THIRD, fourth, fifth]
+    with contextlib.closing(sqlite3.connect(tmp_path / LOG_FILE_NAME)) as database:
+        # Release 0.1.0 would drop `table_digest`, so it must refuse the file.
+        assert database.execute("PRAGMA user_version").fetchone() == (2,)
+
+
+def test_entry_digest_covers_a_later_field_only_if_it_is_set():
+    assert compute_entry_digest(THIRD) == (
+        "c66f260947a081996e37d409bc2eb884236c6fb537508772e5fc9f043c101c7f"
+    )
+    assert compute_entry_digest(replace(THIRD, table_digest="t3")) == (
+        "dad87fce3aba3a24f25ef9a9f560f9997ed2ad1ae57379ace1c988e7bfd05fa7"
+    )
+
+
 def test_saved_state_is_loaded(tmp_path):
     storage = LogStorage(tmp_path)
     storage.save_state(AcceptorState(), [FIRST])
@@ -52,9 +80,10 @@ def test_saved_state_is_loaded(tmp_path):
 def test_newer_format_is_refused_and_left_in_place(tmp_path):
     shutil.copy(FIXTURE_PATH, tmp_path / LOG_FILE_NAME)
     database = sqlite3.connect(tmp_path / LOG_FILE_NAME)
-    database.executescript("PRAGMA user_version = 2; PRAGMA application_id = 2")
+    number = LOG_FORMAT_VERSION + 1
+    database.executescript(f"PRAGMA user_version = {number}; PRAGMA application_id = {number}")
     database.close()
-    with pytest.raises(ConfigurationError, match="format_version=2"):
+    with pytest.raises(ConfigurationError, match=f"format_version={number}"):
         LogStorage(tmp_path)
     assert [path.name for path in tmp_path.iterdir()] == [LOG_FILE_NAME]
 

@@ -20,7 +20,8 @@ def open_database(path: Path, format_version: int, schema: str) -> sqlite3.Conne
         database.execute("PRAGMA synchronous = FULL")
         (stored_version,) = database.execute("PRAGMA user_version").fetchone()
         (version_copy,) = database.execute("PRAGMA application_id").fetchone()
-        if 0 <= stored_version == version_copy < format_version:
+        # The first files of format 1 have no copy.
+        if 0 <= stored_version < format_version and version_copy in (0, stored_version):
             database.executescript(
                 f"BEGIN; {'' if stored_version else schema} "
                 f"PRAGMA user_version = {format_version}; "
