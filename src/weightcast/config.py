@@ -16,6 +16,7 @@ MIB = 1 << 20
 GIB = 1 << 30
 
 MAX_VERSION_LAG = 3
+DEFAULT_MIN_LEASE_SECONDS = 8.0  # A host then admits through any stall of up to 5.8 s.
 MIN_SECRET_LENGTH = 16
 
 SecretName = Literal["fleet_token", "publish_token", "api_key"]

@@ -12,6 +12,7 @@ from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, LogOrigins, run_log_origins
 from weightcast.agent.log_follower import LogDivergedError, LogFollower
 from weightcast.errors import AuthenticationError, PublishOutcomeUnknownError
+from weightcast.log.driver import MIN_ROUND_TIMEOUT_SECONDS
 from weightcast.log.messages import LogNotice
 from weightcast.runtime import get_boot_seconds
 from weightcast.transport import persistent
@@ -206,3 +207,34 @@ async def test_stale_notice_or_one_restored_origin_does_not_stop_the_follower(tm
         await appender.append_until(4)
         await host.serve_version(4)
         assert {code for _, code in host.admissions[1:]} == {"lease_expired"}
+
+
+async def test_lease_grows_during_a_pause_and_shrinks_when_publishing_resumes(tmp_path):
+    def get_remaining_seconds() -> float:
+        return host.admissions[-1][0] - get_boot_seconds()
+
+    async with run_log_origins(tmp_path, min_lease_seconds=1) as origins, run_host(origins) as host:
+        appender = await Appender(origins).take_over()
+        await appender.append_until(1)
+        await host.serve_version(1)
+        await wait_until_async(lambda: get_remaining_seconds() > 2)
+
+        async def publish_and_check() -> bool:
+            await appender.append_until(appender.head.version + 1)
+            await host.serve_version(appender.head.version)
+            return get_remaining_seconds() <= 1
+
+        await wait_until_async(publish_and_check)
+
+
+async def test_lease_is_granted_by_origins_that_answer_slowly(tmp_path, monkeypatch):
+    call = persistent.PersistentConnection.call
+
+    async def call_slowly(*arguments, **options):
+        await asyncio.sleep(1.5 * MIN_ROUND_TIMEOUT_SECONDS)
+        return await call(*arguments, **options)
+
+    async with run_log_origins(tmp_path) as origins, run_host(origins) as host:
+        await (await Appender(origins).take_over()).append_until(1)
+        monkeypatch.setattr(persistent.PersistentConnection, "call", call_slowly)
+        await host.serve_version(1)

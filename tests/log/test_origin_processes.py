@@ -10,9 +10,12 @@ import pytest
 
 import weightcast
 from tests.support.cluster import wait_until
+from tests.support.operations import send_request
 from weightcast.cluster.local import LocalCluster
 from weightcast.cluster.process import ServerProcess
 from weightcast.log.storage import LOG_FILE_NAME
+
+FIXED_LEASE_ARGUMENTS = ["--lease-seconds", "3600", "--min-lease-seconds", "3600"]
 
 
 @pytest.fixture
@@ -170,10 +173,19 @@ def test_configuration_errors_name_their_cause(start_origins, tmp_path):
 
 
 def test_terminated_agent_releases_its_lease(start_cluster):
+    cluster = start_cluster(agent_count=1, gateway_count=0, init_arguments=FIXED_LEASE_ARGUMENTS)
+    publish_step(1)
+    cluster.wait_until_serving()
+    assert cluster.agents[0].terminate() == 0
+    assert [publish_step(step)["version"] for step in range(2, 6)] == [2, 3, 4, 5]
+
+
+def test_killed_agent_delays_a_fast_learner_far_less_than_the_longest_lease(start_cluster):
     cluster = start_cluster(
         agent_count=1, gateway_count=0, init_arguments=["--lease-seconds", "3600"]
     )
     publish_step(1)
     cluster.wait_until_serving()
-    assert cluster.agents[0].terminate() == 0
+    cluster.agents[0].kill()
     assert [publish_step(step)["version"] for step in range(2, 6)] == [2, 3, 4, 5]
+    assert "lease_expired" in send_request(cluster, cluster.workers[0], "/health")[1]

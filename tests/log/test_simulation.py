@@ -41,6 +41,7 @@ def test_seed_determines_the_run():
         ("host_ignores_head_at_start", "lower version"),
         ("entry_before_content", "before a majority stores"),
         ("accept_ignores_leases", "admits with lag"),
+        ("lease_is_shortened_after_reply", "admits with lag"),
         ("unknown_outcome_is_a_failure", "failed"),
         ("head_is_highest_chosen", "a read missed"),
     ],

@@ -50,7 +50,9 @@ def restart_on_tmpfs(server, size: str) -> None:
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster(origin_count=1, agent_count=1)
+    cluster = start_cluster(
+        origin_count=1, agent_count=1, init_arguments=["--min-lease-seconds=60"]
+    )
     publish_version(1)
     cluster.wait_until_serving()
     return cluster

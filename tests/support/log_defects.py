@@ -106,11 +106,25 @@ DEFECTS = {
     ),
     "lease_is_timed_from_reply": Defect(
         LeaseHolder.renew_lease,
-        "self._on_admission(deadline_seconds",
-        "self._on_admission(self._compute_deadline()",
+        "votes():\n            self._set_deadline(deadline_seconds",
+        "votes():\n            self._set_deadline(self._compute_deadline(duration_seconds)",
+    ),
+    "lease_is_shortened_after_reply": Defect(
+        LeaseHolder.renew_lease, "if deadline_seconds < self._deadline_seconds:", "if False:"
+    ),
+    "lease_is_lengthened_before_reply": Defect(
+        LeaseHolder.renew_lease,
+        "if deadline_seconds < self._deadline_seconds:",
+        "if self._deadline_seconds:",
+    ),
+    "late_request_replaces_newer_lease": Defect(
+        LeaseTable.merge, "max(lease, self._leases.get(record.holder_id, lease))", "lease"
+    ),
+    "cluster_restart_assumes_short_leases": Defect(
+        LeaseTable.assume_unknown_leases, "self._lease_seconds", "self._lease_seconds / 2"
     ),
     "release_leaves_admission_open": Defect(
-        LeaseHolder.release_lease, "self._on_admission(0.0, refusal_code)", "pass"
+        LeaseHolder.release_lease, "self._set_deadline(0.0, refusal_code)", "pass"
     ),
     "late_release_ends_newer_lease": Defect(
         LeaseTable.release, " and lease.sequence <= sequence", ""

@@ -68,14 +68,17 @@ class LogOrigins:
 
 @contextlib.asynccontextmanager
 async def run_log_origins(
-    directory: Path, origin_count: int = 3, lease_seconds: float = 600.0
+    directory: Path,
+    origin_count: int = 3,
+    lease_seconds: float = 600.0,
+    min_lease_seconds: float = 600.0,
 ) -> AsyncIterator[LogOrigins]:
-    """With the default `lease_seconds`, a test that waits for a lease to expire times out."""
+    """With the default durations, a test that waits for a lease to expire times out."""
     origins = LogOrigins(directory, origin_count)
     try:
         for index in range(origin_count):
             await origins.start_origin(index)
-        settings = ClusterSettings("cluster", lease_seconds, 900.0, origin_count)
+        settings = ClusterSettings("cluster", lease_seconds, 900.0, origin_count, min_lease_seconds)
         await run_operation(origins.connect(), initialize_cluster(settings), "initialize", 60)
         yield origins
     finally:

@@ -4,7 +4,7 @@ import contextlib
 from dataclasses import replace
 from typing import Any
 
-from tests.support.log_model_checker import Context, Program, Scenario
+from tests.support.log_model_checker import LEASE_SECONDS, Context, Program, Scenario
 from weightcast.errors import HeadChangedError, PublisherFencedError
 from weightcast.log import proposer, reads
 from weightcast.log.entry import LogEntry, compute_entry_digest, get_version
@@ -83,17 +83,32 @@ def read_head(context: Context):
     context.facts.update(chosen=head, read_version=get_version(head))
 
 
+def create_holder(context: Context) -> LeaseHolder:
+    def record_admission(deadline_seconds: float, _: str) -> None:
+        context.facts["deadline_seconds"] = deadline_seconds
+
+    holder = LeaseHolder(context.quorum, "host", 1, context.clock, record_admission)
+    holder.set_serving_version(1)
+    return holder
+
+
+def change_lease_duration(first_seconds: float, second_seconds: float) -> Program:
+    def run(context: Context):
+        holder = create_holder(context)
+        if (yield from holder.renew_lease(first_seconds)):
+            context.facts["is_changing"] = True
+            yield from holder.renew_lease(second_seconds)
+
+    return Program(run)
+
+
 def hold_lease(should_release: bool) -> Program:
     def run(context: Context):
-        def record_admission(deadline_seconds: float, _: str) -> None:
-            context.facts["deadline_seconds"] = deadline_seconds
-
-        holder = LeaseHolder(context.quorum, "host", 1, context.clock, record_admission)
-        holder.set_serving_version(1)
-        is_granted = yield from holder.renew_lease()
+        holder = create_holder(context)
+        is_granted = yield from holder.renew_lease(LEASE_SECONDS)
         if is_granted and should_release:
             yield from run_round(holder.release_lease("not_ready"), Vote, [], bool)
-            yield from holder.renew_lease()  # It races with late copies of the release.
+            yield from holder.renew_lease(LEASE_SECONDS)  # It races with copies of the release.
 
     return Program(run)
 
@@ -163,6 +178,17 @@ LEASE = Scenario(
     initial_entries=LAGGING_LOG,
     disk_kinds=("initial",),
 )
+# One tick ends a lease of half the longest duration, and only such a lease.
+SHORTENED_LEASE = replace(
+    LEASE,
+    programs=(
+        change_lease_duration(LEASE_SECONDS, LEASE_SECONDS / 2),
+        replace(LEASE.programs[1], can_start=lambda facts: "is_changing" in facts[0]),
+    ),
+    restart_count=0,
+    tick_count=1,
+    is_goal=lambda facts, *_: bool(facts[1].get("chosen")),
+)
 SCENARIOS = {
     "first_round_against_ballot": replace(FIRST_ROUND, disk_kinds=("initial",)),
     "two_ballots": replace(BALLOTS, restart_count=0),
@@ -226,6 +252,7 @@ SCENARIOS = {
         ),
         restarts_together=True,
         disk_kinds=("current",),
+        tick_count=1,
     ),
     "lease_expiry": replace(
         LEASE,
@@ -236,8 +263,17 @@ SCENARIOS = {
     "lease_release": replace(
         LEASE, programs=(hold_lease(should_release=True), LEASE.programs[1]), restart_count=0
     ),
+    "lease_shortens": SHORTENED_LEASE,
+    "lease_lengthens": replace(
+        SHORTENED_LEASE,
+        programs=(
+            change_lease_duration(LEASE_SECONDS / 2, LEASE_SECONDS),
+            SHORTENED_LEASE.programs[1],
+        ),
+    ),
 }
 LONG_SCENARIOS = {
+    "lease_shortens_and_restart": replace(SHORTENED_LEASE, restart_count=1),
     "two_ballots_and_restart": BALLOTS,
     "first_round_and_two_restarts": replace(FIRST_ROUND, restart_count=2, disk_kinds=("initial",)),
     "takeover_and_restart": replace(SCENARIOS["takeover"], restart_count=1),

@@ -118,7 +118,8 @@ class Simulation(Scheduler):
 
     def _inject_fault(self) -> None:
         kind = self.random.choices(
-            ["crash", "cluster_restart", "partition", "takeover", "host_restart"], [8, 0.5, 4, 2, 2]
+            ["crash", "cluster_restart", "partition", "takeover", "host_restart", "lost_replies"],
+            [8, 0.5, 4, 2, 2, 1],
         )[0]
         self.counts[kind] += 1
         self._record(kind)
@@ -135,16 +136,20 @@ class Simulation(Scheduler):
                 for other in others
                 for link in [(isolated_name, other), (other, isolated_name)]
             ]
-            cut = {link for link in links if link[0] != link[1] and self.random.random() < 0.7}
-            self._cut_links |= cut
-            self._schedule(
-                self.random.uniform(0, 3), lambda: self._cut_links.difference_update(cut)
+            self._cut_temporarily(
+                {link for link in links if link[0] != link[1] and self.random.random() < 0.7}
             )
+        elif kind == "lost_replies":  # The origins grant renewals that the host never learns of.
+            self._cut_temporarily({(f"origin{index}", "host2") for index in indexes})
         elif kind == "takeover":
             self._publishers[-1].is_stopped |= self.random.random() < 0.5
             self._start_publisher()
         else:
             self._start_host(self.random.randrange(HOST_COUNT))
+
+    def _cut_temporarily(self, links: set[tuple[str, str]]) -> None:
+        self._cut_links |= links
+        self._schedule(self.random.uniform(0, 3), lambda: self._cut_links.difference_update(links))
 
     # Origins.
 
@@ -310,7 +315,10 @@ class Simulation(Scheduler):
         host.holder.set_serving_version(host.serving_version)
         host.actors.append(self._spawn(name, self._follow_log(host, name)))
         while True:
-            yield from host.holder.renew_lease()
+            # P5 must hold for any sequence of durations, whatever policy selects them.
+            # The stuck host leaves no gap between its leases, which a publish could use.
+            fraction = 1.0 if host.is_stuck else self.random.choice([0.05, 0.3, 1.0, 1.0])
+            yield from host.holder.renew_lease(fraction * LEASE_SECONDS)
             yield self.random.uniform(0, LEASE_SECONDS / 4)
 
     def _follow_log(self, host: Host, name: str) -> Script:

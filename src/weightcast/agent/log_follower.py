@@ -10,6 +10,7 @@ from weightcast.errors import AuthenticationError, ConfigurationError, Weightcas
 from weightcast.log.client import LogClient
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest, get_version
+from weightcast.log.lease_duration import LeaseDurationPolicy
 from weightcast.log.lease_holder import NOT_READY, LeaseHolder
 from weightcast.log.lease_table import MAX_HOLDER_ID_LENGTH, exceeds_lag
 from weightcast.log.messages import LogNotice, ReleaseLease, WatchLog
@@ -24,6 +25,7 @@ logger = logging.getLogger(__name__)
 READ_ATTEMPT_SECONDS = 10.0
 RENEWALS_PER_LEASE = 4
 MAX_RETRY_SECONDS = 1.0
+MAX_SEQUENCE = 2**63 - 1  # A release with it ends any lease of its holder.
 
 
 class LogDivergedError(WeightcastError):
@@ -36,6 +38,8 @@ class LogFollower:
     `on_admission(deadline_boot_seconds, refusal_code)` must take effect before it returns.
     `settings` is set before either is first called. `on_version` receives each chosen or requested
     version before the lease is checked against it. `address` names the host in its lease.
+    `exchange_holder_id` receives this holder's ID, and returns that of an earlier one whose lease
+    can no longer admit a request, or an empty string.
 
     Entries form a hash chain, so a log that has `head` has every earlier entry too. An origin's log
     can lose entries only while it is stopped, and its notice precedes its votes on each connection.
@@ -49,6 +53,7 @@ class LogFollower:
         on_admission: Callable[[float, str], None],
         on_version: Callable[[int], None] = lambda version: None,
         address: str = "",
+        exchange_holder_id: Callable[[str], str] = lambda holder_id: "",
     ) -> None:
         self.settings: ClusterSettings | None = None
         self.head: LogEntry | None = None
@@ -57,7 +62,10 @@ class LogFollower:
         self._on_head = on_head
         self._on_admission = on_admission
         self._on_version = on_version
-        self._address = address
+        self._holder_id = f"{secrets.token_hex(8)}@{address}"[:MAX_HOLDER_ID_LENGTH]
+        self._exchange_holder_id = exchange_holder_id
+        self._previous_holder_id = ""
+        self._durations: LeaseDurationPolicy | None = None
         self._serving_version = 0
         self._holder: LeaseHolder | None = None
         self._renewal_requested = asyncio.Event()
@@ -77,12 +85,15 @@ class LogFollower:
         """Follow the log until cancelled, or stop admission and raise LogDivergedError."""
         settings, head = await self._read_first_head()
         self.settings = settings
+        self._previous_holder_id = self._exchange_holder_id(self._holder_id)
+        self._durations = LeaseDurationPolicy(settings, get_version(head), get_boot_seconds)
         self._holder = holder = LeaseHolder(
             Quorum(settings),
-            f"{secrets.token_hex(8)}@{self._address}"[:MAX_HOLDER_ID_LENGTH],
+            self._holder_id,
             get_version(head),
             get_boot_seconds,
-            self._set_admission,
+            self._on_admission,
+            self._can_trust_votes,
         )
         holder.set_serving_version(self._serving_version)
         self._advance_head(head)
@@ -91,10 +102,7 @@ class LogFollower:
             origin.add_connect_callback(lambda connection: connection.send(WatchLog()))
         try:
             await run_all(
-                [
-                    self._renew_forever(holder, settings.lease_seconds),
-                    self._confirm_forever(settings),
-                ]
+                [self._renew_forever(holder, self._durations), self._confirm_forever(settings)]
             )
         finally:
             self._holder = None
@@ -111,15 +119,19 @@ class LogFollower:
             except WeightcastError as error:
                 logger.info("waiting for the origins: error=%r", str(error))
 
-    async def _renew_forever(self, holder: LeaseHolder, lease_seconds: float) -> None:
-        interval_seconds = lease_seconds / RENEWALS_PER_LEASE
+    async def _renew_forever(self, holder: LeaseHolder, durations: LeaseDurationPolicy) -> None:
         while True:
             self._renewal_requested.clear()
-            delay_seconds = interval_seconds
+            seconds = durations.compute_duration_seconds(holder.serving_version, holder.host_count)
+            delay_seconds = interval_seconds = seconds / RENEWALS_PER_LEASE
             if not exceeds_lag(holder.serving_version, get_version(self.head)):
                 try:
                     is_renewed = await run_operation(
-                        self._origins, holder.renew_lease(), "renew the lease", lease_seconds
+                        self._origins,
+                        holder.renew_lease(seconds),
+                        "renew the lease",
+                        seconds,
+                        round_timeout_seconds=interval_seconds,
                     )
                 except WeightcastError as error:
                     is_renewed = False
@@ -128,12 +140,10 @@ class LogFollower:
                     delay_seconds = min(MAX_RETRY_SECONDS, interval_seconds / 4)
             await wait_for_event(self._renewal_requested, delay_seconds * random.uniform(0.5, 1))
 
-    def _set_admission(self, deadline_boot_seconds: float, refusal_code: str) -> None:
+    def _can_trust_votes(self) -> bool:
         """Origins grant a lease on a number, so one of the voters must have this host's entries."""
         states = self._confirmations.values()
-        is_confirmed = all(states) or sum(states) >= self._origins.config.majority_count
-        if is_confirmed or not deadline_boot_seconds:
-            self._on_admission(deadline_boot_seconds, refusal_code)
+        return all(states) or sum(states) >= self._origins.config.majority_count
 
     async def _confirm_forever(self, settings: ClusterSettings) -> None:
         while await self._confirmation_requested.wait():
@@ -193,6 +203,10 @@ class LogFollower:
         if connection not in self._confirmations:
             self._confirmations[connection] = False
             connection.add_close_callback(lambda: self._confirmations.pop(connection))
+            if self._previous_holder_id:  # The notice shows that this origin is active.
+                connection.send(
+                    ReleaseLease(notice.cluster_id, self._previous_holder_id, MAX_SEQUENCE)
+                )
         is_confirmed = self._is_consistent(notice.head, self._confirmations[connection])
         self._confirmations[connection] = is_confirmed
         head_version = get_version(notice.head)
@@ -209,6 +223,8 @@ class LogFollower:
 
     def _advance_head(self, head: LogEntry | None) -> None:
         if head is not None and head.version > get_version(self.head):
+            assert self._durations is not None
+            self._durations.observe_head(head.version)
             self.head = head
             self._on_head(head)
 

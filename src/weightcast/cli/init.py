@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from weightcast.cli.options import OriginsOption
-from weightcast.config import ClusterConfig, load_config
+from weightcast.config import DEFAULT_MIN_LEASE_SECONDS, ClusterConfig, load_config
 from weightcast.errors import ConfigurationError
 
 if TYPE_CHECKING:
@@ -25,9 +25,17 @@ def run_init(
     lease_seconds: Annotated[
         float | None,
         typer.Option(
-            help="How long a host admits requests without reaching the origins, and so the "
-            "longest that a silent host delays a publish.",
+            help="The longest lease, and so the longest that a silent host delays a publish. "
+            "A lease lasts about 3 publish intervals.",
             show_default=f"{DEFAULT_LEASE_SECONDS:g}",
+        ),
+    ] = None,
+    min_lease_seconds: Annotated[
+        float | None,
+        typer.Option(
+            help="The shortest lease, unless --lease-seconds is lower. A host stops admitting "
+            "requests within a lease of losing the origins.",
+            show_default=f"{DEFAULT_MIN_LEASE_SECONDS:g}",
         ),
     ] = None,
     max_pin_seconds: Annotated[
@@ -54,7 +62,11 @@ def run_init(
 
     from weightcast.log.entry import ClusterSettings
 
-    given = {"lease_seconds": lease_seconds, "max_pin_seconds": max_pin_seconds}
+    given = {
+        "lease_seconds": lease_seconds,
+        "min_lease_seconds": min_lease_seconds,
+        "max_pin_seconds": max_pin_seconds,
+    }
     for name, value in given.items():
         if value is not None and not 0 < value < math.inf:
             raise ConfigurationError(f"{name}={value:g} is not a finite number above 0")
@@ -64,6 +76,7 @@ def run_init(
         lease_seconds=lease_seconds or DEFAULT_LEASE_SECONDS,
         max_pin_seconds=max_pin_seconds or DEFAULT_MAX_PIN_SECONDS,
         origin_count=len(config.require_origins()),
+        min_lease_seconds=min_lease_seconds or DEFAULT_MIN_LEASE_SECONDS,
     )
     settings = uvloop.run(_initialize(config, proposed, accept_data_loss, timeout_seconds))
     for name, value in given.items():
@@ -80,7 +93,8 @@ def run_init(
     print(
         f"{'Initialized' if settings == proposed else 'Already initialized'}: "
         f"cluster_id={settings.cluster_id} origin_count={settings.origin_count} "
-        f"lease_seconds={settings.lease_seconds:g} max_pin_seconds={settings.max_pin_seconds:g}"
+        f"lease_seconds={settings.lease_seconds:g} max_pin_seconds={settings.max_pin_seconds:g} "
+        f"min_lease_seconds={settings.min_lease_seconds:g}"
     )
 
 

@@ -39,13 +39,15 @@ async def run_operation(
     timeout_seconds: float,
     on_backoff: Callable[[str], object] | None = None,
     before_round: Callable[[], Awaitable[object]] | None = None,
+    round_timeout_seconds: float = MIN_ROUND_TIMEOUT_SECONDS,
 ) -> ResultT:
     """Return the operation's result, or raise an error that names each origin at fault.
 
     `description` completes "cannot ...". `on_backoff` receives the cause of each retry.
     `before_round` lets the caller store what the operation has learned so far.
+    `round_timeout_seconds` raises the first timeout, for an operation that repeats no round.
     """
-    execution = _Execution(origins, description)
+    execution = _Execution(origins, description, round_timeout_seconds)
     replies = None
     try:
         async with asyncio.timeout(timeout_seconds):
@@ -73,10 +75,12 @@ async def run_operation(
 class _Execution:
     """The timers and the failures of one operation."""
 
-    def __init__(self, origins: OriginConnections, description: str) -> None:
+    def __init__(
+        self, origins: OriginConnections, description: str, round_timeout_seconds: float
+    ) -> None:
         self._origins = origins
         self._description = description
-        self._round_timeout_seconds = MIN_ROUND_TIMEOUT_SECONDS
+        self._round_timeout_seconds = max(round_timeout_seconds, MIN_ROUND_TIMEOUT_SECONDS)
         self._backoff_seconds = MIN_BACKOFF_SECONDS
         self._slowest_reply_seconds = 0.0  # Since the last backoff.
         self._errors: dict[int, WeightcastError] = {}  # Since each origin's last reply.

@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 from blake3 import blake3
 
-from weightcast.config import KIB
+from weightcast.config import DEFAULT_MIN_LEASE_SECONDS, KIB
 from weightcast.errors import InvalidMetadataError, LimitExceededError
 from weightcast.format.chunk_table import UploadDigests
 
@@ -40,9 +40,10 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     """Fixed by `weightcast init`."""
 
     cluster_id: str
-    lease_seconds: float
+    lease_seconds: float  # The longest lease. It overrides a greater `min_lease_seconds`.
     max_pin_seconds: float
     origin_count: int = 3  # A process with a shorter origin list would miscount a majority.
+    min_lease_seconds: float = DEFAULT_MIN_LEASE_SECONDS
 
 
 def get_version(entry: LogEntry | None) -> int:

@@ -15,7 +15,12 @@ VERSION_LAG_EXCEEDED = "version_lag_exceeded"
 
 
 class LeaseHolder:
-    """`on_admission(deadline_seconds, refusal_code)` must take effect before it returns."""
+    """`on_admission(deadline_seconds, refusal_code)` must take effect before it returns.
+
+    A lease counts only if `can_trust_votes()` holds when it is granted. The deadline never exceeds
+    that of the last granted request or of any later one. An origin of the granting majority holds
+    one of those requests, also after its recovery, so the deadline precedes that origin's.
+    """
 
     def __init__(
         self,
@@ -24,13 +29,17 @@ class LeaseHolder:
         floor_version: int,
         clock: Callable[[], float],
         on_admission: Callable[[float, str], None],
+        can_trust_votes: Callable[[], bool] = lambda: True,
     ) -> None:
         self._quorum = quorum
         self._holder_id = holder_id
         self._floor_version = max(floor_version, 1)
         self._clock = clock
         self._on_admission = on_admission
+        self._can_trust_votes = can_trust_votes
         self._sequence = 0
+        self._deadline_seconds = 0.0
+        self.host_count = 0  # How many leases the origins last reported.
         self.serving_version = 0
 
     @property
@@ -44,20 +53,28 @@ class LeaseHolder:
         self.serving_version = version
         return release
 
-    def renew_lease(self) -> Operation[bool]:
+    def renew_lease(self, duration_seconds: float) -> Operation[bool]:
         if not self.has_reached_floor:
             return False
         self._sequence += 1
         request = AcquireLease(
-            self._quorum.cluster_id, self._holder_id, self._sequence, self.serving_version
+            self._quorum.cluster_id,
+            self._holder_id,
+            self._sequence,
+            self.serving_version,
+            duration_seconds,
         )
         # Counted from before the request, so the deadline precedes that of every origin.
-        deadline_seconds = self._compute_deadline()
+        deadline_seconds = self._compute_deadline(duration_seconds)
+        if deadline_seconds < self._deadline_seconds:  # Origins may grant it without a reply.
+            self._set_deadline(deadline_seconds, LEASE_EXPIRED)
         votes = yield from self._quorum.request_votes(request)
+        self.host_count = max((v.lease_count for v in votes.values()), default=self.host_count)
         is_granted = yield from self._quorum.confirm_votes(request, votes)
         if not is_granted or request.sequence != self._sequence:  # Released in the meantime.
             return False
-        self._on_admission(deadline_seconds, LEASE_EXPIRED)
+        if self._can_trust_votes():
+            self._set_deadline(deadline_seconds, LEASE_EXPIRED)
         return True
 
     def observe_version(self, version: int) -> ReleaseLease | None:
@@ -68,9 +85,13 @@ class LeaseHolder:
 
     def release_lease(self, refusal_code: str) -> ReleaseLease:
         """Stop admission, and return the message to send to every origin."""
-        self._on_admission(0.0, refusal_code)
+        self._set_deadline(0.0, refusal_code)
         self._sequence += 1
         return ReleaseLease(self._quorum.cluster_id, self._holder_id, self._sequence)
 
-    def _compute_deadline(self) -> float:
-        return self._clock() + self._quorum.settings.lease_seconds * USABLE_LEASE_FRACTION
+    def _set_deadline(self, deadline_seconds: float, refusal_code: str) -> None:
+        self._on_admission(deadline_seconds, refusal_code)
+        self._deadline_seconds = deadline_seconds
+
+    def _compute_deadline(self, duration_seconds: float) -> float:
+        return self._clock() + duration_seconds * USABLE_LEASE_FRACTION

@@ -27,6 +27,8 @@ class _Lease(NamedTuple):
 
 
 class LeaseTable:
+    """`lease_seconds` is the longest duration that a holder may request."""
+
     def __init__(self, lease_seconds: float, clock: Callable[[], float]) -> None:
         self._lease_seconds = lease_seconds
         self._clock = clock
@@ -42,14 +44,19 @@ class LeaseTable:
         """The version that leases deferred during the last lease period, or 0."""
         return self._requested_version if self._clock() < self._requested_until_seconds else 0
 
-    def grant(self, holder_id: str, sequence: int, version: int, accepted_version: int) -> bool:
+    def grant(self, record: LeaseRecord, accepted_version: int) -> bool:
+        holder_id, duration_seconds = record.holder_id, record.remaining_seconds
+        if not 0 < duration_seconds <= self._lease_seconds:  # `assume_unknown_leases` needs it.
+            raise LimitExceededError(
+                f"{duration_seconds=} must be above 0 and at most {self._lease_seconds:g}"
+            )
         if not 0 < len(holder_id) <= MAX_HOLDER_ID_LENGTH:
             raise LimitExceededError(f"holder_id must have 1 to {MAX_HOLDER_ID_LENGTH} characters")
         if len(self._leases) >= MAX_LEASE_COUNT and holder_id not in self._leases:
             raise LimitExceededError(f"the origin already holds {MAX_LEASE_COUNT} leases")
-        if exceeds_lag(version, max(accepted_version, self.requested_version)):
+        if exceeds_lag(record.version, max(accepted_version, self.requested_version)):
             return False
-        self.merge([LeaseRecord(holder_id, sequence, version, self._lease_seconds)])
+        self.merge([record])
         return True
 
     def release(self, holder_id: str, sequence: int) -> None:

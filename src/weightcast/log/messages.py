@@ -56,6 +56,7 @@ class Vote(msgspec.Struct, frozen=True, omit_defaults=True):
     accepted: Proposal | None = None
     chosen: LogEntry | None = None
     reason: str = ""
+    lease_count: int = 0  # Of all holders; only in the reply to AcquireLease.
 
 
 class ClusterRequest(msgspec.Struct, frozen=True):
@@ -90,6 +91,7 @@ class AcquireLease(ClusterRequest, frozen=True):
     holder_id: str
     sequence: int  # Orders the messages of one holder.
     version: int  # From now on the holder serves this version or a later one.
+    duration_seconds: float  # Replaces the holder's earlier lease, even if that ends later.
 
 
 class ReleaseLease(ClusterRequest, frozen=True):

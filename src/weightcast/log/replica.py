@@ -173,9 +173,11 @@ class Replica:
         match request:
             case messages.ConfirmIncarnation():
                 return self._create_vote(Outcome.GRANTED)
-            case messages.AcquireLease(_, holder_id, sequence, version):
-                is_granted = self.leases.grant(holder_id, sequence, version, self.accepted_version)
-                return self._create_vote(Outcome.GRANTED if is_granted else Outcome.DEFERRED)
+            case messages.AcquireLease(_, holder_id, sequence, version, duration_seconds):
+                record = messages.LeaseRecord(holder_id, sequence, version, duration_seconds)
+                is_granted = self.leases.grant(record, self.accepted_version)
+                vote = self._create_vote(Outcome.GRANTED if is_granted else Outcome.DEFERRED)
+                return replace(vote, lease_count=len(self.leases))
             case messages.ReleaseLease(_, holder_id, sequence):
                 self.leases.release(holder_id, sequence)
                 return None
