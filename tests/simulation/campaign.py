@@ -20,11 +20,13 @@ START_SYSTEM_CALL_COUNT = 100
 
 def draw_shape(seed: int) -> ClusterShape:
     generator = random.Random(f"shape-{seed}")
-    model_bytes = generator.choice([16, 16, 300, 600]) * KIB  # 1 to 3 chunks.
+    # 6 MiB is 25 chunks in a dense update, and 2 in a sparse one.
+    model_bytes = generator.choice([16, 600, 2200, 6144]) * KIB
+    host_count = generator.choice([1, 2, 3, 4, 4, 6, 10])
     max_pin_seconds = generator.choice([12.0, 900.0])
     return ClusterShape(
         origin_count=generator.choice([3, 3, 3, 5]),
-        host_count=generator.choice([1, 2, 3, 4, 4, 6, 10]),  # Only 8 receive from the origins.
+        host_count=host_count,
         workers_per_host=generator.choice([1, 1, 2]),
         gateway_count=2,
         max_resident_versions=generator.choice([2, 3, 3, 4, 6, 10]),
@@ -33,6 +35,8 @@ def draw_shape(seed: int) -> ClusterShape:
         model_bytes=model_bytes,
         load_seconds=generator.choice([0.0, 0.0, 0.2, 1.5]),
         archive_limit_bytes=14 * (model_bytes + 8 * KIB) if max_pin_seconds < 900 else None,
+        host_core_count=generator.choice([1, 1, 2]),
+        saturated_host_count=generator.choice([0, (host_count + 1) // 2, host_count]),
     )
 
 
@@ -45,6 +49,7 @@ class Campaign:
         self._injector = world.injector
         self._generator = world.generator
         self._unreliable_origins: list[Server] = []
+        self._is_dense = world.generator.choice([None, None, False])  # False makes long chains.
 
     def run(self, round_count: int) -> None:
         world, generator = self._world, self._generator
@@ -71,7 +76,7 @@ class Campaign:
             self._run_round()
 
     def _attempt_publish(self) -> bool:
-        attempt = self._world.training.attempt_publish(timeout_seconds=PUBLISH_TIMEOUT_SECONDS)
+        attempt = self._world.training.attempt_publish(self._is_dense, PUBLISH_TIMEOUT_SECONDS)
         return attempt.error is None
 
     def _read_archive(self) -> None:
@@ -129,6 +134,24 @@ class Campaign:
 
     def _fill_disk(self, server: Server) -> AbstractContextManager[None]:
         return self._injector.impair_machine("full_disk", server.machine, is_disk_full=True)
+
+    def _exhaust_descriptors(self, server: Server) -> AbstractContextManager[None]:
+        return self._injector.impair_machine(
+            "no_descriptors", server.machine, is_out_of_descriptors=True
+        )
+
+    @contextmanager
+    def _damage_memory(self, agent: Server) -> Iterator[None]:
+        """No worker runs meanwhile, because P1 does not hold before the recheck."""
+        injector, workers = self._injector, self._cluster.get_servers(agent.machine)[1:]
+        with injector.kill(*workers), injector.record_fault("flipped_bit", [agent]):
+            is_resident = injector.flip_resident_bit(agent)
+            yield
+            self._world.wait_until(lambda: not is_resident(), "P1", "a damaged version is revoked")
+
+    def _corrupt_recent_pack(self, origin: Server) -> AbstractContextManager[None]:
+        entry = self._generator.choice(self._world.invariants.entries[-3:])
+        return self._injector.corrupt_pack(origin, entry.update_id)
 
     def _overload_processor(self, machine: Machine) -> AbstractContextManager[None]:
         seconds = self._generator.choice([0.005, 0.05, 0.3])
@@ -189,6 +212,9 @@ class Campaign:
             *self._list_server_faults(agent),
             *self._list_disk_faults(agent),
             partial(self._fill_disk, agent),
+            partial(self._exhaust_descriptors, agent),
+            *2 * [partial(self._damage_memory, agent)],
+            *2 * [partial(self._injector.forge_chunks, agent, item) for item in ("row", "payload")],
             *2 * self._list_process_faults(self._generator.choice(servers[1:])),
             partial(self._injector.pause, *servers),
             partial(self._injector.kill, *servers),
@@ -200,9 +226,11 @@ class Campaign:
             *self._list_server_faults(origin),
             partial(slow_disk, origin.machine),
             partial(self._fill_disk, origin),
+            partial(self._exhaust_descriptors, origin),
         ]
         if origin in self._unreliable_origins:
             faults += 4 * self._list_disk_faults(origin)
+            faults += 6 * [partial(self._corrupt_recent_pack, origin)]
         return faults
 
     def _list_learner_faults(self) -> list[FaultFactory]:

@@ -13,10 +13,11 @@ from typing import Any
 
 from tests.faults.history import LEARNER_DIED, LEARNER_HUNG, History, Publish, Setup, get_time
 from tests.faults.publishers import HANG_MARGIN_SECONDS, PUBLISH_TIMEOUT_SECONDS
-from tests.faults.reference import Content, WeightsBuilder
+from tests.faults.reference import Content
 from tests.simulation.kernel import Machine, Process, kernel
 from tests.simulation.network import network
 from tests.simulation.threads import run_coroutine
+from tests.simulation.weights import MixedWeightsBuilder
 from weightcast.agent.process import serve_agent
 from weightcast.config import KIB, ClusterConfig
 from weightcast.engines.interface import Model
@@ -52,6 +53,10 @@ class ClusterShape:
     archive_limit_bytes: int | None = None
     step_interval_seconds: float = 0.25
     load_seconds: float = 0.0  # At most; above 0, new requests trail the host's current version.
+    host_core_count: int = 2
+    # Of an agent's cost per byte. At 4, a chunk of 256 KiB costs what a stream's largest read does.
+    cpu_time_multiplier: float = 4.0
+    saturated_host_count: int = 0  # Inference leaves them no idle time.
 
 
 class SimulatedEngine(StandinEngine):
@@ -126,6 +131,11 @@ class Cluster:
             Server(f"agent-{index}", add_machine(f"10.0.2.{index}"), 7500, self._serve_agent)
             for index in range(shape.host_count)
         ]
+        for index, agent in enumerate(self.agents):
+            agent.machine.core_count = shape.host_core_count
+            agent.machine.cpu_time_multiplier = shape.cpu_time_multiplier
+            if index < shape.saturated_host_count:
+                agent.machine.saturation_start_seconds = 0.0
         self.workers = [
             Server(f"worker-{host}-{index}", agent.machine, 8001 + index, self._serve_worker)
             for host, agent in enumerate(self.agents)
@@ -138,6 +148,7 @@ class Cluster:
         self.servers = [*self.origins, *self.agents, *self.workers, *self.gateways]
         self.learner_machine = add_machine("10.0.4.0")
         self.learners: list[Learner] = []
+        self.contents: dict[str, Content] = {}  # By request ID.
         self.config = ClusterConfig(
             origins=tuple(origin.address for origin in self.origins),
             fleet_token="simulated-fleet-token",
@@ -208,6 +219,7 @@ class Learner:
             publisher=self.name, request_id=request_id, content=content, start=get_time()
         )
         self._cluster.history.add_record(publish)
+        self._cluster.contents[request_id] = content
         if self.process.is_alive:
             self._has_ended = threading.Event()
             self._requests.put((publish, timeout_seconds))
@@ -222,7 +234,7 @@ class Learner:
         kernel.kill(self.process)
 
     def _run(self) -> None:
-        config, builder = self._cluster.config, WeightsBuilder(self._cluster.shape.model_bytes)
+        config, builder = self._cluster.config, MixedWeightsBuilder(self._cluster.shape.model_bytes)
         publisher = Publisher(
             config.origins, publish_token=config.publish_token, fleet_token=config.fleet_token
         )

@@ -3,17 +3,21 @@
 from typing import NamedTuple
 
 import pytest
-from weightcast.broadcast.chunk_store import ChunkStore
 
 from tests.support import log_defects
 from tests.support.log_defects import Defect
 from weightcast import directories
 from weightcast.agent.host import Host
 from weightcast.agent.log_follower import LogFollower
+from weightcast.agent.slot_monitor import SlotMonitor
 from weightcast.agent.updater import Updater
 from weightcast.api.trajectory import Trajectory
 from weightcast.archive import retention
+from weightcast.broadcast.chunk_writer import ChunkWriter
 from weightcast.broadcast.link_set import LinkSet
+from weightcast.broadcast.pacing import Pacer
+from weightcast.broadcast.schedule import Schedule
+from weightcast.broadcast.streams import ReceivingStream
 from weightcast.fleet.eviction import HandoffWindow
 from weightcast.fleet.planner import RetentionPlanner, _PlanningRound
 from weightcast.fleet.sessions import SessionClient
@@ -22,7 +26,10 @@ from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.content_service import ContentService
 from weightcast.origin.health import get_health
 from weightcast.origin.session_service import SessionService
+from weightcast.origin.upload_receiver import UploadReceiver
 from weightcast.publisher.log_writer import LogWriter
+from weightcast.store.content import ContentStore
+from weightcast.store.deltas import join_deltas
 from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
@@ -81,7 +88,7 @@ SIMULATED_DEFECTS = {
     "outpaced_host_never_finishes": SimulatedDefect(
         "outpaced_host",
         "P4",
-        [Defect(Updater._wait_for_content_and_commit, "self._yield_count += 1", "pass")],
+        [Defect(Updater._wait_for_content_and_commit, "_count += 1", "_count += 0")],
     ),
     "staging_evicts_a_version": SimulatedDefect(
         "staging",
@@ -101,8 +108,9 @@ SIMULATED_DEFECTS = {
             Defect(
                 Updater._wait_for_content_and_commit,
                 "self._recent_entries.get(update_id)",
-                "None if download.missing_count else LogEntry(self._host.current_version + 1, "
-                "download.store.data.compute_digest(), update_id, '', 0, '', {})",
+                "LogEntry(self._host.current_version + 1, "
+                "(digests := download.sink.table.compute_digests()).digest, update_id, '', 0, '', "
+                "{}, table_digest=digests.table_digest) if download.ended.is_set() else None",
             )
         ],
     ),
@@ -110,6 +118,55 @@ SIMULATED_DEFECTS = {
         "staging",
         "P4",
         [Defect(Updater._wait_for_content_and_commit, "> SUPERSEDED_GRACE_SECONDS", "> 1e9")],
+    ),
+    "late_chunks_are_never_moved": SimulatedDefect(
+        "slow_relay",
+        "P4",
+        [Defect(Schedule._find_late_chunks, "if mask and late_count > 0:", "if False:")],
+    ),
+    "chain_joins_deltas_of_different_chunk_sizes": SimulatedDefect(
+        "delta_chains",
+        "deltas",
+        [Defect(join_deltas, "!= newest.manifest.chunk_size", "< 0")],
+    ),
+    "subscriptions_are_never_repeated": SimulatedDefect(
+        "refused_chunk", "P4", [Defect(Schedule.plan_subscriptions, "RESUBSCRIBE_SECONDS", "1e9")]
+    ),
+    "origin_stores_a_delta_without_its_base": SimulatedDefect(
+        "corrupt_base_pack",
+        "liveness",
+        [Defect(UploadReceiver._store_upload, "if has_base else", "if True else")],
+    ),
+    # Verification.
+    "payload_digest_is_not_compared": SimulatedDefect(
+        "corrupt_payload",
+        "P1",
+        [Defect(ChunkWriter._verify_payload, "hash_chunk(payload) != header.digest", "False")],
+    ),
+    "table_digest_is_not_compared": SimulatedDefect(
+        "forging_relay",
+        "P1",
+        [Defect(Updater._download_version, "== entry.digests", "is not None")],
+    ),
+    "rebuilt_checksum_is_not_compared": SimulatedDefect(
+        "flipped_bit", "P1", [Defect(ContentStore.rebuild_chunk, "== row.checksum", "is not None")]
+    ),
+    "recheck_does_not_revoke": SimulatedDefect(
+        "flipped_bit", "P1", [Defect(SlotMonitor._repeat_recheck, "if cause:", "if False:")]
+    ),
+    # Pacing.
+    "streams_are_not_paced": SimulatedDefect(
+        "returning_inference",
+        "P7",
+        [Defect(ReceivingStream._receive_chunk, "self._pacer.wait_for_budget()", "pass")],
+    ),
+    "pacing_ignores_idle_time": SimulatedDefect(
+        "returning_inference", "P4", [Defect(Pacer.set_load, "IDLE_SHARE *", "0 *")]
+    ),
+    "pacing_ignores_its_deadline": SimulatedDefect(
+        "paced_deadline",
+        "P4",
+        [Defect(Updater._is_update_urgent, "return due_share >", "return 0 >")],
     ),
     # Slots and pins.
     "download_is_not_counted_as_a_slot": SimulatedDefect(
@@ -230,8 +287,8 @@ SIMULATED_DEFECTS = {
             log_defects.DEFECTS["host_ignores_head_at_start"],
             Defect(
                 Updater._adopt_versions,
-                "self._node.serve(data)",
-                "self._node.serve(data); self._host.current_version or self._activate(entry)",
+                "await self._serve_stored_version(entry, data)",
+                "self._host.current_version or self._activate(entry)",
             ),
         ],
     ),
@@ -240,11 +297,11 @@ SIMULATED_DEFECTS = {
 UNIT_TESTED_DEFECTS = {
     "stalled_hosts_all_fall_back_to_an_origin": UnitTestedDefect(
         "broadcast/test_node.py::test_origin_bounds_its_rescue_links",
-        [Defect(LinkSet.accept_link, ">= MAX_RESCUE_LINK_COUNT", "< 0")],
+        [Defect(LinkSet.accept_link, ">= MAX_LINK_COUNTS[purpose]", "< 0")],
     ),
     "rebuilt_chunk_is_not_verified": UnitTestedDefect(
         "broadcast/test_node.py::test_wrong_base_content_falls_back_to_raw_chunks",
-        [Defect(ChunkStore._accept_chunk, "actual_digest != digest", "False")],
+        [Defect(ContentStore.rebuild_chunk, "if not is_intact:", "if False:")],
     ),
     "two_agents_share_a_directory": UnitTestedDefect(
         "versions/test_slots.py::test_second_agent_is_refused",

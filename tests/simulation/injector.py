@@ -1,6 +1,7 @@
 """Faults on a simulated cluster. Each is a context manager that repairs it and records its span."""
 
 import logging
+import mmap
 import random
 import shutil
 import threading
@@ -14,11 +15,16 @@ from tests.simulation.cluster import Cluster, Server
 from tests.simulation.invariants import Invariants, wrap_function
 from tests.simulation.kernel import Machine, Process, kernel
 from tests.simulation.network import MAX_RETRANSMISSION_SECONDS, LinkConditions, network
+from weightcast.agent.host import Host
+from weightcast.format.chunk_table import ChunkRow
+from weightcast.store.content import ContentStore
+from weightcast.store.interface import FileRange
 
 logger = logging.getLogger(__name__)
 
 Direction = Literal["both", "inbound", "outbound"]
 DiskState = Literal["intact", "old", "empty"]
+Forgery = Literal["row", "payload"]  # The outermost part that matches the changed bytes.
 
 TERMINATION_TIMEOUT_SECONDS = 30.0
 
@@ -28,6 +34,10 @@ class Injector:
         self._cluster = cluster
         self._invariants = invariants
         self._generator = generator
+        self._hosts: dict[Process, Host] = {}
+        self._forgeries: dict[Machine, Forgery] = {}
+        wrap_function(Host, "open", self._register_host)
+        wrap_function(ContentStore, "read_payload", self._read_forged_payload)
 
     @contextmanager
     def record_fault(
@@ -159,12 +169,63 @@ class Injector:
             yield
             vars(machine).update(usual_attributes)
 
+    @contextmanager
+    def forge_chunks(self, agent: Server, forgery: Forgery) -> Iterator[None]:
+        """The agent changes a byte of each payload that it sends, and updates the header."""
+        with self.record_fault(f"forged_{forgery}", [agent]):
+            self._forgeries[agent.machine] = forgery
+            yield
+            del self._forgeries[agent.machine]
+
+    def flip_resident_bit(self, agent: Server) -> Callable[[], bool]:
+        """Damage the current version in memory. Return a test of whether the host still has it."""
+        process = agent.process
+        host = self._hosts.get(process)
+        if host is None or (data := host.get_data(version := host.current_version)) is None:
+            return lambda: False
+        view = max(data.files, key=lambda file: file.size).view
+        view[self._generator.randrange(len(view) // 2, len(view))] ^= 1
+        return lambda: process.is_alive and host.get_data(version) is data
+
+    @contextmanager
+    def corrupt_pack(self, origin: Server, update_id: str) -> Iterator[None]:
+        """Flip a random bit. The repair flips it back, in a file that may be unlinked."""
+        path = origin.data_directory / "archive" / f"{update_id}.pack"
+        if not path.exists():
+            yield
+            return
+        self._invariants.unreliable_origins.append(origin)
+        with (
+            self.record_fault("corrupt_pack", [origin]),
+            path.open("r+b") as file,
+            mmap.mmap(file.fileno(), 0) as content,
+        ):
+            index = self._generator.randrange(len(content))
+            content[index] ^= 1
+            yield
+            content[index] ^= 1
+
     def save_disk(self, server: Server) -> None:
         """Take a snapshot: no other thread runs during the copy."""
         shutil.rmtree(_get_snapshot_directory(server), ignore_errors=True)
         shutil.copytree(
             server.data_directory, _get_snapshot_directory(server), copy_function=_copy_file
         )
+
+    def _register_host(self, open_host: Callable, host: Host) -> Any:
+        self._hosts[kernel.process] = host
+        return open_host(host)
+
+    def _read_forged_payload(self, read: Callable, store: ContentStore, *arguments: Any) -> Any:
+        if (forgery := self._forgeries.get(kernel.process.machine)) is None:
+            return read(store, *arguments)
+        index, base_update_id = arguments
+        header, payload = read(store, index, None if forgery == "row" else base_update_id)
+        forged = bytearray(payload.read_and_close() if isinstance(payload, FileRange) else payload)
+        forged[self._generator.randrange(len(forged))] ^= 1
+        row = ChunkRow.from_content(memoryview(forged))
+        header = header._replace(digest=row.digest, row=row if forgery == "row" else header.row)
+        return header, bytes(forged)
 
     def _record_network_fault(self, kind: str, machine: Machine) -> AbstractContextManager[None]:
         servers = self._cluster.get_servers(machine)

@@ -8,11 +8,16 @@ import logging
 import os
 from collections import Counter
 from collections.abc import Callable, Iterable
+from hashlib import sha256
 from typing import Any
 
+from tests.faults.reference import Content, hash_directory_weights
 from tests.simulation.cluster import Cluster, Server
 from tests.simulation.kernel import kernel
+from tests.simulation.weights import MixedWeightsBuilder
+from weightcast.agent.host import Host
 from weightcast.archive.store import ArchiveStore
+from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
 from weightcast.log.replica import Replica
 from weightcast.versions.local import LocalVersions
@@ -42,10 +47,13 @@ class Invariants(logging.Handler):
         self._cluster = cluster
         self._chosen_times: list[float] = []
         self._lost_lease_end_seconds = 0.0
+        self._builder = MixedWeightsBuilder(cluster.shape.model_bytes)
+        self._weight_hashes: dict[Content, str] = {}
         wrap_function(Replica, "learn_entry", self._check_entry)
         wrap_function(LocalVersions, "check_admission", self._check_admission)
         wrap_function(ArchiveStore, "remove_packs", self._check_removal)
         wrap_function(os, "mkdir", self._check_slot_count)
+        wrap_function(Host, "commit", self._check_content)
 
     def createLock(self) -> None:
         self.lock = None
@@ -106,6 +114,20 @@ class Invariants(logging.Handler):
             kernel.fail("P5", f"{name} admits {version=} at {head_version=}")
         self.admitted_versions[name] = max(version, self.admitted_versions[name])
         return current_version
+
+    def _check_content(
+        self, commit: Callable, host: Host, data: VersionData, entry: LogEntry
+    ) -> None:
+        """A token depends on few bytes, so the checker could miss a wrong one."""
+        commit(host, data, entry)
+        if (content := self._cluster.contents.get(entry.request_id)) is None:
+            kernel.fail("P2", f"{kernel.process.name} commits {entry}, which nobody published")
+        if content not in self._weight_hashes:
+            self._weight_hashes[content] = sha256(self._builder.build_elements(content)).hexdigest()
+        directory = self._cluster.get_servers(kernel.process.machine)[0].data_directory
+        weight_hash = hash_directory_weights(directory / "versions" / str(entry.version))
+        if weight_hash != self._weight_hashes[content]:
+            kernel.fail("P1", f"{kernel.process.name} commits other weights than those of {entry}")
 
     def _check_removal(
         self, remove: Callable, store: ArchiveStore, update_ids: Iterable[str]

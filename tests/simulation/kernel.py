@@ -7,6 +7,7 @@ selection depends on the seed alone, so a seed determines every interleaving.
 import _thread
 import heapq
 import itertools
+import math
 import random
 import struct
 import traceback
@@ -16,6 +17,7 @@ from typing import Any, NoReturn
 from blake3 import blake3
 
 MEAN_WAKEUP_SECONDS = 50e-6
+DEFAULT_CORE_COUNT = 2
 
 
 class Machine:
@@ -24,12 +26,26 @@ class Machine:
         self.clock_rate = clock_rate
         self.is_powered = True
         self.is_disk_full = False
+        self.is_out_of_descriptors = False  # Only for `os.dup`, which each chunk's sender calls.
         self.boot_count = 0
         self.boot_offset_seconds = 0.0
         self.preemption_probability = 0.03  # Per system call.
         self.mean_preemption_seconds = 0.001
         self.disk_latency_seconds = 0.002
         self.processes: list[Process] = []
+        self.core_count = DEFAULT_CORE_COUNT
+        self.cpu_time_multiplier = 0.0  # Of the costs in processor.py.
+        self.saturation_start_seconds = math.inf  # From then on, inference leaves no idle time.
+        self.busy_end_seconds = 0.0  # Of the work that has been passed to `Kernel.use_processor`.
+        self._idle_seconds = self._update_seconds = 0.0
+
+    def update_idle_seconds(self, now_seconds: float) -> float:
+        """Return the idle time of all cores. Call it before either of the two times changes."""
+        start_seconds = max(self._update_seconds, self.busy_end_seconds)
+        end_seconds = min(now_seconds, self.saturation_start_seconds)
+        self._idle_seconds += self.core_count * max(end_seconds - start_seconds, 0.0)
+        self._update_seconds = now_seconds
+        return self._idle_seconds
 
 
 class Process:
@@ -42,6 +58,8 @@ class Process:
         self.deferred_threads: list[Thread] = []  # Became runnable during a pause.
         self.resources: dict[object, Callable[[], object]] = {}  # Each with what releases it.
         self.on_system_call: Callable[[], None] | None = None
+        self.cpu_seconds = 0.0
+        self.duplicated_descriptors: set[int] = set()
         machine.processes.append(self)
 
 
@@ -53,6 +71,7 @@ class Thread:
         self.function: Callable[[], object] | None = None
         self.identity: object = None  # What `threading.current_thread` returns.
         self.wait_id = 0  # A wakeup that names an earlier wait is ignored.
+        self.cpu_seconds = 0.0
         self.gate = _thread.allocate_lock()
         self.gate.acquire()
 
@@ -158,6 +177,16 @@ class Kernel:
 
     def sleep(self, seconds: float) -> None:
         self.wait(seconds)
+
+    def use_processor(self, cpu_seconds: float) -> None:
+        """Block while the machine's cores do this work, after that which they already have."""
+        thread, machine = self.thread, self.process.machine
+        machine.update_idle_seconds(self.now_seconds)
+        start_seconds = max(machine.busy_end_seconds, self.now_seconds)
+        machine.busy_end_seconds = start_seconds + cpu_seconds / machine.core_count
+        self.sleep(start_seconds + cpu_seconds - self.now_seconds)
+        thread.cpu_seconds += cpu_seconds
+        thread.process.cpu_seconds += cpu_seconds
 
     def enter_system_call(self) -> None:
         """A point at which another thread may run, and at which a fault may stop the process."""

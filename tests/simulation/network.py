@@ -92,6 +92,7 @@ class Socket:
         self._inbox: deque[memoryview] = deque()
         self._outbox: deque[tuple[float, bytes | Control]] = deque()  # With its arrival time.
         self._unread_bytes = 0  # Sent by this end, and not yet read by the peer.
+        self._low_watermark_bytes = 1
         self._error_number = 0
         self._is_connected = self._is_closed = self._has_sent_fin = self._is_at_end = False
         process = process or kernel.process
@@ -130,6 +131,8 @@ class Socket:
     def setsockopt(self, level: int, option: int, value: Any) -> None:
         if (level, option) == (socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT):
             self._user_timeout_seconds = value / 1000
+        elif (level, option) == (socket.SOL_SOCKET, socket.SO_RCVLOWAT):
+            self._low_watermark_bytes = min(value, BUFFER_BYTES)
 
     def getsockopt(self, level: int, option: int, length: int = 0) -> int | bytes:
         value = self._error_number if (level, option) == (socket.SOL_SOCKET, socket.SO_ERROR) else 0
@@ -244,7 +247,11 @@ class Socket:
                 self._send_segment(Control.RST)
 
     def is_readable(self) -> bool:
-        return bool(self._inbox or self._backlog or self._is_at_end or self._has_failed())
+        has_data = self._inbox and (
+            self._low_watermark_bytes == 1
+            or sum(map(len, self._inbox)) >= self._low_watermark_bytes
+        )
+        return bool(has_data or self._backlog or self._is_at_end or self._has_failed())
 
     def is_writable(self) -> bool:
         has_space = self._is_connected and self._unread_bytes < BUFFER_BYTES

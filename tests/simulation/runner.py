@@ -10,20 +10,27 @@ import shutil
 import sys
 import traceback
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 import pytest
 
+from tests.faults import models
 from tests.faults.checker import check_history
 from tests.simulation.cluster import add_machine
 from tests.simulation.defects import inject_defect
+from tests.simulation.invariants import wrap_function
 from tests.simulation.kernel import Process, kernel
 from tests.simulation.network import network
 from tests.simulation.results import Result, Run
 from tests.simulation.scenarios import SCENARIOS
+from tests.simulation.weights import MixedWeightsBuilder
 from tests.simulation.world import World
+from weightcast.broadcast.topology import STRIPE_COUNT
+from weightcast.format.encoding import Encoding
+from weightcast.store.content import ContentStore
+from weightcast.store.interface import PayloadHeader
 
 REAL_TIMEOUT_SECONDS = 280.0
 RESULT_FILE_NAME = "result.json"
@@ -36,6 +43,11 @@ COUNTED_EVENTS = {
     "reloading from the archive": "reload",
     "refilled version": "archive_refill",
     "rejected chunk": "rejected_chunk",
+    "rejected delta": "rejected_delta",
+    "relays sent other content": "rejected_table",
+    "revoking a corrupt version": "corrupt_version",
+    "corrupt pack": "corrupt_pack",
+    "stored full copy": "full_copy",
     "selected planner": "planner_selection",
     "worker lost": "lost_worker_link",
 }
@@ -57,6 +69,24 @@ class _EventLog(logging.Handler):
         return True
 
 
+def _count_payloads(counts: Counter[str]) -> None:
+    """Count the kinds of payloads that agents and readers of the archive accept."""
+
+    def write_payload(
+        write: Callable, store: ContentStore, index: int, header: PayloadHeader, payload: memoryview
+    ) -> bool:
+        manifest, base = store.manifest, store.base
+        counts[f"payload {header.encoding.name.lower()}"] += 1
+        counts["payload after_the_first_of_its_stripe"] += index >= STRIPE_COUNT
+        if header.encoding is Encoding.DELTA and base is not None:
+            counts["payload chain"] += base.update_id != manifest.base_update_id
+            counts["payload other_layout"] += manifest.base_extents is not None
+            counts["payload other_chunk_size"] += manifest.chunk_size != base.manifest.chunk_size
+        return write(store, index, header, payload)
+
+    wrap_function(ContentStore, "write_payload", write_payload)
+
+
 def _simulate(run: Run, is_verbose: bool) -> Result:
     gc.disable()  # A collection runs finalizers, at a time that depends on earlier allocations.
     kernel.generator.seed(f"kernel-{run.seed}")
@@ -66,6 +96,8 @@ def _simulate(run: Run, is_verbose: bool) -> Result:
     scenario = SCENARIOS[run.scenario]
     world = World(scenario.get_shape(run.seed), run.seed, scenario.timeout_seconds)
     counts = world.invariants.counts
+    _count_payloads(counts)
+    models.WeightsBuilder = MixedWeightsBuilder  # For the checker.
     logging.logThreads = False
     logging.root.handlers = [_EventLog(counts, is_verbose), world.invariants]
     for name in ("weightcast", "tests"):

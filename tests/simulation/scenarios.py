@@ -13,8 +13,9 @@ from tests.faults.history import Completion, Publish, Restore, get_time
 from tests.simulation.campaign import Campaign, draw_shape
 from tests.simulation.cluster import ClusterShape, Server
 from tests.simulation.kernel import kernel
+from tests.simulation.processor import DETECTION_SECONDS, WINDOW_SECONDS
 from tests.simulation.world import World
-from weightcast.config import KIB
+from weightcast.config import KIB, MIB
 from weightcast.fleet.session_store import SessionStore
 from weightcast.log.client import LogClient
 from weightcast.log.proposer import Proposer
@@ -64,6 +65,12 @@ def start_publish_until(world: World, owner: type, method_name: str) -> Future[P
 def create_session(world: World) -> str:
     operation = world.client.create_session(world.cluster.gateways[0].address)
     return world.run_coroutine(operation).result().session_id
+
+
+def require_events(world: World, *names: str) -> None:
+    for name in names:
+        if not world.invariants.counts[name]:
+            kernel.fail("coverage", f"the schedule has caused no event with {name=}")
 
 
 def pin_two_versions(world: World, servers: list[Server], seconds: float) -> list[Completion]:
@@ -315,13 +322,142 @@ def publish_at_archive_limit(world: World) -> None:
 
 @add_schedule("outpaced_host", lease_seconds=1.0, model_bytes=600 * KIB)
 def outpace_slow_host(world: World) -> None:
-    """The origin frees each version long before the host could have received it."""
+    """Each chunk takes so long that the download looks stalled when the next version commits."""
     (agent,) = world.cluster.agents
 
     def publish_until_activation() -> bool:
         world.publish_versions()
-        kernel.sleep(0.25)
+        kernel.sleep(0.5)
         return world.invariants.counts["activation"] > 1
 
-    with world.injector.degrade_links("slow_link", agent.machine, bytes_per_second=300e3):
-        world.wait_until(publish_until_activation, "P4", "the host finishes a version", 10.0)
+    with world.injector.degrade_links("slow_link", agent.machine, bytes_per_second=200e3):
+        world.wait_until(publish_until_activation, "P4", "the host finishes a version", 15.0)
+
+
+@add_schedule("slow_relay", host_count=3, model_bytes=2200 * KIB)
+def receive_around_slow_relay(world: World) -> None:
+    """The relay keeps its place in the trees, but would need 13 s for each chunk."""
+    slow_agent, (_, *workers) = world.cluster.agents[0], world.cluster.workers
+    with world.injector.degrade_links("slow_link", slow_agent.machine, bytes_per_second=20e3):
+        world.advance_fleet(1, workers)
+    with world.injector.reset_connections(slow_agent.machine, share=1.0):
+        pass  # A segment in transit would keep its low rate.
+
+
+@add_schedule("forging_relay", host_count=2, model_bytes=2200 * KIB)
+def receive_from_forging_relay(world: World) -> None:
+    """Its chunks match their own rows, so only the log entry shows that they are wrong."""
+    with world.injector.forge_chunks(world.cluster.agents[0], "row"):
+        world.advance_fleet()
+    require_events(world, "rejected_table")
+
+
+@add_schedule("corrupt_payload")
+def receive_corrupt_payload(world: World) -> None:
+    """The host's only source reads a pack that has changed since it was stored."""
+    (origin,), (agent,) = world.cluster.origins, world.cluster.agents
+    with ExitStack() as stack:
+        with world.injector.kill(agent):
+            world.publish_versions()
+            update_id = world.invariants.entries[-1].update_id
+            stack.enter_context(world.injector.corrupt_pack(origin, update_id))
+        kernel.sleep(0.5)
+        require_events(world, "rejected_chunk", "corrupt_pack")
+    world.wait_until_admitted(2)
+    with world.injector.kill(origin):  # It has no peer from which to refill the marked pack.
+        pass
+
+
+@add_schedule("corrupt_base_pack")
+def publish_delta_of_corrupt_pack(world: World) -> None:
+    """The origin asks for the whole version instead."""
+    (origin,) = world.cluster.origins
+    with world.injector.corrupt_pack(origin, world.invariants.entries[-1].update_id):
+        world.fetch_version(1)
+        require_events(world, "corrupt_pack")
+        world.wait_until_admitted(world.publish_versions(is_dense=False).version)
+    with world.injector.kill(origin):
+        pass
+
+
+@add_schedule("flipped_bit")
+def damage_resident_version(world: World) -> None:
+    """A delta meets the first damaged version. Only the background recheck finds the second."""
+    (agent,), (worker,) = world.cluster.agents, world.cluster.workers
+    with world.injector.kill(worker):
+        world.injector.flip_resident_bit(agent)
+        world.publish_versions(is_dense=False)
+        kernel.sleep(0.5)
+        require_events(world, "rejected_delta")
+        is_resident = world.injector.flip_resident_bit(agent)
+        world.wait_until(lambda: not is_resident(), "P1", "a damaged version is revoked")
+
+
+@add_schedule("refused_chunk", origin_count=3)
+def recover_from_refusals(world: World) -> None:
+    """Two origins cannot read a chunk for a moment, and the third is down."""
+    injector, (*origins, third) = world.injector, world.cluster.origins
+    with injector.kill(third):
+        with ExitStack() as stack:
+            for origin in origins:
+                stack.enter_context(
+                    injector.impair_machine(
+                        "no_descriptors", origin.machine, is_out_of_descriptors=True
+                    )
+                )
+            version = world.publish_versions().version
+            kernel.sleep(0.5)
+        world.wait_until_admitted(version)
+
+
+@add_schedule("delta_chains", origin_count=3, host_count=2, model_bytes=4400 * KIB)
+def catch_up_across_chunk_sizes(world: World) -> None:
+    """One host has no base for an upload in progress, and then skips every second version."""
+    agent, worker = world.cluster.agents[0], world.cluster.workers[0]
+    world.wait_until_admitted(world.publish_versions(is_dense=False).version)
+    learner_machine = world.cluster.learner_machine
+    with world.injector.degrade_links("slow_link", learner_machine, bytes_per_second=2e6):
+        with world.injector.kill(agent, worker, disk="empty"):
+            attempt = world.run_function(world.publish_versions, 1, False)
+        world.wait_until_admitted(attempt.result().version)
+    for _ in range(4):
+        with world.injector.kill(agent):
+            version = world.publish_versions(2, is_dense=False).version
+        world.wait_until_admitted(version)
+    require_events(world, "payload other_chunk_size", "payload other_layout", "full_copy")
+    if rejected_count := world.invariants.counts["rejected_delta"]:
+        kernel.fail("deltas", f"{rejected_count=} although nothing is corrupt")
+
+
+@add_schedule("returning_inference", host_core_count=1, model_bytes=12 * MIB)
+def pace_only_saturated_host(world: World) -> None:
+    """Each update costs the agent 15% of a second or more. The invariant for P7 judges them."""
+    machine = world.cluster.agents[0].machine
+    machine.cpu_time_multiplier = 12.0
+    kernel.sleep(1.0)
+    start_seconds = kernel.now_seconds
+    world.advance_fleet(2)
+    if kernel.now_seconds - start_seconds > 3.0:
+        kernel.fail("P4", "an idle host paces as a saturated one does")
+    machine.update_idle_seconds(kernel.now_seconds)
+    machine.saturation_start_seconds = kernel.now_seconds
+    kernel.sleep(DETECTION_SECONDS + WINDOW_SECONDS)
+    world.advance_fleet()
+    require_events(world, "paced_window")
+
+
+@add_schedule("paced_deadline", host_core_count=1, saturated_host_count=1, model_bytes=28 * MIB)
+def update_at_pacing_deadline(world: World) -> None:
+    """At the paced rate, the update would take 37 s."""
+    machine, versions = world.cluster.agents[0].machine, world.invariants.admitted_versions
+    kernel.sleep(1.0)
+    machine.cpu_time_multiplier = 66.0
+    version = world.publish_versions().version
+    world.wait_until(
+        lambda: min(versions.values()) >= version,
+        "P4",
+        "the worker admits the version",
+        ACTIVATION_TIMEOUT_SECONDS,
+    )
+    machine.cpu_time_multiplier = 0.0
+    require_events(world, "pacer_pause")

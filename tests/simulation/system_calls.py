@@ -21,11 +21,12 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
 from tests.simulation import network, polling, threads
-from tests.simulation.kernel import kernel
+from tests.simulation.kernel import DEFAULT_CORE_COUNT, kernel
 
 EPOCH_UNIX_SECONDS = 1_800_000_000.0
 DISK_BYTES = 1 << 34
@@ -45,8 +46,17 @@ def _replace_clocks() -> None:
     time.monotonic = time.perf_counter = threading._time = queue.time = kernel.get_boot_seconds
     time.clock_gettime = lambda clock_id: kernel.get_boot_seconds()
     time.time = lambda: EPOCH_UNIX_SECONDS + kernel.now_seconds
-    time.thread_time = time.process_time = lambda: 0.0
+    time.process_time = lambda: kernel.process.cpu_seconds if kernel.thread else 0.0
+    time.thread_time = lambda: kernel.thread.cpu_seconds if kernel.thread else 0.0
     time.sleep = kernel.sleep
+
+
+def _format_processor_times() -> str:
+    """Return the machine's /proc/stat, with only the column of idle time."""
+    machine = kernel.process.machine
+    idle_seconds = machine.update_idle_seconds(kernel.now_seconds) / machine.core_count
+    tick_count = int(idle_seconds * os.sysconf("SC_CLK_TCK"))
+    return "".join(f"cpu{index} 0 0 0 {tick_count} 0\n" for index in range(machine.core_count))
 
 
 def _replace_randomness() -> None:
@@ -69,7 +79,9 @@ def _replace_threads() -> None:
     sys.modules["uvloop"] = SimpleNamespace(
         new_event_loop=threads.create_event_loop, run=threads.run_coroutine
     )
-    os.sched_getaffinity = lambda process_id: {0, 1}
+    os.sched_getaffinity = lambda process_id: set(
+        range(kernel.process.machine.core_count if kernel.thread else DEFAULT_CORE_COUNT)
+    )
     os.sched_getscheduler = lambda process_id: os.SCHED_BATCH
     os.nice = os.setpriority = os.sched_setscheduler = lambda *arguments: 0
 
@@ -143,6 +155,16 @@ def _intercept_files() -> None:
 
         return open_descriptor
 
+    duplicate_descriptor = track_descriptor(os.dup)
+
+    def duplicate_if_permitted(descriptor: int) -> int:
+        if kernel.thread is None:
+            return duplicate_descriptor(descriptor)
+        if kernel.process.machine.is_out_of_descriptors:
+            raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+        kernel.process.duplicated_descriptors.add(duplicate := duplicate_descriptor(descriptor))
+        return duplicate
+
     def close_if_same_file(descriptor: int, status: os.stat_result) -> None:
         with contextlib.suppress(OSError):  # A file object may have taken and closed it.
             if os.path.samestat(status, os.fstat(descriptor)):
@@ -151,6 +173,7 @@ def _intercept_files() -> None:
     def close_tracked_descriptor(descriptor: int) -> None:
         if kernel.thread is not None:
             kernel.process.resources.pop(descriptor, None)
+            kernel.process.duplicated_descriptors.discard(descriptor)
         close_descriptor(descriptor)
 
     def connect_tracked_database(*arguments: Any, **options: Any) -> sqlite3.Connection:
@@ -160,9 +183,10 @@ def _intercept_files() -> None:
 
     os.open = add_preemption(track_descriptor(os.open))
     os.memfd_create = track_descriptor(os.memfd_create)
+    os.dup = duplicate_if_permitted
     os.close = close_tracked_descriptor
-    os.writev, os.posix_fallocate = _require_space(os.writev), _require_space(os.posix_fallocate)
-    for name in ("pread", "pwrite", "rename", "writev"):
+    os.pwritev, os.posix_fallocate = _require_space(os.pwritev), _require_space(os.posix_fallocate)
+    for name in ("dup", "pread", "pwrite", "pwritev", "rename"):
         setattr(os, name, add_preemption(getattr(os, name)))
     fcntl.flock = add_preemption(fcntl.flock)
     os.fsync = lambda descriptor: _wait_for_disk()
@@ -183,7 +207,9 @@ class _Token:
 
 def _import_weightcast() -> None:
     from weightcast import runtime
-    from weightcast.format import available_memory
+    from weightcast.agent import cpu_load
+    from weightcast.archive import pack_writer
+    from weightcast.format import available_memory, control_group
     from weightcast.versions.write_watcher import WriteWatcher
 
     def get_boot_id() -> str:
@@ -192,6 +218,9 @@ def _import_weightcast() -> None:
     runtime.read_boot_id = get_boot_id
     WriteWatcher.add_files = lambda *arguments: None  # Other programs use up inotify's limits.
     available_memory.read_available_memory_bytes = lambda: DISK_BYTES
+    control_group.PROCESS_DIRECTORY = Path(os.devnull)  # No machine has a control group.
+    cpu_load.STAT_PATH = SimpleNamespace(read_text=_format_processor_times)
+    pack_writer._sync_file_range = lambda *arguments: kernel.enter_system_call()
     importlib.import_module("tests.simulation.cluster")
     from weightcast.api import resume_token
 

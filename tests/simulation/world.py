@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+import shutil
 import threading
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
@@ -21,6 +22,7 @@ from tests.simulation.cluster import ROOT_DIRECTORY, Cluster, ClusterShape, Serv
 from tests.simulation.injector import Injector
 from tests.simulation.invariants import Invariants
 from tests.simulation.kernel import kernel
+from tests.simulation.processor import ProcessorModel
 from tests.simulation.threads import ThreadPool, create_event_loop
 from weightcast.archive.fetch import fetch_version
 from weightcast.errors import WeightcastError
@@ -48,6 +50,7 @@ class World:
         self.history = self.cluster.history
         self.invariants = Invariants(self.cluster)
         self.injector = Injector(self.cluster, self.invariants, self.generator)
+        ProcessorModel(self.invariants.counts)
         self._threads = ThreadPool(64)
         self._background_results: list[Future] = []
         self._is_stopping = threading.Event()
@@ -84,6 +87,11 @@ class World:
         version = self.training.head_version
         self.wait_until(
             lambda: self.fetch_version(version).weights_sha256, "P2", "a fetch succeeds"
+        )
+        self.wait_until(
+            lambda: not any(item.process.duplicated_descriptors for item in self.cluster.servers),
+            "descriptor leak",
+            "every duplicated descriptor is closed",
         )
 
     def wait_until(
@@ -192,6 +200,7 @@ class World:
             fetch.weights_sha256 = hash_directory_weights(directory)
         except WeightcastError as error:
             fetch.detail = str(error)
+        shutil.rmtree(directory, ignore_errors=True)
         fetch.end = get_time()
         self.history.add_record(fetch)
         return fetch

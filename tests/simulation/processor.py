@@ -1,0 +1,101 @@
+"""Charges an agent CPU time for the bytes that it handles, and checks the bound that P7 needs."""
+
+import os
+import socket
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from math import inf
+from typing import Any
+
+from tests.simulation.invariants import wrap_function
+from tests.simulation.kernel import Process, kernel
+from tests.simulation.network import Socket
+from weightcast.agent.updater import Updater
+from weightcast.broadcast.pacing import Pacer
+from weightcast.config import MIB
+from weightcast.format.chunk_table import ChunkRow
+from weightcast.store.content import ContentStore
+
+# CPU seconds per byte, rounded from measurements on an AMD EPYC; see journal/simulation.md.
+RECEIVE_COST = 1.2e-3 / MIB  # With the hash and the copy to the slot.
+SEND_COST = 0.3e-3 / MIB
+REBUILD_COST = 0.2e-3 / MIB
+CHECKSUM_COST = 0.04e-3 / MIB
+WINDOW_SECONDS = 1.0
+MAX_CPU_SHARE = 0.15  # What P7 leaves to the agent.
+DETECTION_SECONDS = 1.1  # Two samples of the load.
+
+
+@dataclass
+class _Usage:
+    charges: deque[tuple[float, float]] = field(default_factory=deque)  # Time, and CPU seconds.
+    paced_start_seconds: float = inf  # Since the first sample, and the last urgent update.
+
+
+class ProcessorModel:
+    def __init__(self, counts: Counter[str]) -> None:
+        self._counts = counts
+        self._usages: defaultdict[Process, _Usage] = defaultdict(_Usage)
+        wrap_function(Socket, "recv_into", self._receive_bytes)
+        wrap_function(os, "sendfile", self._send_file)
+        wrap_function(ContentStore, "rebuild_chunk", self._rebuild_chunk)
+        wrap_function(ChunkRow, "matches_content", self._compare_checksum)
+        wrap_function(Pacer, "set_load", self._record_sample)
+        wrap_function(Pacer, "compute_delay", self._count_pause)
+        wrap_function(Updater, "_is_update_urgent", self._record_urgency)
+
+    def _receive_bytes(
+        self, receive: Callable, target: Socket, buffer: Any, max_length: int = 0, flags: int = 0
+    ) -> int:
+        byte_count = receive(target, buffer, max_length, flags)
+        if flags & socket.MSG_WAITALL and byte_count > 1024:  # A stream's payload.
+            self._charge_process(byte_count * RECEIVE_COST)
+        return byte_count
+
+    def _send_file(self, send_file: Callable, *arguments: int) -> int:
+        self._charge_process((byte_count := send_file(*arguments)) * SEND_COST)
+        return byte_count
+
+    def _rebuild_chunk(
+        self, rebuild: Callable, store: ContentStore, index: int, *arguments: Any
+    ) -> None:
+        self._charge_process(store.data.layout.locate_chunk(index).length * REBUILD_COST)
+        rebuild(store, index, *arguments)
+
+    def _compare_checksum(self, compare: Callable, row: ChunkRow, content: memoryview) -> bool:
+        self._charge_process(len(content) * CHECKSUM_COST)
+        return compare(row, content)
+
+    def _record_sample(self, set_load: Callable, *arguments: Any) -> None:
+        usage = self._usages[kernel.process]
+        usage.paced_start_seconds = min(usage.paced_start_seconds, kernel.now_seconds)
+        set_load(*arguments)
+
+    def _count_pause(self, compute_delay: Callable, *arguments: Any) -> float:
+        self._counts["pacer_pause"] += (delay_seconds := compute_delay(*arguments)) > 0
+        return delay_seconds
+
+    def _record_urgency(self, is_update_urgent: Callable, updater: Updater) -> bool:
+        if is_urgent := is_update_urgent(updater):
+            self._usages[kernel.process].paced_start_seconds = (
+                kernel.now_seconds + DETECTION_SECONDS
+            )
+        return is_urgent
+
+    def _charge_process(self, cpu_seconds: float) -> None:
+        process = kernel.process
+        machine, usage = process.machine, self._usages[process]
+        if not (cpu_seconds := cpu_seconds * machine.cpu_time_multiplier):
+            return
+        kernel.use_processor(cpu_seconds)
+        start_seconds = kernel.now_seconds - WINDOW_SECONDS
+        usage.charges.append((kernel.now_seconds, cpu_seconds))
+        while usage.charges[0][0] < start_seconds:
+            usage.charges.popleft()
+        detection_seconds = machine.saturation_start_seconds + DETECTION_SECONDS
+        if start_seconds > max(usage.paced_start_seconds, detection_seconds):
+            share = sum(item[1] for item in usage.charges) / WINDOW_SECONDS / machine.core_count
+            self._counts["paced_window"] += 1
+            if share > MAX_CPU_SHARE:
+                kernel.fail("P7", f"{process.name} used {share=:.3f} of a saturated host")
