@@ -19,8 +19,8 @@ def compute_digest(contents, chunk_size):
     manifest = Manifest(UPDATE_ID, files, chunk_size)
     layout, views = ChunkLayout(manifest), [memoryview(value) for value in contents.values()]
     ranges = map(layout.locate_chunk, range(layout.chunk_count))
-    table = b"".join(hash_chunk(views[i][offset : offset + length]) for i, offset, length in ranges)
-    return compute_version_digest(manifest, table)
+    digests = [hash_chunk(views[i][offset : offset + length]) for i, offset, length in ranges]
+    return compute_version_digest(manifest, digests)
 
 
 @pytest.mark.parametrize(

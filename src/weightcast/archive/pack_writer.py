@@ -41,6 +41,7 @@ class PackWriter:
         self.table = ChunkTable(manifest)  # The caller sets each chunk's row.
         self.reserved_bytes = 0
         self.summary: PackSummary | None = None  # Set once the pack is durable.
+        self.lacks_deltas = False  # Set by `seal`: the publisher sent some, and this has none.
         self._path = path
         self._partial_path = path.with_suffix(f".{os.urandom(4).hex()}{PARTIAL_SUFFIX}")
         self._reserve_bytes = reserve_bytes
@@ -62,6 +63,10 @@ class PackWriter:
         """Make the pack durable. Every chunk must have been added."""
         records = [self._records[index] for index in range(ChunkLayout(self.manifest).chunk_count)]
         has_deltas = any(record.encoding == Encoding.DELTA for record in records)
+        self.lacks_deltas = not has_deltas and any(
+            record.payload_digest != self.table.get_row(index).payload_digest
+            for index, record in enumerate(records)
+        )
         digest, table_digest = self.table.compute_digests()
         summary = PackSummary(
             manifest=self.manifest,

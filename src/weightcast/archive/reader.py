@@ -1,15 +1,18 @@
 """Reads any archived version from whichever origins hold it."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import msgspec
 
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import (
+    ArchiveState,
     ChunkTableRows,
     RangeContent,
+    ReadArchiveState,
     ReadChunkTable,
     ReadManifest,
     ReadRange,
@@ -17,7 +20,7 @@ from weightcast.archive.messages import (
     SchemaPage,
 )
 from weightcast.broadcast.messages import LinkPurpose
-from weightcast.broadcast.node import BroadcastNode, NodeKind
+from weightcast.broadcast.node import BroadcastNode, Download, NodeKind
 from weightcast.broadcast.pacing import Pacer
 from weightcast.broadcast.topology import ORIGINS
 from weightcast.errors import (
@@ -37,6 +40,7 @@ from weightcast.store.interface import ChunkSink
 from weightcast.transport.persistent import OriginConnections
 
 POLL_SECONDS = 0.1
+REPAIR_TIMEOUT_SECONDS = 60.0
 
 ProgressCallback = Callable[[int, int], None]  # Completed and total bytes.
 
@@ -55,6 +59,26 @@ class ArchiveReader:
         self._client = ArchiveClient(origins)
         self._timeout_seconds = timeout_seconds
         self._pacer = pacer
+        self._node: BroadcastNode | None = None
+
+    @contextlib.contextmanager
+    def keep_links_open(self) -> Iterator[None]:
+        """Let the reads in the block, one at a time, share their links. Origins limit those."""
+        with self._open_node() as self._node:
+            try:
+                yield
+            finally:
+                self._node = None
+
+    @contextlib.contextmanager
+    def _open_node(self) -> Iterator[BroadcastNode]:
+        if self._node is not None:
+            yield self._node
+            return
+        node = BroadcastNode(self._config, NodeKind.AGENT, pacer=self._pacer)
+        with contextlib.closing(node):
+            node.set_parents([ORIGINS], LinkPurpose.ARCHIVE_READ)
+            yield node
 
     async def read_manifest(self, update_id: str) -> Manifest:
         request = ReadManifest(update_id)
@@ -82,8 +106,10 @@ class ArchiveReader:
         content = bytearray()
         while True:
             request = ReadSchema(update_id, len(content))
+            # The origin rebuilds the first chunk of each file before it replies.
+            call_seconds = max(self._timeout_seconds, deadline - time.monotonic())
             try:
-                page, _ = await self._client.call_any(request, SchemaPage, self._timeout_seconds)
+                page, _ = await self._client.call_any(request, SchemaPage, call_seconds)
             except ConnectionFailedError as error:
                 if isinstance(error, AuthenticationError) or time.monotonic() >= deadline:
                     raise
@@ -107,12 +133,26 @@ class ArchiveReader:
         `data.files`. Once this returns or raises, nothing writes to `data`.
         """
         assert data.update_id == entry.update_id, f"{data.update_id=} is not {entry.update_id=}"
+        with contextlib.suppress(VersionUnavailableError):
+            return await self.read_chunks(ContentStore(data, base), entry.digests, on_progress)
+        # Each origin may have another corrupt part of one chunk's chain.
+        await self._wait_for_repair()
         try:
-            await self.read_chunks(ContentStore(data, base), entry.digests, on_progress)
+            await self.read_chunks(ContentStore(data), entry.digests, on_progress)
         except VersionUnavailableError as error:
             raise VersionUnavailableError(
                 f"version {entry.version} is no longer archived intact ({error})"
             ) from error
+
+    async def _wait_for_repair(self) -> None:
+        """Return once an origin has repaired every pack that it can, or after the timeout."""
+        deadline = time.monotonic() + REPAIR_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            request = ReadArchiveState()
+            state, _ = await self._client.call_any(request, ArchiveState, self._timeout_seconds)
+            if not state.missing_version_count:
+                return
+            await asyncio.sleep(POLL_SECONDS)
 
     async def read_chunks(
         self,
@@ -126,29 +166,30 @@ class ArchiveReader:
 
         `skipped_chunks` is a mask of chunks to omit, and must not be all of them.
         """
-        manifest = sink.manifest
-        table = await self.read_table(manifest, digests)
-        node = BroadcastNode(self._config, NodeKind.AGENT, pacer=self._pacer)
-        try:
-            node.set_parents([ORIGINS], LinkPurpose.ARCHIVE_READ)
-            download = node.start_download(sink)
-            download.require_table(table)
-            download.transfer.add_chunks(skipped_chunks, is_verified=True)
-            while not download.ended.is_set():
-                await wait_for_event(download.ended, POLL_SECONDS)
-                if on_progress is not None:
-                    total_size = manifest.total_size
-                    on_progress(int(download.verified_share * total_size), total_size)
-                if time.monotonic() - download.progress_seconds > self._timeout_seconds:
-                    # The origins may have dropped a pack of the chain.
-                    await self._client.read_chain(manifest.update_id, self._timeout_seconds, ())
-                    raise ConnectionFailedError(
-                        f"no origin has sent a chunk of update_id={manifest.update_id} "
-                        f"for {self._timeout_seconds:g} s"
-                    )
-            download.raise_if_failed()
-        finally:
+        with self._open_node() as node:
+            table = await self.read_table(sink.manifest, digests)
             try:
-                await node.withdraw_version(manifest.update_id)
+                download = node.start_download(sink)
+                download.require_table(table)
+                download.transfer.add_chunks(skipped_chunks, is_verified=True)
+                await self._wait_for_download(download, on_progress)
             finally:
-                node.close()
+                await node.withdraw_version(sink.manifest.update_id)
+
+    async def _wait_for_download(
+        self, download: Download, on_progress: ProgressCallback | None
+    ) -> None:
+        total_size = download.sink.manifest.total_size
+        while True:
+            has_ended = await wait_for_event(download.ended, POLL_SECONDS)
+            if on_progress is not None:
+                on_progress(int(download.verified_share * total_size), total_size)
+            if has_ended:
+                return download.raise_if_failed()
+            if time.monotonic() - download.progress_seconds > self._timeout_seconds:
+                # The origins may have dropped a pack of the chain.
+                await self._client.read_chain(download.update_id, self._timeout_seconds, ())
+                raise ConnectionFailedError(
+                    f"no origin has sent a chunk of update_id={download.update_id} "
+                    f"for {self._timeout_seconds:g} s"
+                )

@@ -1,20 +1,23 @@
 """An origin's packs as the source and the sink of a transfer.
 
 An origin forwards payloads as it stored them. For a receiver that lacks their base, it rebuilds one
-window of the version at a time from the chain of packs.
+chunk at a time from the chain of packs.
 """
 
 import contextlib
-from collections.abc import Callable
+import os
+from collections.abc import Callable, Iterator
 from functools import cached_property, partial
 
 import numpy
 
 from weightcast.archive.pack_writer import PackWriter
+from weightcast.archive.rebuilt_chunk import RebuiltChunk
 from weightcast.archive.store import ArchiveStore
 from weightcast.codec.base_ranges import copy_base_range
 from weightcast.codec.chunk_decoder import decode_payload
 from weightcast.errors import ChecksumMismatchError, WeightcastError
+from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
@@ -37,39 +40,30 @@ class PackSource:
         self._store = store
         self._open_payload = open_payload
         self._layout = ChunkLayout(manifest)
-        self._window: tuple[ChunkRange, memoryview] | None = None  # The last one rebuilt.
+        self._last_chunk: tuple[int, RebuiltChunk] | None = None  # With its index.
 
     @classmethod
     def open_pack(cls, store: ArchiveStore, update_id: str) -> "PackSource":
         """Raises VersionUnavailableError if the archive lacks the pack; reads nothing yet."""
-        summary = store.get_pack(update_id).summary
-        open_payload = partial(store.open_payload, update_id)
-        return PackSource(store, summary.manifest, summary.base_update_id, open_payload)
+        pack = store.get_pack(update_id)
+        manifest = pack.summary.manifest
+        base_update_id = None if pack.lacks_deltas else manifest.base_update_id
+        return PackSource(store, manifest, base_update_id, partial(store.open_payload, update_id))
 
     def read_payload(
         self, index: int, base_update_id: str | None
     ) -> tuple[PayloadHeader, bytes | memoryview | FileRange]:
+        if self._store.is_corrupt(self.manifest.update_id):
+            self.read_stored_payload(index)  # Otherwise only the receiver verifies it.
         header, payload = self._open_payload(index)
         if header.encoding is not Encoding.DELTA or base_update_id == self.manifest.base_update_id:
-            if not self._store.is_corrupt(self.manifest.update_id):
-                return header, payload
-            return header, self.read_verified_payload(index, header, payload)
-        newest = self._hold_payload(index, header, payload)
-        byte_range, source = self._layout.locate_chunk(index), self
-
-        def read_older_payload(_: str) -> HeldPayload:
-            nonlocal source
-            source = source._base
-            has_same_chunks = source.manifest.chunk_size == self.manifest.chunk_size
-            return source.read_stored_payload(index if has_same_chunks else 0)
-
-        if chain := join_deltas(newest, base_update_id, byte_range.length, read_older_payload):
+            return header, payload
+        os.close(payload.descriptor)
+        if base_update_id is not None and (chain := self._join_deltas(index, base_update_id)):
             return chain
-        content = self._rebuild_range(byte_range)
-        if not header.row.matches_content(content):
-            self._store.read_table(self.manifest.update_id)  # Raises if the row is at fault.
-            raise self._store.mark_invalid(self.manifest.update_id, index)
-        return PayloadHeader(Encoding.RAW, header.row.digest, header.row), content
+        with self._store.rebuild_permits:
+            chunk = RebuiltChunk(self._rebuild_chunk(index), self._store.get_scratch_directory())
+        return PayloadHeader(Encoding.RAW, header.row.digest, header.row), chunk.open_payload()
 
     def check_chunk(self, index: int) -> None:
         with contextlib.suppress(WeightcastError):  # The store has marked the pack at fault.
@@ -78,76 +72,135 @@ class PackSource:
 
     def read_stored_payload(self, index: int) -> HeldPayload:
         """Return a verified payload."""
-        return self._hold_payload(index, *self._open_payload(index))
+        header, payload = self._read_verified_payload(index, None)
+        return HeldPayload(self.manifest, self.manifest.base_update_id, header, payload)
+
+    def read_independent_payload(self, index: int) -> tuple[PayloadHeader, memoryview]:
+        """Return a verified payload that is no delta."""
+        header, payload = self._read_verified_payload(index, None)
+        if header.encoding is not Encoding.DELTA:
+            return header, payload
+        with self._store.rebuild_permits:
+            content = self._rebuild_chunk(index)
+        return PayloadHeader(Encoding.RAW, header.row.digest, header.row), content
 
     def read_range(self, byte_range: ChunkRange, output: memoryview) -> None:
-        """Fill `output` from verified payloads."""
-        file_index, offset, length = byte_range
-        files = self.manifest.files
-        if file_index >= len(files) or offset + length > files[file_index].size:
-            raise ChecksumMismatchError(f"update_id={self.manifest.update_id} has no {byte_range}")
-        while output:
-            part_length = min(len(output), self._window_size - offset % self._window_size)
-            output[:part_length] = self._rebuild_range(ChunkRange(file_index, offset, part_length))
-            offset, output = offset + part_length, output[part_length:]
+        """Fill `output` with verified content."""
+        with self._store.rebuild_permits:
+            self._copy_range(byte_range, output)
 
     @cached_property
     def _base(self) -> "PackSource":
         return PackSource.open_pack(self._store, self.manifest.base_update_id or "")
 
     @cached_property
-    def _window_size(self) -> int:
-        """Every chunk of every pack in the chain lies in one aligned window of this size."""
-        chain = self._store.get_chain(self.base_update_id or "") or []
-        manifests = [self.manifest, *(pack.summary.manifest for pack in chain)]
-        return max(manifest.chunk_size for manifest in manifests)
+    def _has_layout_of_base(self) -> bool:
+        manifest = self.manifest
+        return manifest.base_extents is None and manifest.files == self._base.manifest.files
 
-    def _hold_payload(self, index: int, header: PayloadHeader, payload: FileRange) -> HeldPayload:
-        content = self.read_verified_payload(index, header, payload)
-        return HeldPayload(self.manifest, self.manifest.base_update_id, header, content)
+    def _join_deltas(self, index: int, base_update_id: str) -> tuple[PayloadHeader, bytes] | None:
+        byte_range, source = self._layout.locate_chunk(index), self
 
-    def read_verified_payload(self, index: int, header: PayloadHeader, payload: FileRange) -> bytes:
+        def read_older_delta(_: str) -> HeldPayload | None:
+            nonlocal source
+            source = source._base
+            has_same_chunks = source.manifest.chunk_size == self.manifest.chunk_size
+            is_delta = has_same_chunks and source._has_deltas(byte_range)
+            return source.read_stored_payload(index) if is_delta else None
+
+        newest = self.read_stored_payload(index)
+        return join_deltas(newest, base_update_id, byte_range.length, read_older_delta)
+
+    def _read_verified_payload(
+        self, index: int, content: memoryview | None
+    ) -> tuple[PayloadHeader, memoryview]:
+        """A raw payload is read straight into `content`."""
+        header, payload = self._open_payload(index)
         with self._store.detect_corruption(self.manifest.update_id):
-            if hash_chunk(content := payload.read_and_close()) != header.digest:
+            try:
+                if content is None or header.encoding is not Encoding.RAW:
+                    content = numpy.empty(payload.length, numpy.uint8).data
+                os.preadv(payload.descriptor, [content], payload.offset)
+            finally:
+                os.close(payload.descriptor)
+            if hash_chunk(content) != header.digest:
                 raise ChecksumMismatchError(f"chunk {index=} differs from its digest")
+        return header, content
+
+    def _has_deltas(self, byte_range: ChunkRange) -> bool:
+        for index in self._layout.find_chunks(byte_range):
+            header, payload = self._open_payload(index)
+            os.close(payload.descriptor)
+            if header.encoding is Encoding.DELTA:
+                return True
+        return False
+
+    def _split_range(
+        self, byte_range: ChunkRange, output: memoryview
+    ) -> Iterator[tuple[int, int, memoryview]]:
+        """Yield each overlapping chunk's index, the offset in that chunk, and its output."""
+        for index in self._layout.find_chunks(byte_range):
+            _, offset, length = self._layout.locate_chunk(index)
+            start = offset - byte_range.offset
+            yield index, max(-start, 0), output[max(start, 0) : start + length]
+
+    def _copy_range(self, byte_range: ChunkRange, output: memoryview) -> None:
+        """The last chunk is kept, because a later pack's ranges mostly ascend in smaller steps."""
+        file_index, offset, length = byte_range
+        files = self.manifest.files
+        if file_index >= len(files) or offset + length > files[file_index].size:
+            raise ChecksumMismatchError(f"update_id={self.manifest.update_id} has no {byte_range}")
+        for index, chunk_offset, part in self._split_range(byte_range, output):
+            if (last := self._last_chunk) is None or last[0] != index:
+                directory = self._store.get_scratch_directory()
+                last = self._last_chunk = index, RebuiltChunk(self._rebuild_chunk(index), directory)
+            last[1].copy_range(chunk_offset, part)
+
+    def _rebuild_chunk(self, index: int) -> memoryview:
+        """Return verified content. It reads no other chunk of this pack, which may be partial."""
+        byte_range = self._layout.locate_chunk(index)
+        content = numpy.empty(byte_range.length, numpy.uint8).data
+        with contextlib.suppress(WeightcastError):
+            for source in self._prepare_chain(byte_range, content):
+                row = source._apply_payloads(byte_range, content, is_checked=False)
+            if row.matches_content(content):
+                return content
+        # This pass finds the pack at fault, or succeeds if a full copy replaced the chain.
+        for source in self._prepare_chain(byte_range, content):
+            source._apply_payloads(byte_range, content, is_checked=True)
         return content
 
-    def _rebuild_range(self, byte_range: ChunkRange) -> memoryview:
-        """`byte_range` lies in one window."""
-        file_index, offset, length = byte_range
-        start = offset - offset % self._window_size
-        end = min(start + self._window_size, self.manifest.files[file_index].size)
-        window_range = ChunkRange(file_index, start, end - start)
-        if (window := self._window) is None or window[0] != window_range:
-            self._window = None
-            window = self._window = window_range, self._rebuild_window(window_range)
-        return window[1][offset - start :][:length]
+    def _prepare_chain(self, byte_range: ChunkRange, content: memoryview) -> list["PackSource"]:
+        """Return the packs to apply to `content`, oldest first, after writing their base to it.
 
-    def _rebuild_window(self, window_range: ChunkRange) -> memoryview:
-        output = numpy.empty(window_range.length, numpy.uint8).data
-        chunks: list[tuple[EncodedChunk, memoryview]] = []  # Newest first, each with its output.
-        source = self
-        while True:
-            has_deltas = False
-            for index in source._layout.find_chunks(window_range):
-                _, offset, length = source._layout.locate_chunk(index)
-                _, _, header, payload = source.read_stored_payload(index)
-                content = output[offset - window_range.offset :][:length]
-                chunks.append((EncodedChunk(header.encoding, payload), content))
-                has_deltas |= header.encoding is Encoding.DELTA
-            if not has_deltas:
+        In each of them, `byte_range` consists of whole chunks.
+        """
+        chain = [source := self]
+        while source._has_deltas(byte_range):
+            base = source._base
+            has_larger_chunks = base.manifest.chunk_size > self.manifest.chunk_size
+            if has_larger_chunks or not source._has_layout_of_base:
+                copy_base_range(source.manifest, byte_range, base._copy_range, content)
                 break
-            if source.manifest.base_extents is not None:
-                copy_base_range(source.manifest, window_range, source._base.read_range, output)
-                break
-            source = source._base
-        try:
-            for chunk, content in reversed(chunks):
-                decode_payload(chunk, content)
-        except ChecksumMismatchError as error:
-            index = self._layout.find_chunks(window_range).start
-            raise self._store.mark_invalid(self.manifest.update_id, index) from error
-        return output
+            chain.append(source := base)
+        return chain[::-1]
+
+    def _apply_payloads(
+        self, byte_range: ChunkRange, output: memoryview, *, is_checked: bool
+    ) -> ChunkRow:
+        """Return the last chunk's row. `is_checked` compares each result with its own row."""
+        for index, _, content in self._split_range(byte_range, output):
+            header, payload = self._read_verified_payload(index, content)
+            try:
+                if header.encoding is not Encoding.RAW:
+                    decode_payload(EncodedChunk(header.encoding, payload), content)
+                if is_checked and not header.row.matches_content(content):
+                    raise ChecksumMismatchError(f"chunk {index=} differs from its row")
+            except ChecksumMismatchError as error:
+                if not is_checked:
+                    raise
+                raise self._store.mark_invalid(self.manifest.update_id, index) from error
+        return header.row
 
 
 class PackSink(PackSource):

@@ -11,7 +11,6 @@ from weightcast.archive.store import ArchiveStore
 from weightcast.config import MIB
 from weightcast.errors import WeightcastError
 from weightcast.format.manifest import ChunkLayout
-from weightcast.store.interface import FileRange
 from weightcast.tasks import run_in_thread
 
 BATCH_BYTES = 32 * MIB  # Of content, between two chances to cancel or pause.
@@ -32,7 +31,7 @@ async def copy_pack(store: ArchiveStore, reader: ArchiveReader, pack: PackSummar
 
 
 async def write_full_copy(store: ArchiveStore, pack: PackSummary) -> None:
-    """Replace `pack` with one that has no deltas. It holds one window of the version at a time."""
+    """Replace `pack` with one that has no deltas. It holds one chunk of the version at a time."""
     if store.is_writing(pack.update_id):
         return
     source = PackSource.open_pack(store, pack.update_id)
@@ -43,10 +42,7 @@ async def write_full_copy(store: ArchiveStore, pack: PackSummary) -> None:
 
         def copy_chunks(indexes: range) -> None:
             for index in indexes:
-                header, payload = source.read_payload(index, None)
-                if isinstance(payload, FileRange):
-                    payload = source.read_verified_payload(index, header, payload)
-                writer.add_payload(index, header, payload)
+                writer.add_payload(index, *source.read_independent_payload(index))
 
         for indexes in _split_into_batches(pack):
             await run_in_thread(store.executor, partial(copy_chunks, indexes))

@@ -6,10 +6,10 @@ from collections.abc import Collection, Mapping, Sequence
 from weightcast.archive.messages import PackSummary
 from weightcast.config import MAX_VERSION_LAG
 
-# A full copy every 32 versions bounds a rebuild at 31 deltas; see journal/archive.md.
+# A full copy every 32 versions bounds a rebuild at about as many deltas; see journal/archive.md.
 FULL_COPY_INTERVAL = 32
 MAX_CHAIN_SIZE_RATIO = 3
-MAX_LAYOUT_CHANGE_COUNT = 3  # A rebuild holds one window of each layout in memory.
+MAX_LAYOUT_CHANGE_COUNT = 3  # A rebuild holds one chunk of each layout in memory.
 
 
 class PinHorizon:

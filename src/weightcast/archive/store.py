@@ -37,6 +37,7 @@ PACK_SUFFIX = ".pack"
 # The origin neither reads nor removes a file with any other name.
 _OWN_STEM = re.compile(rf"[0-9a-f]{{{UPDATE_ID_LENGTH}}}(\.[0-9a-f]{{8}})?")
 DISK_THREAD_COUNT = 8
+MAX_REBUILD_COUNT = 2  # At a time. Bounds their memory; more would only contend for the GIL.
 FREE_SPACE_TIMEOUT_SECONDS = 60.0
 MAX_FREE_SPACE_RESERVE_BYTES = 256 * MIB  # Left for the manifest log, which shares the disk.
 _RESOURCE_ERROR_NUMBERS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # The pack is not at fault.
@@ -48,8 +49,9 @@ class StoredPack:
     size: int
     stored_boot_seconds: float = field(default_factory=get_boot_seconds)
     is_corrupt: bool = False  # Its intact chunks stay readable until a repair replaces it.
-    # Its deltas are as published, and wrong. No peer has better ones, so it is no base for more.
-    is_invalid: bool = False
+    # Set if its deltas are as published, and wrong. Then it is no base for further deltas.
+    rebuild_error: str = ""
+    lacks_deltas: bool = False  # The publisher sent some. Only a hint, which a restart loses.
 
     @cached_property
     def chunk_count(self) -> int:
@@ -67,6 +69,7 @@ class ArchiveStore:
         self.packs: dict[str, StoredPack] = {}
         self.storage_error = ""  # Why storing a version failed, until the next one is stored.
         self.executor = ThreadPoolExecutor(DISK_THREAD_COUNT, thread_name_prefix="archive")
+        self.rebuild_permits = threading.Semaphore(MAX_REBUILD_COUNT)  # Never held while sending.
         # Drops packs until that many bytes fit, if it may. A write that does not fit waits for it.
         self.free_space: Callable[[int], Coroutine[Any, Any, None]] | None = None
         self._on_corruption = on_corruption
@@ -123,8 +126,11 @@ class ArchiveStore:
         return (pack := self.packs.get(update_id)) is not None and pack.is_corrupt
 
     def is_usable_base(self, update_id: str) -> bool:
-        chain = self.get_chain(update_id)
-        return chain is not None and not any(pack.is_corrupt or pack.is_invalid for pack in chain)
+        return self.is_rebuildable(update_id) and self.find_invalid_pack(update_id) is None
+
+    def find_invalid_pack(self, update_id: str) -> StoredPack | None:
+        """Return the oldest pack in the chain of `update_id` that is known not to rebuild."""
+        return next((pack for pack in self.get_chain(update_id) or () if pack.rebuild_error), None)
 
     def get_pack(self, update_id: str) -> StoredPack:
         if (pack := self.packs.get(update_id)) is None:
@@ -171,7 +177,9 @@ class ArchiveStore:
                 self.storage_error = ""
                 if (replaced := self.packs.get(update_id)) is not None:
                     self._release_space(replaced.size)
-                self.packs[update_id] = StoredPack(writer.summary, writer.reserved_bytes)
+                self.packs[update_id] = StoredPack(
+                    writer.summary, writer.reserved_bytes, lacks_deltas=writer.lacks_deltas
+                )
 
     async def remove_packs(self, update_ids: Iterable[str]) -> None:
         """The packs leave the catalog before the first suspension, so no accept relies on one."""
@@ -188,7 +196,7 @@ class ArchiveStore:
             self._removals = {key: item for key, item in self._removals.items() if not item.done()}
 
     def read_table(self, update_id: str) -> ChunkTable:
-        """Blocks; callable from any thread, like the three methods below."""
+        """Blocks; callable from any thread, like the public methods below."""
         self.get_pack(update_id)
         with self.detect_corruption(update_id), PackFile(self._get_path(update_id)) as file:
             return file.read_table()
@@ -197,6 +205,11 @@ class ArchiveStore:
         chunk_count = self.get_pack(update_id).chunk_count
         with self.detect_corruption(update_id), PackFile(self._get_path(update_id)) as file:
             return file.open_payload(index, chunk_count)
+
+    def get_scratch_directory(self) -> Path | None:
+        """Return the directory for temporary files, unless they could take the log's space."""
+        has_space = shutil.disk_usage(self.directory).free > MAX_FREE_SPACE_RESERVE_BYTES
+        return self.directory if has_space else None
 
     @contextlib.contextmanager
     def detect_corruption(self, update_id: str) -> Iterator[None]:
@@ -215,9 +228,10 @@ class ArchiveStore:
     def mark_invalid(self, update_id: str, index: int) -> ChecksumMismatchError:
         """Record that intact payloads do not rebuild a chunk, and return the error to raise."""
         cause = f"the publisher's delta of chunk {index=} of {update_id=} does not rebuild"
-        if (pack := self.packs.get(update_id)) is not None and not pack.is_invalid:
+        if (pack := self.packs.get(update_id)) is not None and not pack.rebuild_error:
+            self.read_table(update_id)  # Raises if the stored row is at fault.
             logger.error("invalid pack: cause=%r", cause)
-            pack.is_invalid, self.storage_error = True, cause
+            pack.rebuild_error = cause
         return ChecksumMismatchError(cause)
 
     def _mark_corrupt(self, pack: StoredPack, cause: str) -> None:

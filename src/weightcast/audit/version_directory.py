@@ -23,10 +23,16 @@ class VersionDirectory:
         self._reader = reader
         self._scratch_directory = scratch_directory
         self._cleanup = ExitStack()
+        self._links = ExitStack()
+        self._links.enter_context(reader.keep_links_open())
         self._files: tuple[Path, VersionData] | None = None
         self._verified: VersionData | None = None
 
     def close(self) -> None:
+        self._links.close()
+        self._remove_files()
+
+    def _remove_files(self) -> None:
         self._files = self._verified = None
         self._cleanup.close()
 
@@ -34,7 +40,7 @@ class VersionDirectory:
         """Replace the previous version. Raises VersionUnavailableError if it is not archived."""
         manifest = await read_entry_manifest(self._reader, entry)
         if self._files is None or self._files[1].manifest.files != manifest.files:
-            self.close()
+            self._remove_files()
             self._files = self._create_files(manifest)
         directory, allocation = self._files
         data, base = VersionData(manifest, allocation.files), self._verified

@@ -68,6 +68,7 @@ class OriginHealth(msgspec.Struct, frozen=True):
     recovery_cause: str = ""  # What has yet to catch up.
     storage_error: str = ""  # Why the origin could not store the last version.
     lease_wait: str = ""  # Whose leases a publish waits for.
+    rebuild_error: str = ""  # Why the latest version cannot be rebuilt from its publisher's deltas.
 
 
 class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):

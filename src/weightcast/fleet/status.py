@@ -24,7 +24,7 @@ SNAPSHOT_TIMEOUT_SECONDS = 10.0
 
 class OriginStatus(msgspec.Struct):
     address: str
-    state: str  # "ready", "starting", "out_of_space" or "unreachable".
+    state: str  # "ready", "starting", "out_of_space", "invalid_head" or "unreachable".
     error: str | None = None
     lease_wait: str = ""  # Whose leases a publish waits for.
 
@@ -220,6 +220,8 @@ def _summarize_origin(address: str, health: OriginHealth | WeightcastError) -> O
         return OriginStatus(address, "unreachable", str(health))
     if health.storage_error:
         return OriginStatus(address, "out_of_space", health.storage_error, health.lease_wait)
+    if health.rebuild_error:
+        return OriginStatus(address, "invalid_head", health.rebuild_error, health.lease_wait)
     state = "ready" if health.summary.is_settled and not health.recovery_cause else "starting"
     return OriginStatus(address, state, health.recovery_cause or None, health.lease_wait)
 

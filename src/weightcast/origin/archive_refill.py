@@ -16,6 +16,7 @@ from weightcast.errors import (
     VersionUnavailableError,
     WeightcastError,
 )
+from weightcast.format.chunk_table import UploadDigests
 from weightcast.log.entry import get_version
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
@@ -34,7 +35,7 @@ MAX_RETRY_DELAY_SECONDS = 10.0
 class _MissingEntry(NamedTuple):
     version: int
     update_id: str
-    digest: str | None  # None for a committed entry, which the log may have to read from disk.
+    digests: UploadDigests | None  # None if committed: the log may have to read it from disk.
 
 
 class ArchiveRefill:
@@ -78,7 +79,7 @@ class ArchiveRefill:
         """Yield undecided entries first, then committed ones from the head downward."""
         for entry in self._retention.get_pending_entries():
             if not self._store.is_rebuildable(entry.update_id):
-                yield _MissingEntry(entry.version, entry.update_id, entry.digest)
+                yield _MissingEntry(entry.version, entry.update_id, entry.digests)
         first_version = min(
             self._retention.horizon.first_protected_version,
             max(self._retention.first_kept_version, self._first_peer_version),
@@ -96,10 +97,12 @@ class ArchiveRefill:
         while True:
             await wait_for_event(self.wakeup, SCAN_INTERVAL_SECONDS)
             self.wakeup.clear()
-            if self._find_due_entry() is not None:
+            if self._find_due_entry() is None:
+                continue
+            with self._reader.keep_links_open():
                 await self._read_peer_states()
-            while (entry := self._find_due_entry()) is not None:
-                await self._refill_or_postpone(entry)
+                while (entry := self._find_due_entry()) is not None:
+                    await self._refill_or_postpone(entry)
 
     def _find_due_entry(self) -> _MissingEntry | None:
         now_seconds = get_boot_seconds()
@@ -133,7 +136,7 @@ class ArchiveRefill:
         self._unavailable_update_ids.discard(entry.update_id)
         try:
             await self._refill(entry)
-        except WeightcastError as error:
+        except (WeightcastError, OSError) as error:
             logger.warning("cannot refill: version=%d error=%r", entry.version, str(error))
             if isinstance(error, VersionUnavailableError):
                 self._unavailable_update_ids.add(entry.update_id)
@@ -154,9 +157,9 @@ class ArchiveRefill:
         chain, address = await self._client.read_chain(
             entry.update_id, PEER_TIMEOUT_SECONDS, [self._address]
         )
-        expected_digest = entry.digest or (await self._log.read_entry(entry.version)).digest
-        if (digest := chain[-1].digest) != expected_digest:
-            raise ChecksumMismatchError(f"{address} has {digest=}, {expected_digest=}")
+        expected_digests = entry.digests or (await self._log.read_entry(entry.version)).digests
+        if (digests := chain[-1].digests) != expected_digests:
+            raise ChecksumMismatchError(f"{address} has {digests}, expected {expected_digests}")
         packs = chain
         for index, pack in enumerate(chain):
             if self._store.is_rebuildable(pack.update_id):

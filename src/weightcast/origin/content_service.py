@@ -16,13 +16,14 @@ from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.broadcast.topology import ORIGINS
 from weightcast.config import MIB, ClusterConfig
 from weightcast.errors import (
+    ChecksumMismatchError,
     InsufficientSpaceError,
     ProtocolError,
     VersionUnavailableError,
     WeightcastError,
 )
 from weightcast.format.manifest import Manifest
-from weightcast.format.safetensors import read_schema
+from weightcast.format.safetensors import Schema, read_schema
 from weightcast.log.entry import LogEntry
 from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
@@ -96,6 +97,13 @@ class ContentService:
         """Why this origin last failed to store a version; empty once it has stored one."""
         return self._store.storage_error
 
+    @property
+    def rebuild_error(self) -> str:
+        """Why the head cannot be rebuilt from what its publisher sent, if that is known."""
+        head = self._log.head
+        pack = self._store.find_invalid_pack(head.update_id) if head else None
+        return pack.rebuild_error if pack else ""
+
     def get_state(self) -> messages.ArchiveState:
         return messages.ArchiveState(
             used_bytes=self._store.used_bytes,
@@ -142,7 +150,7 @@ class ContentService:
             if chain and is_full_copy_due(head.version - 1, chain):
                 try:
                     await self._store_full_copy(head.version - 1, chain[-1])
-                except WeightcastError as error:
+                except (WeightcastError, OSError) as error:
                     logger.warning(
                         "no full copy: version=%d error=%r", head.version - 1, str(error)
                     )
@@ -182,18 +190,26 @@ class ContentService:
             raise ProtocolError(f"{byte_range} is negative or over {messages.MAX_PAGE_BYTES} bytes")
         source = PackSource.open_pack(self._store, message.update_id)
         content = memoryview(bytearray(byte_range.length))
-        await run_in_thread(self._store.executor, partial(source.read_range, byte_range, content))
+        await asyncio.to_thread(source.read_range, byte_range, content)
         return messages.RangeContent(bytes(content))
 
     async def _read_schema(
         self, connection: Connection, message: messages.ReadSchema
     ) -> messages.SchemaPage:
-        source = PackSource.open_pack(self._store, message.update_id)
-        read = partial(read_schema, source.manifest, source.read_range)
-        schema = await run_in_thread(self._store.executor, read)
-        content = msgspec.msgpack.encode(schema)
+        content = msgspec.msgpack.encode(await self._load_schema(message.update_id))
         end = message.offset + messages.MAX_PAGE_BYTES
         return messages.SchemaPage(content[message.offset : end], len(content))
+
+    async def _load_schema(self, update_id: str) -> Schema:
+        """A delta that does not rebuild must not block the publish that replaces it."""
+        source = PackSource.open_pack(self._store, update_id)
+        try:  # Not on the store's threads: waiting for a rebuild permit must delay no fsync.
+            return await asyncio.to_thread(read_schema, source.manifest, source.read_range)
+        except ChecksumMismatchError:
+            pack = self._store.find_invalid_pack(update_id)
+            if pack is None or pack.summary.base_update_id is None:
+                raise
+            return await self._load_schema(pack.summary.base_update_id)
 
     def _read_chain(
         self, connection: Connection, message: messages.ReadChain

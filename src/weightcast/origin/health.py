@@ -18,7 +18,11 @@ def get_health(log: LogService, content: ContentService, fleet: FleetService) ->
     elif not fleet.sessions.has_caught_up.is_set():
         recovery_cause = CATCH_UP_REASON
     return OriginHealth(
-        fleet.get_summary(), recovery_cause, content.storage_error, log.describe_lease_wait()
+        fleet.get_summary(),
+        recovery_cause,
+        content.storage_error,
+        log.describe_lease_wait(),
+        content.rebuild_error,
     )
 
 
@@ -28,4 +32,6 @@ def report_health(log: LogService, content: ContentService, fleet: FleetService)
     text = health.recovery_cause or f"ok head_version={get_version(log.head)}"
     if health.storage_error:
         text += f" storage_error={health.storage_error!r}"
+    if health.rebuild_error:
+        text += f" rebuild_error={health.rebuild_error!r}"
     return HttpResponse(503 if health.recovery_cause else 200, "text/plain", f"{text}\n".encode())

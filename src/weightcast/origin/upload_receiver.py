@@ -121,12 +121,13 @@ class UploadReceiver:
             return
         self._latest_update_id = manifest.update_id
         async with self._begin_lock:
+            is_stored = self._store.is_usable_base(manifest.update_id)
             if (upload := self.uploads.get(manifest.update_id)) is not None:
-                if upload.error is None:
+                if upload.error is None and (is_stored or not upload.task.done()):
                     upload.connections.add(connection)
                     return
                 self._drop(upload, "it is being retried")
-            if self._store.is_rebuildable(manifest.update_id):
+            if is_stored:
                 return
             if self._latest_update_id != manifest.update_id:
                 raise NotReadyError(f"a later upload superseded update_id={manifest.update_id}")
@@ -169,6 +170,7 @@ class UploadReceiver:
         """A delta is stored only if its base is durable here too. Otherwise chunks come in full."""
         manifest = upload.manifest
         has_base = self._store.is_usable_base(manifest.base_update_id or "")
+        has_base &= self._store.find_invalid_pack(manifest.update_id) is None
         async with self._store.open_writer(manifest) as writer:
             sink = PackSink(self._store, writer, manifest.base_update_id if has_base else None)
             try:
@@ -203,8 +205,8 @@ class UploadReceiver:
             raise ChecksumMismatchError(
                 f"update_id={message.update_id} has {stored_digests}, expected {message.digests}"
             )
-        if not self._store.is_rebuildable(message.update_id):
-            raise VersionUnavailableError(f"a base of update_id={message.update_id} is corrupt")
+        if not self._store.is_usable_base(message.update_id):  # The retry stores it in full.
+            raise VersionUnavailableError(f"a base of update_id={message.update_id} is damaged")
 
     def _abort_upload(self, connection: Connection, message: AbortUpload) -> None:
         upload = self.uploads.get(message.update_id)
