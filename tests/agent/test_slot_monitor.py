@@ -171,18 +171,18 @@ async def test_slots_are_private_and_read_only(tmp_path, directory_mode, expecte
 async def test_corrupt_chunk_revokes_the_version_before_any_write(host, versions):
     data, pin = host.get_data(1), versions.pin_current_version()
     async with Swarm() as swarm:
-        relay = await swarm.add_node()
-        relay.on_corruption = host.revoke_corrupt_version
-        relay.serve(data)
+        source = await swarm.add_peer()
+        source.on_corruption = host.revoke_corrupt_version
+        source.relay.serve_version(data)
         data.get_chunk(1)[7] ^= 1
-        receiver = await swarm.add_node(sources=[relay])
-        swarm.start_download(receiver, data)
+        receiver = await swarm.add_peer(parents=[source])
+        receiver.start_download(data)
         await wait_until_async(lambda: not host.get_versions())
-        await receiver.withdraw(data.update_id)
+        await source.relay.withdraw_version(data)
         assert not pin.is_valid()
         assert "chunk index=1 differs" in host.get_state().update_error
         assert not host.get_state().is_admitting
-        assert not relay.is_downloading
+        assert source.node.downloaded_bytes == 0
 
 
 async def test_failure_to_prepare_a_spare_slot_only_delays_its_allocation(host, monkeypatch):

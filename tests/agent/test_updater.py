@@ -1,7 +1,7 @@
 """The updater, with a real host and broadcast node, and a mock origin."""
 
 import asyncio
-import math
+from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 from msgspec.structs import replace
@@ -9,8 +9,10 @@ from msgspec.structs import replace
 from tests.support.cluster import wait_until_async
 from tests.support.host import create_files, create_manifest, install_version, open_host
 from tests.support.swarm import FLEET_TOKEN, PUBLISH_TOKEN
+from weightcast.agent import updater as updater_module
+from weightcast.agent.relay import Relay
 from weightcast.agent.staging import StagedUploads
-from weightcast.agent.updater import Updater
+from weightcast.agent.updater import MAX_PACED_SECONDS, Updater
 from weightcast.archive.messages import UploadStaged, WatchUploads
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.cluster.network import LoopbackNetwork
@@ -21,15 +23,19 @@ from weightcast.transport.router import Role, Router
 from weightcast.transport.server import Server
 
 
+def create_relay(config):
+    return Relay(BroadcastNode(config, NodeKind.AGENT), lambda data, cause: None)
+
+
 async def test_lagging_origin_announces_a_resident_version_as_staged(tmp_path):
     network = LoopbackNetwork()
     address = network.allocate_address(network.local_host)
     config = ClusterConfig((address,), FLEET_TOKEN, PUBLISH_TOKEN)
-    node = BroadcastNode(config, NodeKind.AGENT)
+    relay = create_relay(config)
     async with open_host(tmp_path) as host:
         await install_version(host, 1)
         head = await install_version(host, 2)
-        node.serve(host.get_data(1))
+        relay.serve_version(host.get_data(1))
         notice = UploadStaged(host.get_data(1).manifest, 0)
         router = Router()
         router.add(WatchUploads, lambda connection, _: connection.send(notice))
@@ -37,29 +43,42 @@ async def test_lagging_origin_announces_a_resident_version_as_staged(tmp_path):
             Server(config, address, router),
             OriginConnections(config, Role.FLEET) as origins,
         ):
-            updater = Updater(origins, node, host)
+            updater = Updater(origins, relay, host)
             await wait_until_async(lambda: updater._staged.expected)  # Before the first head.
             updater.set_head(head)
             task = asyncio.create_task(updater.run([]))
             await wait_until_async(lambda: task.done() or updater._staged.expected is None)
             assert not task.done(), task.exception()
-            assert node.find_store(notice.manifest.update_id).data is host.get_data(1)
+            assert relay.node.find_transfer(notice.manifest.update_id).source.data is host.get_data(
+                1
+            )
             await cancel_tasks([task])
 
 
-async def test_pacing_deadline_counts_from_the_oldest_version_that_is_not_served(tmp_path):
+async def test_pacing_deadline_counts_from_the_oldest_version_that_is_not_served(
+    tmp_path, monkeypatch
+):
     config = ClusterConfig(("127.0.0.1:1",), FLEET_TOKEN, PUBLISH_TOKEN)
-    origins = MagicMock(config=config)
+    relay = create_relay(config)
     async with open_host(tmp_path) as host:
+        updater = Updater(MagicMock(config=config), relay, host)
+        assert relay.node.pacer.is_urgent()  # The host serves nothing.
         head = await install_version(host, 1)
-        updater = Updater(origins, BroadcastNode(config, NodeKind.AGENT), host)
-        deadlines = []
-        for version in range(1, 6):
+
+        def is_urgent_at(version, elapsed_share, verified_share):
+            clock = SimpleNamespace(monotonic=lambda: elapsed_share * MAX_PACED_SECONDS)
+            monkeypatch.setattr(updater_module, "time", clock)
+            updater._download = SimpleNamespace(verified_share=verified_share)
             updater.set_head(replace(head, version=version, update_id=f"{version:032}"))
-            deadlines.append(updater._get_pacing_deadline())
-        assert deadlines[0] == math.inf
-        assert 0 < deadlines[1] == deadlines[2] == deadlines[3] < math.inf
-        assert deadlines[4] == 0  # The host refuses new work.
+            return relay.node.pacer.is_urgent()
+
+        assert not is_urgent_at(1, elapsed_share=-5.0, verified_share=0.0)
+        assert not is_urgent_at(2, elapsed_share=0.0, verified_share=0.0)
+        assert not is_urgent_at(3, elapsed_share=0.5, verified_share=0.5)
+        assert is_urgent_at(3, elapsed_share=0.5, verified_share=0.25)
+        assert is_urgent_at(4, elapsed_share=1.0, verified_share=0.99)
+        assert not is_urgent_at(4, elapsed_share=0.6, verified_share=0.99)
+        assert is_urgent_at(5, elapsed_share=0.6, verified_share=0.99)  # It refuses new work.
 
 
 def test_staged_upload_is_dismissed_when_the_head_skips_it():

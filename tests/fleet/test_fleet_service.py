@@ -8,6 +8,7 @@ from tests.support.cluster import wait_until_async
 from tests.support.fleet import SimulatedHost
 from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.retention import RetentionController
+from weightcast.broadcast.topology import ORIGINS
 from weightcast.errors import ConnectionFailedError
 from weightcast.fleet.messages import (
     ReadRoster,
@@ -26,16 +27,16 @@ class SimulatedAgent:
     def __init__(self, config, index):
         self.host = SimulatedHost(f"127.0.0.1:{index + 1}")
         self.host.add_version(9)
-        self.sources = ()
+        self.parents = ()
         self.origins = OriginConnections(config, Role.FLEET)
         retention = RetentionController(self.host, self.host.reload_version)
         reporter = FleetReporter(
-            self.origins, self.host.address, "", self.host, self.set_sources, retention.set_plan
+            self.origins, self.host.address, "", self.host, self.set_parents, retention.set_plan
         )
         self.tasks = [asyncio.create_task(reporter.run()), asyncio.create_task(retention.run())]
 
-    def set_sources(self, sources):
-        self.sources = sources
+    def set_parents(self, parents):
+        self.parents = parents
 
     def stop_heartbeats(self):
         for task in self.tasks:
@@ -91,12 +92,13 @@ async def fleet(start_cluster):
 
 
 async def test_disconnected_and_silent_hosts_leave_the_topology(fleet):
-    observer, _, disconnected, silent = fleet.agents
-    await wait_until_async(lambda: len(observer.sources) == 3 + len(fleet.origins))
+    observer, remaining, disconnected, silent = fleet.agents
+    other_addresses = {agent.host.address for agent in fleet.agents[1:]}
+    await wait_until_async(lambda: set(observer.parents) == {ORIGINS, *other_addresses})
     disconnected.origins.close()
     silent.stop_heartbeats()
     expected_addresses = [disconnected.host.address, silent.host.address]
-    await wait_until_async(lambda: not set(expected_addresses) & set(observer.sources))
+    await wait_until_async(lambda: set(observer.parents) == {ORIGINS, remaining.host.address})
     await wait_until_async(lambda: fleet.departed_addresses == expected_addresses)
 
 

@@ -1,4 +1,4 @@
-"""Broadcast nodes in one process, joined by real sockets."""
+"""Broadcast nodes in one process, joined by real sockets. Every node keeps content in memory."""
 
 import asyncio
 import contextlib
@@ -8,110 +8,182 @@ import uuid
 import numpy
 
 from tests.support.cluster import wait_until_async
+from weightcast.agent.relay import Relay
 from weightcast.broadcast.node import BroadcastNode, NodeKind
-from weightcast.broadcast.topology import Topology
+from weightcast.broadcast.topology import ORIGINS, Topology
 from weightcast.cluster.network import LoopbackNetwork
 from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.config import KIB, ClusterConfig
+from weightcast.format.chunk_table import ChunkRow
+from weightcast.format.digest import hash_chunk
+from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import FileSpec, Manifest
 from weightcast.format.mapped_file import MappedFile
-from weightcast.format.parallel import hash_all_chunks
 from weightcast.format.version_data import VersionData
+from weightcast.store.content import ContentStore
+from weightcast.store.deltas import PayloadCache
+from weightcast.store.interface import PayloadHeader
 from weightcast.transport.router import Router
 from weightcast.transport.server import Server
 
 FLEET_TOKEN = "fleet-token-for-tests"
 PUBLISH_TOKEN = "publish-token-for-tests"
+CHUNK_SIZE = 256 * KIB
+
+
+def allocate_data(manifest):
+    return VersionData(manifest, [MappedFile.create_in_memory(f.size) for f in manifest.files])
+
+
+def encode_upload(data, base=None, compress=False):
+    """Fill the table of `data` as a publisher does, and return a source of its payloads."""
+    store = ContentStore(data, base, PayloadCache())
+    for index in range(data.layout.chunk_count):
+        encoding, payload = encode_chunk(data, index, base, compress=compress)
+        digest = hash_chunk(payload)
+        row = ChunkRow.from_content(data.get_chunk(index))._replace(payload_digest=digest)
+        data.table.set_row(index, row)
+        if encoding is not Encoding.RAW:
+            store.cache_payload(index, PayloadHeader(encoding, digest, row), payload)
+    return store
+
+
+class Versions(contextlib.ExitStack):
+    """Creates versions, and closes their files on exit."""
+
+    def allocate_data(self, manifest):
+        data = allocate_data(manifest)
+        for file in data.files:
+            self.callback(file.close)
+        return data
+
+    def copy_data(self, upload):
+        data = self.allocate_data(upload.manifest)
+        for file, original in zip(data.files, upload.data.files, strict=True):
+            file.view[:] = original.view
+        data.table.rows[:] = upload.table.rows
+        return data
+
+    def create_upload(
+        self, seed, base=None, size=32 * CHUNK_SIZE + 123, changed_share=0.01, compress=False
+    ):
+        """Random content, or that of the upload `base` with `changed_share` of its words changed.
+
+        Chunk 0 is the file "small". With `compress`, random content has 4 bits of entropy per byte.
+        """
+        files = (FileSpec("empty", 0), FileSpec("small", 10), FileSpec("weights", size))
+        base_update_id = base.manifest.update_id if base else None
+        files = base.manifest.files if base else files
+        data = self.allocate_data(Manifest(uuid.uuid4().hex, files, CHUNK_SIZE, base_update_id))
+        for index, file in enumerate(data.files):
+            file.view[:] = (
+                base.data.files[index].view if base else random.Random(seed).randbytes(file.size)
+            )
+        words = numpy.frombuffer(data.files[2].view, numpy.uint16, files[2].size // 2)
+        if base:
+            count = int(changed_share * len(words))
+            words[numpy.random.default_rng(seed).integers(len(words), size=count)] += 1
+        elif compress:
+            words &= 0x0F0F
+        return encode_upload(data, base.data if base else None, compress)
+
+
+class Peer:
+    def __init__(self, config, kind, address, versions):
+        self.address = address
+        self.node = BroadcastNode(config, kind, address)
+        self.on_corruption = lambda data, cause: None
+        self.relay = Relay(self.node, lambda data, cause: self.on_corruption(data, cause))
+        self.server = Server(config, address, Router())
+        self.node.attach_server(self.server)
+        self._versions = versions
+        self._update_ids = set()
+
+    @property
+    def source_count(self):
+        return len(self.node._links.sources)
+
+    def serve_upload(self, upload, is_complete=True):
+        self._update_ids.add(upload.manifest.update_id)
+        return self.node.serve_version(upload, is_complete=is_complete)
+
+    def start_download(self, upload, base_data=None):
+        self._update_ids.add(upload.manifest.update_id)
+        return self.relay.start_download(self._versions.allocate_data(upload.manifest), base_data)
+
+    async def stop(self):
+        self.node.close()
+        await self.server.__aexit__()
+        for update_id in self._update_ids:
+            await self.node.withdraw_version(update_id)
 
 
 class Swarm(contextlib.AsyncExitStack):
-    def __init__(self, tls=None):
+    """The first `origin_count` origins that are added have the configured origin addresses."""
+
+    def __init__(self, origin_count=3, tls=None):
         super().__init__()
+        self.versions = self.enter_context(Versions())
+        self.create_upload = self.versions.create_upload
         self._network = LoopbackNetwork()
-        self.config = ClusterConfig((), FLEET_TOKEN, PUBLISH_TOKEN, tls=tls)
-        self.addresses = {}
-        self.servers = {}
-        self.tasks = {}
+        origins = tuple(self._allocate_address() for _ in range(origin_count))
+        self.config = ClusterConfig(origins, FLEET_TOKEN, PUBLISH_TOKEN, tls=tls)
+        self._unused_origin_addresses = list(origins)
 
     @property
     def ip_address(self):
         return self._network.local_host.ip_address
 
-    async def add_node(self, kind=NodeKind.AGENT, sources=(), zone=""):
-        address = self._network.allocate_address(self._network.local_host)
-        node = BroadcastNode(self.config, kind, address, zone)
-        server = await self.enter_async_context(Server(self.config, address, Router()))
-        node.attach(server)
-        self.addresses[node], self.servers[node] = address, server
-        self.tasks[node] = asyncio.create_task(node.run())
-        self.push_async_callback(self.stop_node, node)
-        node.set_sources(self.addresses[source] for source in sources)
-        await asyncio.sleep(0)
-        return node
-
-    async def stop_node(self, node):
-        self.tasks[node].cancel()
-        await asyncio.wait([self.tasks[node]])
-        await self.servers[node].__aexit__()
+    async def add_peer(self, kind=NodeKind.AGENT, parents=()):
+        """Return once the links to the peers `parents` are open."""
+        is_origin = kind is NodeKind.ORIGIN
+        address = self._unused_origin_addresses.pop(0) if is_origin else self._allocate_address()
+        peer = Peer(self.config, kind, address, self.versions)
+        await peer.server.__aenter__()
+        self.push_async_callback(peer.stop)
+        peer.node.set_parents([parent.address for parent in parents])
+        await wait_until_async(lambda: peer.source_count == len(set(parents)))
+        return peer
 
     async def add_fleet(self, agent_count, zone_count=1):
-        """Return a publisher, three origins and the agents, with every link open."""
-        origins = [await self.add_node(NodeKind.ORIGIN) for _ in range(3)]
-        origin_addresses = [self.addresses[origin] for origin in origins]
-        topology = Topology(origin_addresses)
-        agents = []
-        for index in range(agent_count):
-            agents.append(await self.add_node(zone=str(index % zone_count)))
-            topology.add_host(self.addresses[agents[-1]], str(index % zone_count))
-        sources = {origin: set(origin_addresses) - {self.addresses[origin]} for origin in origins}
-        sources |= {agent: topology.get_sources(self.addresses[agent]) for agent in agents}
-        for node, addresses in sources.items():
-            node.set_sources(addresses)
-        publisher = await self.add_node(NodeKind.PUBLISHER)
-        publisher.set_sinks(origin_addresses)
-        await wait_until_async(
+        """Return a publisher, the origins and the agents, with every link open."""
+        origins = [await self.add_peer(NodeKind.ORIGIN) for _ in self.config.origins]
+        agents = [await self.add_peer() for _ in range(agent_count)]
+        topology = Topology()
+        for index, agent in enumerate(agents):
+            topology.add_host(agent.address, str(index % zone_count))
+        topology.rebuild_trees(0.0)
+        parents = dict.fromkeys(origins, (ORIGINS,))
+        parents |= {agent: topology.get_parents(agent.address) for agent in agents}
+        for peer, addresses in parents.items():
+            peer.node.set_parents(addresses)
+        publisher = await self.add_peer(NodeKind.PUBLISHER)
+        publisher.node.set_upload_addresses(self.config.origins)
+        await wait_until_async(  # An origin has a link from the publisher, and none from itself.
             lambda: all(
-                len(node._links.sources) == len(addresses) + (node in origins)
-                for node, addresses in sources.items()
+                peer.source_count == len({*items}) + (len(origins) - 1) * (ORIGINS in items)
+                for peer, items in parents.items()
             )
         )
         return publisher, origins, agents
 
-    def allocate_data(self, manifest):
-        files = [MappedFile.create_in_memory(file.size) for file in manifest.files]
-        for file in files:
-            self.callback(file.close)
-        return VersionData(manifest, files)
-
-    def create_version(self, seed, base=None, size=8 * 1024 * KIB + 123):
-        """Random content, or `base` with 1% of its words changed."""
-        files = (FileSpec("empty", 0), FileSpec("small", 10), FileSpec("weights", size))
-        manifest = Manifest(uuid.uuid4().hex, files, 256 * KIB, base.update_id if base else None)
-        data = self.allocate_data(manifest)
-        generator = numpy.random.default_rng(seed)
-        for index, file in enumerate(data.files):
-            file.view[:] = (
-                base.files[index].view if base else random.Random(seed).randbytes(file.size)
-            )
-        if base:
-            words = numpy.frombuffer(data.files[2].view, numpy.uint16, size // 2)
-            words[generator.integers(len(words), size=len(words) // 100)] += 1
-        hash_all_chunks(data)
-        return data
-
-    def start_download(self, node, version, base=None):
-        return node.start_download(self.allocate_data(version.manifest), base)
+    def _allocate_address(self):
+        return self._network.allocate_address(self._network.local_host)
 
 
-def upload_chunks(upload, version, base=None, indexes=None):
-    for index in range(version.layout.chunk_count) if indexes is None else indexes:
-        upload.add_chunk(index, encode_chunk(version, index, base, compress=False))
+async def wait_for_end(download):
+    async with asyncio.timeout(60):
+        await download.ended.wait()
+    download.raise_if_failed()
 
 
-async def assert_downloaded(version, *downloads):
+def assert_equal_content(data, expected):
+    pairs = zip(data.files, expected.files, strict=True)
+    assert all(bytes(file.view) == bytes(other.view) for file, other in pairs), "content differs"
+
+
+async def assert_downloaded(upload, *downloads):
     for download in downloads:
-        async with asyncio.timeout(60):
-            await download.wait_complete()
-        data = download.store.data
-        assert data.compute_digest() == version.compute_digest()
-        assert [bytes(file.view) for file in data.files] == [bytes(f.view) for f in version.files]
+        await wait_for_end(download)
+        assert download.sink.table.compute_digests() == upload.table.compute_digests()
+        assert_equal_content(download.sink.data, upload.data)
