@@ -21,7 +21,7 @@ START_SYSTEM_CALL_COUNT = 100
 def draw_shape(seed: int) -> ClusterShape:
     generator = random.Random(f"shape-{seed}")
     # 6 MiB is 25 chunks in a dense update, and 2 in a sparse one.
-    model_bytes = generator.choice([16, 600, 2200, 6144]) * KIB
+    model_bytes = generator.choice([16, 600, 2200, 6144, 6144]) * KIB
     host_count = generator.choice([1, 2, 3, 4, 4, 6, 10])
     max_pin_seconds = generator.choice([12.0, 900.0])
     return ClusterShape(
@@ -36,6 +36,7 @@ def draw_shape(seed: int) -> ClusterShape:
         load_seconds=generator.choice([0.0, 0.0, 0.2, 1.5]),
         archive_limit_bytes=14 * (model_bytes + 8 * KIB) if max_pin_seconds < 900 else None,
         host_core_count=generator.choice([1, 1, 2]),
+        cpu_time_multiplier=generator.choice([4.0, 8.0]),
         saturated_host_count=generator.choice([0, (host_count + 1) // 2, host_count]),
     )
 

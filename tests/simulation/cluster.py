@@ -8,6 +8,7 @@ import threading
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from functools import partial
+from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
@@ -148,7 +149,7 @@ class Cluster:
         self.servers = [*self.origins, *self.agents, *self.workers, *self.gateways]
         self.learner_machine = add_machine("10.0.4.0")
         self.learners: list[Learner] = []
-        self.contents: dict[str, Content] = {}  # By request ID.
+        self.weight_hashes: dict[str, str] = {}  # By request ID.
         self.config = ClusterConfig(
             origins=tuple(origin.address for origin in self.origins),
             fleet_token="simulated-fleet-token",
@@ -219,7 +220,6 @@ class Learner:
             publisher=self.name, request_id=request_id, content=content, start=get_time()
         )
         self._cluster.history.add_record(publish)
-        self._cluster.contents[request_id] = content
         if self.process.is_alive:
             self._has_ended = threading.Event()
             self._requests.put((publish, timeout_seconds))
@@ -240,6 +240,8 @@ class Learner:
         )
         while True:
             publish, timeout_seconds = self._requests.get()
+            weight_hash = sha256(builder.build_elements(publish.content)).hexdigest()
+            self._cluster.weight_hashes[publish.request_id] = weight_hash
             try:
                 published = publisher.publish(
                     builder.build_tensors(publish.content),

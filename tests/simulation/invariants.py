@@ -8,13 +8,11 @@ import logging
 import os
 from collections import Counter
 from collections.abc import Callable, Iterable
-from hashlib import sha256
 from typing import Any
 
-from tests.faults.reference import Content, hash_directory_weights
+from tests.faults.reference import hash_directory_weights
 from tests.simulation.cluster import Cluster, Server
 from tests.simulation.kernel import kernel
-from tests.simulation.weights import MixedWeightsBuilder
 from weightcast.agent.host import Host
 from weightcast.archive.store import ArchiveStore
 from weightcast.format.version_data import VersionData
@@ -47,8 +45,6 @@ class Invariants(logging.Handler):
         self._cluster = cluster
         self._chosen_times: list[float] = []
         self._lost_lease_end_seconds = 0.0
-        self._builder = MixedWeightsBuilder(cluster.shape.model_bytes)
-        self._weight_hashes: dict[Content, str] = {}
         wrap_function(Replica, "learn_entry", self._check_entry)
         wrap_function(LocalVersions, "check_admission", self._check_admission)
         wrap_function(ArchiveStore, "remove_packs", self._check_removal)
@@ -120,13 +116,10 @@ class Invariants(logging.Handler):
     ) -> None:
         """A token depends on few bytes, so the checker could miss a wrong one."""
         commit(host, data, entry)
-        if (content := self._cluster.contents.get(entry.request_id)) is None:
+        if (expected_hash := self._cluster.weight_hashes.get(entry.request_id)) is None:
             kernel.fail("P2", f"{kernel.process.name} commits {entry}, which nobody published")
-        if content not in self._weight_hashes:
-            self._weight_hashes[content] = sha256(self._builder.build_elements(content)).hexdigest()
         directory = self._cluster.get_servers(kernel.process.machine)[0].data_directory
-        weight_hash = hash_directory_weights(directory / "versions" / str(entry.version))
-        if weight_hash != self._weight_hashes[content]:
+        if hash_directory_weights(directory / "versions" / str(entry.version)) != expected_hash:
             kernel.fail("P1", f"{kernel.process.name} commits other weights than those of {entry}")
 
     def _check_removal(
