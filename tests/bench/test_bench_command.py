@@ -44,6 +44,17 @@ def test_bench_reports_every_figure_and_leaves_out_failed_relays(tmp_path):
     assert result["failures"] == []
 
 
+@pytest.mark.parametrize("layout", ["mixed", "moe"])
+def test_bench_verifies_every_output_of_other_layouts(layout):
+    result = run_bench(
+        "--agent-count=1", f"--layout={layout}", "--update=sparse", "--update=uneven"
+    )
+    assert result["workload"]["model"]["layout"] == layout
+    assert result["failures"] == []
+    shares = [version["worst_window_share"] for version in result["versions"]]
+    assert shares == [summary["worst_window_share"] for summary in result["summaries"]]
+
+
 @pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("tc"), reason="needs root and iproute2")
 def test_link_rate_bounds_the_activation_on_namespaces():
     result = run_bench(

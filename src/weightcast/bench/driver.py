@@ -22,6 +22,7 @@ from weightcast.bench.results import (
     ThroughputSummary,
     UpdateSummary,
     VersionResult,
+    compute_window_shares,
     summarize_load,
     summarize_updates,
 )
@@ -232,16 +233,6 @@ class BenchDriver:
         offset_seconds = start_seconds - self._timer.origin_seconds
         baseline = rates[: round(self._workload.baseline_seconds / SAMPLE_INTERVAL_SECONDS)]
         baseline_rate = float(baseline.mean()) or math.nan
-        # Each version owns the windows that end between its publish call and the next one.
-        width = round(WINDOW_SECONDS / SAMPLE_INTERVAL_SECONDS)
-        first_indexes = [
-            int((version.start_seconds - offset_seconds) / SAMPLE_INTERVAL_SECONDS)
-            for version in self._versions
-        ]
-        window_shares = [
-            find_worst_window(rates[max(0, first - width + 1) : end]) / baseline_rate
-            for first, end in zip(first_indexes, [*first_indexes[1:], len(rates)], strict=True)
-        ]
         throughput = ThroughputSummary(
             baseline_steps_per_second=baseline_rate,
             baseline_worst_window_share=find_worst_window(baseline) / baseline_rate,
@@ -249,6 +240,9 @@ class BenchDriver:
             interval_seconds=SAMPLE_INTERVAL_SECONDS,
             steps_per_second=rates.round(1).tolist(),
         )
+        window_shares = compute_window_shares(throughput, [v.start_seconds for v in self._versions])
+        for version, share in zip(self._versions, window_shares, strict=True):
+            version.worst_window_share = share
         return throughput, summarize_updates(self._versions, window_shares)
 
     def _get_reported_activation(self, result: VersionResult) -> float:

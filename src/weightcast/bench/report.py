@@ -38,6 +38,7 @@ def create_version_table(result: BenchResult) -> Table:
         "Seconds from the publish call, by version",
         *("Version", "Learner\nblocked", "Commit", "First\nworker", "Median", "p99"),
         *("Slowest\nworker", "Upload\ncopies", *(["Cross-zone\ncopies"] if has_zones else [])),
+        "Worst 1 s of\nthroughput",
     )
     for version in (result.cold_version, *result.versions):
         note = " cold" if version is result.cold_version else " faults" if version.faults else ""
@@ -46,7 +47,9 @@ def create_version_table(result: BenchResult) -> Table:
         values += [spread.p99, spread.maximum, version.upload_copies]
         if version.cross_zone_copies is not None:
             values.append(version.cross_zone_copies)
-        table.add_row(f"{version.version} {version.kind}{note}", *(f"{v:.3f}" for v in values))
+        share = version.worst_window_share
+        cells = [*(f"{value:.3f}" for value in values), "" if share is None else f"{share:.1%}"]
+        table.add_row(f"{version.version} {version.kind}{note}", *cells)
     return table
 
 
@@ -77,8 +80,8 @@ def create_load_table(result: BenchResult) -> Table:
     load, throughput, bound_seconds = result.load, result.throughput, result.link_bound_seconds
     errors = ", ".join(f"{count:,} {code}" for code, count in load.error_counts.items())
     rows = {
-        "Model": f"{result.workload.model.size_bytes / MIB:g} MiB; one memcpy takes "
-        f"{result.memcpy_seconds:.3f} s"
+        "Model": f"{result.workload.model.size_bytes / MIB:g} MiB, {result.workload.model.layout}; "
+        f"one memcpy takes {result.memcpy_seconds:.3f} s"
         + (f"; the link bound is {bound_seconds:.2f} s" if bound_seconds else ""),
         "Workers": f"{result.worker_count:,}"
         + (f" ({result.excluded_worker_count:,} excluded)" if result.excluded_worker_count else ""),

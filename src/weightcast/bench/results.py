@@ -7,8 +7,10 @@ from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 
 from weightcast.bench.load import Outcome
+from weightcast.bench.throughput import WINDOW_SECONDS, find_worst_window
 from weightcast.bench.workload import LONG_TRAJECTORY_FACTOR, LoadSpec, UpdateKind, Workload
 
 RESULT_FORMAT_VERSION = 1
@@ -42,6 +44,7 @@ class VersionResult(msgspec.Struct, kw_only=True):
     distribution: Distribution  # Over healthy workers.
     worker_seconds: dict[str, float]  # Infinite for a worker that gave no verified reply.
     upload_copies: float  # The learner's upload divided by the model's size.
+    worst_window_share: float | None = None  # As in UpdateSummary. The cold version has no load.
     cross_zone_copies: float | None = None
     faults: list[str] = []
     recovery_seconds: float | None = None  # From restoring faulty agents until they serve it.
@@ -96,6 +99,22 @@ class BenchResult(msgspec.Struct, frozen=True, kw_only=True):
     load: LoadSummary
     audit_report: str
     failures: list[str]  # Empty if every healthy worker activated and every output is verified.
+
+
+def compute_window_shares(
+    throughput: ThroughputSummary, start_times: Sequence[float]
+) -> list[float]:
+    """For each publish call, return the worst of the windows that end before the next one."""
+    shares = np.array(throughput.steps_per_second) / throughput.baseline_steps_per_second
+    width = round(WINDOW_SECONDS / throughput.interval_seconds)
+    first_indexes = [
+        int((seconds - throughput.start_seconds) / throughput.interval_seconds)
+        for seconds in start_times
+    ]
+    return [
+        find_worst_window(shares[max(0, first - width + 1) : end])
+        for first, end in zip(first_indexes, [*first_indexes[1:], len(shares)], strict=True)
+    ]
 
 
 def summarize_updates(

@@ -14,15 +14,22 @@ MAX_LOAD_PROCESS_COUNT = 8
 
 
 class UpdateKind(StrEnum):
-    DENSE = "dense"  # New normally distributed bf16 values, which compress to about 67%.
+    DENSE = "dense"  # New normally distributed values. In bf16 they compress to about 67%.
     INCOMPRESSIBLE = "incompressible"  # New random bits.
     SPARSE = "sparse"  # `changed_fraction` of every tensor's elements change slightly.
     UNEVEN = "uneven"  # Some tensors are frozen, some are replaced, and the rest change sparsely.
 
 
+class Layout(StrEnum):
+    BF16 = "bf16"
+    MIXED = "mixed"  # bf16 and fp8 weights; fp32 scales, norms and master copies.
+    MOE = "moe"  # Mixture of experts: most bytes are in thousands of small bf16 tensors.
+
+
 class ModelSpec(msgspec.Struct, frozen=True, kw_only=True):
     size_bytes: int
-    tensor_count: int = 200
+    layout: Layout = Layout.BF16
+    tensor_count: int = 200  # Besides the experts' tensors.
     changed_fraction: float = 0.01
     seed: int = 0
 

@@ -6,7 +6,14 @@ from typing import Annotated, Any
 
 import typer
 
-from weightcast.bench.workload import ModelSpec, UpdateKind, Workload, plan_load, plan_updates
+from weightcast.bench.workload import (
+    Layout,
+    ModelSpec,
+    UpdateKind,
+    Workload,
+    plan_load,
+    plan_updates,
+)
 from weightcast.cli.options import JsonOption, LogDirectoryOption, OriginsOption
 from weightcast.config import MIB, load_config
 from weightcast.errors import ConfigurationError, InsufficientSpaceError
@@ -35,7 +42,12 @@ def parse_cores(text: str) -> list[int]:
 
 def run_bench(
     model_mib: Annotated[int, create_option(UPDATES, "The model's size.", min=1)] = 256,
-    tensor_count: Annotated[int, create_option(UPDATES, "Of uneven sizes.", min=1)] = 200,
+    layout: Annotated[
+        Layout, create_option(UPDATES, "bf16 only, mixed precision, or mixture of experts.")
+    ] = Layout.BF16,
+    tensor_count: Annotated[
+        int, create_option(UPDATES, "Of uneven sizes; moe adds 24 expert tensors to each.", min=1)
+    ] = 200,
     update: Annotated[
         list[UpdateKind] | None, create_option(UPDATES, "Repeatable. Default: dense, then sparse.")
     ] = None,
@@ -196,6 +208,7 @@ def run_bench(
         workload = Workload(
             model=ModelSpec(
                 size_bytes=model_mib * MIB,
+                layout=layout,
                 tensor_count=tensor_count,
                 changed_fraction=changed_fraction,
                 seed=seed,
