@@ -1,5 +1,10 @@
 # Projection
 
+The simulator and its page were deleted with the schedule that they modelled. Commit `cf11478` has
+`benchmarks/projection/` and `docs/projection.md`, and `bffed30` is the last release on which they run.
+The same holds for `experiments/stripe_trees/`, `benchmarks/large_models/`, `benchmarks/codec_stages.py`,
+`benchmarks/publish_timeline.py` and the figures of `docs/large-models.md`, which other entries cite.
+
 ## Problem
 
 A run on 1,000 machines is expensive, and 10,000 hosts or a 1 TB model cannot be had at all. A

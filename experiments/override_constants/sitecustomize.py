@@ -1,7 +1,7 @@
 """Overrides module constants in every process, to measure one design choice by itself.
 
     PYTHONPATH=experiments/override_constants \
-    OVERRIDE_CONSTANTS='broadcast.seeding.GROUP_WINDOW=48;broadcast.topology.RING_COUNT=8' \
+    OVERRIDE_CONSTANTS='broadcast.pacing.CPU_SHARE=0.1;broadcast.schedule.LATE_SECONDS=0.2' \
     weightcast bench ...
 """
 
