@@ -1,6 +1,6 @@
 """Times the archive on three local origins: publish, fetch along a delta chain, audit, refill.
 
-python benchmarks/archive.py --size-mib 256 --delta-count 31
+python benchmarks/archive.py --size-mib 256 --delta-count 29
 """
 
 import argparse
@@ -16,13 +16,14 @@ from functools import partial
 from pathlib import Path
 
 import numpy
+import safetensors.numpy
 
 import weightcast
 from weightcast.cluster.local import ClusterSpec, LocalCluster
 from weightcast.engines.standin import StandinWeights, compute_tokens
 
 REPEAT_COUNT = 3
-TOKENS_PER_RECORD = 500
+TOKENS_PER_RECORD = 16
 
 
 def measure_seconds(function: Callable[[], object]) -> float:
@@ -41,7 +42,24 @@ def run_command(cluster: LocalCluster, *arguments: str | Path) -> None:
     assert result.returncode == 0, result.stderr
 
 
-def publish_versions(size_mib: int, delta_count: int) -> None:
+def create_record(version: int, words: numpy.ndarray) -> str:
+    file = safetensors.numpy.save({"weight": words})
+    weights = StandinWeights({"model.safetensors": memoryview(file)})
+    token_ids = compute_tokens(weights, "", 0, TOKENS_PER_RECORD)
+    record = {
+        "request": {"prompt": "", "max_tokens": TOKENS_PER_RECORD},
+        "response": {
+            "weight_version": version,
+            "engine_parameters": {"engine": "standin", "step_read_bytes": 65536},
+            "choices": [{"token_ids": token_ids, "finish_reason": "length"}],
+        },
+    }
+    return f"{json.dumps(record)}\n"
+
+
+def publish_versions(size_mib: int, delta_count: int) -> list[str]:
+    """Return one audit record for each version from the last dense one."""
+    records = []
     generator = numpy.random.default_rng(0)
     words = generator.integers(0, 1 << 64, size_mib << 17, numpy.uint64).view(numpy.uint16)
     dense_samples: list[float] = []
@@ -56,8 +74,11 @@ def publish_versions(size_mib: int, delta_count: int) -> None:
             time.sleep(max(1, size_mib / 500) if index < 2 * REPEAT_COUNT else 0)
             seconds = measure_seconds(partial(publisher.publish, {"weight": words}))
             (dense_samples if index < REPEAT_COUNT else sparse_samples).append(seconds)
+            if index >= REPEAT_COUNT - 1:
+                records.append(create_record(index + 1, words))
     print_samples("publish, dense", dense_samples)
     print_samples("publish, 1% changed", sparse_samples)
+    return records
 
 
 def print_seal_times(cluster: LocalCluster) -> None:
@@ -79,32 +100,23 @@ def time_fetch(cluster: LocalCluster, label: str, version: int, directory: Path)
     print_samples(label, samples)
 
 
-def time_audit(cluster: LocalCluster, version: int, directory: Path, token_count: int) -> None:
-    """`directory` holds `version`. The records repeat one request, which costs the same."""
-    weights = StandinWeights.from_directory(directory)
-    start_seconds = time.perf_counter()
-    token_ids = compute_tokens(weights, "", 0, TOKENS_PER_RECORD)
-    token_seconds = (time.perf_counter() - start_seconds) / TOKENS_PER_RECORD
-    record = {
-        "request": {"prompt": "", "max_tokens": TOKENS_PER_RECORD},
-        "response": {
-            "weight_version": version,
-            "engine_parameters": {"engine": "standin", "step_read_bytes": 65536},
-            "choices": [{"token_ids": token_ids, "finish_reason": "length"}],
-        },
-    }
-    path = directory / "records.jsonl"
-    for record_count in (1, token_count // TOKENS_PER_RECORD):
-        path.write_text(f"{json.dumps(record)}\n" * record_count)
-        samples = [
-            measure_seconds(lambda: run_command(cluster, "audit", path))
-            for _ in range(REPEAT_COUNT)
-        ]
-        print_samples(f"audit, {record_count * TOKENS_PER_RECORD:,} tokens", samples)
-    core_count = len(os.sched_getaffinity(0))
-    print_samples(
-        f"  hashing alone on {core_count} cores", [token_count * token_seconds / core_count]
-    )
+def time_audit(cluster: LocalCluster, records: list[str], path: Path) -> None:
+    path.write_text("".join(records))
+    samples = [
+        measure_seconds(lambda: run_command(cluster, "audit", path)) for _ in range(REPEAT_COUNT)
+    ]
+    print_samples(f"audit, {len(records)} versions", samples)
+
+
+def time_empty_host(cluster: LocalCluster) -> None:
+    """Each agent is the only one of its zone, so it receives everything from the origins."""
+    samples = []
+    for index in range(REPEAT_COUNT):
+        agent = cluster.add_agent("--zone", f"zone{index}", worker_count=0)
+        cluster.wait_until_listening([agent])
+        samples.append(measure_seconds(partial(cluster.wait_until_serving, [agent])))
+        agent.terminate()
+    print_samples("empty host, listening to serving", samples)
 
 
 def time_refill(cluster: LocalCluster) -> None:
@@ -125,7 +137,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size-mib", type=int, default=256)
     parser.add_argument("--delta-count", type=int, default=29)
-    parser.add_argument("--audit-token-count", type=int, default=500_000)
     parser.add_argument("--output-directory", type=Path, help="Parent of the fetched files.")
     arguments = parser.parse_args()
     with (
@@ -133,17 +144,19 @@ def main() -> None:
         tempfile.TemporaryDirectory(dir=arguments.output_directory) as name,
     ):
         os.environ.update(cluster.variables)
-        publish_versions(arguments.size_mib, arguments.delta_count)
+        records = publish_versions(arguments.size_mib, arguments.delta_count)
         print_seal_times(cluster)
         directory = Path(name) / "version"
         samples = [measure_seconds(lambda: run_command(cluster, "versions")) for _ in range(3)]
         print_samples("start-up (weightcast versions)", samples)
         head = REPEAT_COUNT + arguments.delta_count
         time_fetch(cluster, f"fetch, {arguments.delta_count} deltas", head, directory)
+        time_fetch(cluster, "fetch, 4 deltas", REPEAT_COUNT + 4, directory)
         time_fetch(cluster, "fetch, full copy", REPEAT_COUNT, directory)
         copy_seconds = measure_seconds(lambda: shutil.copytree(directory, Path(name) / "copy"))
         print_samples("  local copy of the same files", [copy_seconds])
-        time_audit(cluster, REPEAT_COUNT, directory, arguments.audit_token_count)
+        time_audit(cluster, records, Path(name) / "records.jsonl")
+        time_empty_host(cluster)
         time_refill(cluster)
 
 

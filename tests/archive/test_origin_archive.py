@@ -5,11 +5,7 @@ import json
 import os
 import signal
 import subprocess
-import threading
-from collections.abc import Iterator
-from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import pytest
@@ -17,13 +13,18 @@ import safetensors.numpy
 import trustme
 
 import weightcast
+from tests.support.archive import ELEMENT_COUNT, Archive, create_record, read_process_field
 from tests.support.cluster import find_marked_processes, wait_until, wait_until_async
+from tests.support.packs import (
+    ManualUpload,
+    create_successor,
+    get_contents,
+    publish_manually,
+)
 from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
 from weightcast.archive import messages
 from weightcast.archive.fetch import fetch_version
-from weightcast.archive.pack import PackFile
 from weightcast.archive.retention import FULL_COPY_INTERVAL
-from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.cluster.local import WEIGHTCAST_COMMAND, LocalCluster
 from weightcast.cluster.process import ServerProcess
 from weightcast.config import MIB
@@ -35,131 +36,10 @@ from weightcast.errors import (
     VersionUnavailableError,
     WeightcastError,
 )
-from weightcast.format.encoding import EncodedChunk, Encoding
-from weightcast.format.parallel import hash_all_chunks
-from weightcast.format.version_data import VersionData
-from weightcast.log.client import LogClient
+from weightcast.format.chunk_table import UploadDigests
 from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT
 from weightcast.transport.connection import Empty, dial
-from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
-
-ELEMENT_COUNT = MIB  # 2 MiB of weights.
-Weights = dict[str, np.ndarray]
-
-
-def create_record(version: int, token_ids: list[int], max_tokens: int = 16) -> str:
-    response = {
-        "weight_version": version,
-        "engine_parameters": {"engine": "standin", "step_read_bytes": 65536},
-        "choices": [{"token_ids": token_ids, "finish_reason": "length"}],
-    }
-    request = {"prompt": "", "max_tokens": max_tokens}
-    return json.dumps({"request": request, "response": response}) + "\n"
-
-
-def has_open_file(process: ServerProcess, path: Path) -> bool:
-    for link in Path(f"/proc/{process.pid}/fd").iterdir():
-        with suppress(FileNotFoundError):
-            if link.readlink() == path:
-                return True
-    return False
-
-
-class Archive:
-    """Origins alone, with a publisher and the weights of every version that it published."""
-
-    def __init__(self, cluster: LocalCluster, publisher: weightcast.Publisher, directory: Path):
-        self.cluster = cluster
-        self.origins = cluster.origins
-        self.publisher = publisher
-        self.directory = directory
-        self.weights: dict[int, Weights] = {}
-
-    def publish(self, weights: Weights, **options: Any) -> weightcast.PublishedVersion:
-        published = self.publisher.publish(weights, timeout_seconds=90, **options)
-        self.weights[published.version] = weights
-        return published
-
-    def publish_dense(self, count: int = 1) -> None:
-        for _ in range(count):
-            generator = np.random.default_rng(len(self.weights))
-            self.publish({"w": generator.integers(0, 1 << 16, ELEMENT_COUNT, np.uint16)})
-
-    def publish_sparse(self, count: int = 1) -> None:
-        for _ in range(count):
-            version = len(self.weights)
-            previous = self.weights[version]
-            self.publish({name: perturb_words(previous[name], 0.01, version) for name in previous})
-
-    def fetch(self, version: int) -> Path:
-        directory = self.directory / "fetched"
-        asyncio.run(fetch_version(self.cluster.config, version, directory, overwrite=True))
-        return directory
-
-    def assert_fetchable(self, *versions: int) -> None:
-        for version in versions or self.weights:
-            actual = safetensors.numpy.load_file(self.fetch(version) / "model.safetensors")
-            np.testing.assert_equal(actual, self.weights[version])
-
-    def call_origin(self, origin: ServerProcess, message: Any, reply_type: type) -> Any:
-        async def call() -> Any:
-            async with OriginConnections(self.cluster.config, Role.FLEET) as origins:
-                connection = origins[self.origins.index(origin)]
-                return await connection.call(message, reply_type, timeout_seconds=60)
-
-        return asyncio.run(call())
-
-    def read_state(self, origin: ServerProcess) -> messages.ArchiveState:
-        return self.call_origin(origin, messages.ReadArchiveState(), messages.ArchiveState)
-
-    def read_update_id(self, version: int) -> str:
-        async def read() -> str:
-            async with OriginConnections(self.cluster.config, Role.FLEET) as origins:
-                return (await LogClient(origins).read_entry(version, timeout_seconds=60)).update_id
-
-        return asyncio.run(read())
-
-    def read_chain_length(self, origin: ServerProcess, version: int) -> int:
-        request = messages.ReadChain(self.read_update_id(version))
-        return len(self.call_origin(origin, request, messages.PackChain).packs)
-
-    def get_pack_path(self, origin: ServerProcess, version: int) -> Path:
-        return origin.data_directory / "archive" / f"{self.read_update_id(version)}.pack"
-
-    def wait_for_packs(self, *versions: int) -> None:
-        versions = versions or tuple(self.weights)
-        paths = [self.get_pack_path(origin, item) for origin in self.origins for item in versions]
-        wait_until(lambda: all(path.exists() for path in paths))
-
-    def corrupt_chunk(self, origin: ServerProcess, version: int, content_offset: int) -> None:
-        """Overwrite the stored bytes of the tensor at `content_offset`; the pack must be raw."""
-        path = self.get_pack_path(origin, version)
-        marker = self.weights[version]["w"].tobytes()[content_offset : content_offset + 32]
-        with path.open("r+b") as file:
-            file.seek(path.read_bytes().index(marker))
-            file.write(bytes(32))
-
-    def is_pack_intact(self, origin: ServerProcess, version: int) -> bool:
-        with PackFile(self.get_pack_path(origin, version)) as file:
-            return len(list(file.read_chunks(range(file.chunk_count)))) == file.chunk_count
-
-
-@pytest.fixture
-def start_archive(start_cluster, tmp_path) -> Iterator[Any]:
-    with ExitStack() as stack:
-
-        def start(limit_bytes: int | None = None, max_pin_seconds: float = 900, **spec) -> Archive:
-            cluster = start_cluster(
-                **spec,
-                agent_count=0,
-                gateway_count=0,
-                origin_arguments=["--archive-limit-bytes", str(limit_bytes)] if limit_bytes else [],
-                init_arguments=["--max-pin-seconds", str(max_pin_seconds), "--lease-seconds", "2"],
-            )
-            return Archive(cluster, stack.enter_context(weightcast.Publisher()), tmp_path)
-
-        yield start
 
 
 def test_fetch_writes_the_published_files_and_nothing_else(start_archive, tmp_path):
@@ -207,24 +87,25 @@ def test_fetch_and_refill_work_over_tls(start_archive, tmp_path):
     archive.assert_fetchable()
 
 
-def test_fetch_continues_when_its_origin_dies_in_mid_stream(start_archive, tmp_path):
+def test_fetch_continues_when_its_origins_die_in_mid_stream(start_archive, tmp_path):
     archive = start_archive()
     archive.publish({"w": np.random.default_rng(0).integers(0, 256, 96 * MIB, np.uint8)})
     archive.wait_for_packs()
-    pack_paths = {origin: archive.get_pack_path(origin, 1) for origin in archive.origins}
-    has_killed = threading.Event()
+    for origin in archive.origins:
+        archive.restart_with_delay(origin, "sendfile", delay_seconds=0.005)
+    completed_shares = []
 
-    def kill_sending_origin(completed_bytes: int, total_bytes: int) -> None:
-        for origin, pack_path in pack_paths.items():
-            if not has_killed.is_set() and has_open_file(origin, pack_path):
-                origin.kill()
-                has_killed.set()
+    def kill_origins(completed_bytes: int, total_bytes: int) -> None:
+        if completed_bytes and not completed_shares:
+            completed_shares.append(completed_bytes / total_bytes)
+            archive.origins[0].kill()
+            archive.origins[1].kill()
 
     output_directory = tmp_path / "output"
     config = archive.cluster.config
-    asyncio.run(fetch_version(config, 1, output_directory, on_progress=kill_sending_origin))
+    asyncio.run(fetch_version(config, 1, output_directory, on_progress=kill_origins))
 
-    assert has_killed.is_set()
+    assert completed_shares[0] < 1
     actual = safetensors.numpy.load_file(output_directory / "model.safetensors")
     assert np.array_equal(actual["w"], archive.weights[1]["w"])
 
@@ -287,16 +168,16 @@ def test_delta_chain_across_layout_changes_is_rebuilt_and_audited(start_archive,
 def test_periodic_full_copy_shortens_the_chain(start_archive):
     archive = start_archive()
     archive.publish({"w": generate_bf16_words(ELEMENT_COUNT // 4)})
-    archive.publish_sparse(FULL_COPY_INTERVAL)
-    head = FULL_COPY_INTERVAL + 1
+    archive.publish_sparse(FULL_COPY_INTERVAL + 1)
+    head = FULL_COPY_INTERVAL + 2  # It keeps its deltas, which hosts may still need.
     archive.wait_for_packs()
 
     wait_until(
-        lambda: {archive.read_chain_length(origin, head) for origin in archive.origins} == {1}
+        lambda: {archive.read_chain_length(origin, head) for origin in archive.origins} == {2}
     )
     archive.publish_sparse()
 
-    archive.assert_fetchable(head - 1, head, head + 1)
+    archive.assert_fetchable(head - 2, head - 1, head, head + 1)
 
 
 def test_limit_never_drops_a_version_that_a_request_may_pin(start_archive):
@@ -399,105 +280,17 @@ def test_whole_cluster_restart_rebuilds_the_head_from_its_chain(start_archive):
     archive.assert_fetchable()
 
 
-def test_origins_with_different_corrupt_chunks_repair_each_other(start_archive):
-    archive = start_archive()
-    archive.publish_dense(2)
-    archive.wait_for_packs()
-    for index, origin in enumerate(archive.origins):
-        archive.corrupt_chunk(origin, 1, content_offset=index * MIB // 2)
-
-    def fetch_and_check_packs() -> bool:
-        archive.assert_fetchable(1)  # Starts at a random origin, which then finds its corruption.
-        return all(archive.is_pack_intact(origin, 1) for origin in archive.origins)
-
-    wait_until(fetch_and_check_packs)
-
-
-def test_chunk_that_is_corrupt_everywhere_is_never_returned(start_archive, tmp_path):
-    archive = start_archive()
-    archive.publish_dense(2)
-    archive.wait_for_packs()
-    for origin in archive.origins:
-        archive.corrupt_chunk(origin, 1, content_offset=MIB)
-        archive.corrupt_chunk(origin, 2, content_offset=MIB)
-
-    with pytest.raises(VersionUnavailableError, match="version 1 is corrupt"):
-        archive.fetch(1)
-
-    assert not (tmp_path / "fetched").exists()
-    with suppress(VersionUnavailableError):
-        archive.fetch(2)  # The read reveals the corruption; the head is rewritten from memory.
-    wait_until(lambda: any(archive.is_pack_intact(origin, 2) for origin in archive.origins))
-    archive.assert_fetchable(2)
-
-
-def test_full_disk_fails_the_publish_until_space_is_freed(start_cluster, tmp_path):
-    disk = tmp_path / "disk"
-    disk.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "test", disk]).returncode:
-        pytest.skip("needs the right to mount a tmpfs")
-    try:
-        cluster = start_cluster(
-            agent_count=0, gateway_count=0, disk_directory=disk, log_directory=tmp_path / "logs"
-        )
-        with weightcast.Publisher() as publisher:
-            archive = Archive(cluster, publisher, tmp_path)
-            archive.publish_dense()
-            archive.wait_for_packs()
-            usage = os.statvfs(disk)
-            (disk / "filler").write_bytes(bytes(usage.f_bavail * usage.f_frsize - MIB))
-
-            with pytest.raises(InsufficientSpaceError, match=str(disk)):
-                archive.publish_dense()
-
-            archive.assert_fetchable(1)
-            (disk / "filler").unlink()
-            archive.publish_dense()
-            archive.assert_fetchable(1, 2)
-    finally:
-        subprocess.run(["umount", "--lazy", disk], check=True)
-
-
-class ManualUpload:
-    """The publisher's side of an upload, step by step, and the notices that an agent gets."""
-
-    def __init__(self, cluster: LocalCluster) -> None:
-        self.config = cluster.config
-        self.data: VersionData = create_version_data({"weights.bin": os.urandom(MIB)})
-        hash_all_chunks(self.data)
-        self.notices: list[str] = []
-        self.origins = OriginConnections(cluster.config, Role.PUBLISH)
-        self.node = BroadcastNode(cluster.config, kind=NodeKind.PUBLISHER)
-        self.node_task = asyncio.create_task(self.node.run())
-
-    async def begin(self, chunk_count: int) -> None:
-        router = Router()
-        router.add(messages.UploadStaged, lambda *_: self.notices.append("staged"))
-        router.add(messages.UploadAbandoned, lambda *_: self.notices.append("abandoned"))
-        self.watcher = await dial(self.config.origins[0], self.config, Role.FLEET, router)
-        await self.watcher.call(messages.WatchUploads(), Empty, timeout_seconds=60)
-        self.node.set_sinks(self.config.origins)
-        upload = self.node.start_upload(self.data)
-        for index in range(chunk_count):
-            upload.add_chunk(index, EncodedChunk(Encoding.RAW, self.data.get_chunk(index)))
-        for origin in self.origins:
-            begin = messages.BeginUpload(self.data.manifest, publisher_epoch=1)
-            await origin.call(begin, Empty, timeout_seconds=60)
-
-    async def finish(self, digest: str) -> None:
-        for origin in self.origins:
-            await origin.call(
-                messages.FinishUpload(self.data.update_id, digest), Empty, timeout_seconds=60
-            )
-
-    async def disconnect(self) -> None:
-        self.origins.close()
-        self.node_task.cancel()
-        await self.node.withdraw(self.data.update_id)
-
-
 def list_packs(origin: ServerProcess) -> list[Path]:
     return list(origin.data_directory.glob("archive/*.pa*"))
+
+
+async def watch_uploads(cluster: LocalCluster, notices: list[str]):
+    router = Router()
+    router.add(messages.UploadStaged, lambda *_: notices.append("staged"))
+    router.add(messages.UploadAbandoned, lambda *_: notices.append("abandoned"))
+    watcher = await dial(cluster.config.origins[0], cluster.config, Role.FLEET, router)
+    await watcher.call(messages.WatchUploads(), Empty, timeout_seconds=60)
+    return watcher
 
 
 @pytest.mark.parametrize("chunk_count", [2, 4], ids=["half-sent", "durable"])
@@ -505,42 +298,84 @@ async def test_upload_that_never_commits_expires(start_cluster, chunk_count):
     cluster = start_cluster(
         agent_count=0, gateway_count=0, init_arguments=["--max-pin-seconds", "1"]
     )
-    upload = ManualUpload(cluster)
+    notices = []
+    watcher = await watch_uploads(cluster, notices)
+    upload = ManualUpload(cluster.config, create_version_data({"weights.bin": os.urandom(MIB)}))
     await upload.begin(chunk_count)
     if chunk_count == 4:
-        await upload.finish(upload.data.compute_digest())
+        await upload.finish()
     await wait_until_async(lambda: all(map(list_packs, cluster.origins)))
 
     await upload.disconnect()
 
-    await wait_until_async(lambda: upload.notices == ["staged", "abandoned"])
+    await wait_until_async(lambda: notices == ["staged", "abandoned"])
     await wait_until_async(lambda: not any(map(list_packs, cluster.origins)))
-    upload.watcher.close()
+    watcher.close()
 
 
-async def test_entry_is_refused_without_its_bytes(start_cluster):
+@pytest.mark.parametrize("field", UploadDigests._fields)
+async def test_entry_is_refused_without_its_bytes(start_cluster, field):
     cluster = start_cluster(agent_count=0, gateway_count=0)
-    upload = ManualUpload(cluster)
-    log = LogClient(upload.origins)
-    await upload.begin(chunk_count=4)
+    watcher = await watch_uploads(cluster, [])
+    upload = ManualUpload(cluster.config, create_version_data({"weights.bin": os.urandom(MIB)}))
+    wrong_digests = upload.data.table.compute_digests()._replace(**{field: "0" * 64})
+    await upload.begin()
 
     with pytest.raises(AuthenticationError):
-        await upload.watcher.call(
-            messages.AbortUpload(upload.data.update_id), Empty, timeout_seconds=60
-        )
+        await watcher.call(messages.AbortUpload(upload.data.update_id), Empty, timeout_seconds=60)
     with pytest.raises(ChecksumMismatchError):
-        await upload.finish("0" * 64)
+        await upload.finish(wrong_digests)
     with pytest.raises(WeightcastError):
-        await log.append(
-            epoch=await log.acquire_epoch(),
-            expected_head=None,
-            digest="0" * 64,
-            update_id=upload.data.update_id,
-            request_id="request",
-            metadata={},
-            timeout_seconds=1,
-        )
+        await upload.commit(wrong_digests, timeout_seconds=1)
 
-    assert await log.read_head() is None
+    assert await upload.log.read_head() is None
     await upload.disconnect()
-    upload.watcher.close()
+    watcher.close()
+
+
+def read_payload_share(archive: Archive, origin: ServerProcess, version: int) -> float:
+    request = messages.ReadChain(archive.read_update_id(version))
+    pack = archive.call_origin(origin, request, messages.PackChain).packs[-1]
+    return pack.payload_bytes / pack.manifest.total_size
+
+
+def test_restarted_origins_store_a_sparse_upload_without_reading_their_packs(start_archive):
+    archive = start_archive()
+    archive.publish({"w": generate_bf16_words(32 * MIB)})
+    archive.publish_sparse()
+    archive.wait_for_packs()
+    for origin in archive.origins:
+        origin.restart()
+    archive.wait_for_origins()
+
+    archive.publish_sparse()
+
+    archive.wait_for_packs()
+    for origin in archive.origins:
+        assert read_payload_share(archive, origin, 3) < 0.05
+        # It includes the imports, which take a few MiB.
+        assert read_process_field(origin, "io", "rchar") < 32 * MIB
+    archive.add_host()
+    archive.wait_for_hosts(3)
+    archive.assert_fetchable()
+
+
+async def test_origin_that_lacks_the_base_stores_the_upload_in_full(start_cluster):
+    cluster = start_cluster(agent_count=0, gateway_count=0)
+    base = create_version_data({"weights.bin": os.urandom(2 * MIB)})
+    cluster.origins[2].kill()
+    base_upload = ManualUpload(cluster.config, base, origin_count=2)
+    await base_upload.begin()
+    await base_upload.finish()  # No entry names it, so the third origin does not refill it.
+    await base_upload.disconnect()
+    cluster.origins[2].start()
+    data = create_successor(base, seed=1)
+
+    await publish_manually(cluster.config, data, base)
+
+    paths = [item.data_directory / f"archive/{data.update_id}.pack" for item in cluster.origins]
+    assert [path.stat().st_size > MIB for path in paths] == [False, False, True]
+    paths[0].unlink()
+    paths[1].unlink()
+    await fetch_version(cluster.config, 1, output_directory := cluster.disk_directory / "output")
+    assert (output_directory / "weights.bin").read_bytes() == get_contents(data)["weights.bin"]

@@ -14,13 +14,21 @@ from unittest.mock import Mock
 import pytest
 
 from tests.support.log_scenarios import create_log
-from tests.support.weights import create_version_data
-from weightcast.archive import direct_file, pack
-from weightcast.archive.pack import ArchivedChunk, PackFile
+from tests.support.packs import (
+    count_descriptors,
+    create_random_version,
+    encode_payloads,
+    open_store,
+    read_payload,
+    store_version,
+)
+from weightcast.archive import pack
+from weightcast.archive.pack import PackFile
+from weightcast.archive.rebuild import PackSource
 from weightcast.archive.repair import scrub_pack, write_full_copy
 from weightcast.archive.retention import PinHorizon, select_packs_to_drop
 from weightcast.archive.store import ArchiveStore
-from weightcast.codec.chunk_decoder import decode_chunk
+from weightcast.codec.chunk_decoder import decode_payload
 from weightcast.config import MIB
 from weightcast.errors import (
     ChecksumMismatchError,
@@ -28,69 +36,48 @@ from weightcast.errors import (
     InsufficientSpaceError,
     NotReadyError,
 )
+from weightcast.format.chunk_table import ChunkRow, ChunkTable
+from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
-from weightcast.format.parallel import hash_all_chunks
+from weightcast.format.manifest import ChunkLayout
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import ClusterSettings
-from weightcast.origin import resident_versions
 from weightcast.origin.archive_retention import ArchiveRetention
+from weightcast.tasks import cancel_tasks
 
-FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures" / "format-1"
-
-
-def create_random_version(*file_sizes: int) -> VersionData:
-    contents = {f"file{i}": random.Random(i).randbytes(size) for i, size in enumerate(file_sizes)}
-    data = create_version_data(contents)
-    hash_all_chunks(data)
-    return data
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 
 
-def open_store(directory: Path, limit_bytes: int | None = None) -> ArchiveStore:
-    return ArchiveStore(directory / "archive", limit_bytes, on_corruption=lambda: None)
+def assert_chunks_stored(store: ArchiveStore, data: VersionData, indexes) -> None:
+    source = PackSource.open_pack(store, data.update_id)
+    for index in indexes:
+        assert read_payload(source, index)[1] == data.get_chunk(index)
 
 
-async def read_chunks(store: ArchiveStore, update_id: str, indexes) -> dict[int, EncodedChunk]:
-    chunks = {}
-
-    def copy_chunk(chunk: ArchivedChunk) -> None:
-        chunks[chunk.index] = EncodedChunk(chunk.encoding, bytes(chunk.payload))
-
-    await store.read_chunks(update_id, indexes, copy_chunk)
-    return chunks
-
-
-def get_raw_chunks(data: VersionData, indexes) -> dict[int, EncodedChunk]:
-    return {index: EncodedChunk(Encoding.RAW, bytes(data.get_chunk(index))) for index in indexes}
-
-
-@pytest.mark.parametrize("block_size", [4096, 1], ids=["direct", "alignment-refused"])
-async def test_copied_and_mapped_chunks_in_any_order_survive_a_restart(
-    tmp_path, monkeypatch, block_size
-):
-    monkeypatch.setattr(direct_file, "BLOCK_SIZE", block_size)
+async def test_chunks_from_several_threads_in_any_order_survive_a_restart(tmp_path):
     data = create_random_version(0, 1, 20 * MIB + 5, 4096, 300_000)
-    store = open_store(tmp_path)
-    writer = store.create_writer(data.manifest)
-    generator = random.Random(1)
-    for index in generator.sample(range(data.layout.chunk_count), data.layout.chunk_count):
-        if generator.random() < 0.5:
-            writer.add_content(index, data.get_chunk(index), data.get_chunk_digest(index))
-        else:
-            writer.add_chunk(index, EncodedChunk(Encoding.RAW, data.get_chunk(index)))
-    await writer.seal(bytes(data.chunk_digests))
+    store, payloads = open_store(tmp_path), encode_payloads(data)
+    descriptor_count = count_descriptors()
+    indexes = random.Random(1).sample(range(len(payloads)), len(payloads))
+    async with store.open_writer(data.manifest) as writer:
+        writer.table = data.table
+        await asyncio.gather(
+            *(asyncio.to_thread(writer.add_payload, index, *payloads[index]) for index in indexes)
+        )
+        await store.seal_pack(writer)
 
     reopened = open_store(tmp_path)
 
     assert reopened.used_bytes == store.used_bytes < data.manifest.total_size * 1.01
-    assert reopened.get_pack(data.update_id).summary.digest == data.compute_digest()
-    assert await reopened.read_chunk_digests(data.update_id) == data.chunk_digests
-    indexes = range(data.layout.chunk_count)
-    assert await read_chunks(reopened, data.update_id, indexes) == get_raw_chunks(data, indexes)
+    assert reopened.get_pack(data.update_id).summary.digests == data.table.compute_digests()
+    assert reopened.read_table(data.update_id).rows == data.table.rows
+    assert_chunks_stored(reopened, data, indexes)
+    assert count_descriptors() == descriptor_count
 
 
-async def test_every_flipped_byte_is_detected_or_is_padding(tmp_path):
+async def test_every_flipped_byte_is_detected(tmp_path):
     data = create_random_version(40, 7)
-    await write_full_copy(open_store(tmp_path), data)
+    await store_version(open_store(tmp_path), data)
     (path,) = tmp_path.glob("archive/*.pack")
     original = path.read_bytes()
     undetected_offsets = []
@@ -99,21 +86,22 @@ async def test_every_flipped_byte_is_detected_or_is_padding(tmp_path):
             os.pwrite(raw_file.fileno(), bytes([value ^ 1]), offset)
             try:
                 with PackFile(path) as file:
-                    file.read_chunk_digests()
-                    if len(list(file.read_chunks(range(2)))) == 2:
+                    file.read_table()
+                    chunks = [file.open_payload(index, chunk_count=2) for index in range(2)]
+                    digests = [hash_chunk(payload.read_and_close()) for _, payload in chunks]
+                    if digests == [header.digest for header, _ in chunks]:
                         undetected_offsets.append(offset)
             except ChecksumMismatchError:
                 pass
             os.pwrite(raw_file.fileno(), bytes([value]), offset)
 
-    assert undetected_offsets == list(range(47, 47 + len(undetected_offsets)))
-    assert not any(original[offset] for offset in undetected_offsets)
+    assert undetected_offsets == []
 
 
 async def test_scrub_marks_a_corrupt_pack_whose_other_chunks_stay_readable(tmp_path):
     data = create_random_version(12 * MIB)
     store = open_store(tmp_path)
-    await write_full_copy(store, data)
+    await store_version(store, data)
     await scrub_pack(store, data.update_id, bytes_per_second=1e12)
     assert store.is_rebuildable(data.update_id)
     with next(store.directory.glob("*.pack")).open("r+b") as file:
@@ -123,12 +111,14 @@ async def test_scrub_marks_a_corrupt_pack_whose_other_chunks_stay_readable(tmp_p
     await scrub_pack(store, data.update_id, bytes_per_second=1e12)
 
     assert not store.is_rebuildable(data.update_id)
-    assert await read_chunks(store, data.update_id, [43, 45]) == get_raw_chunks(data, [43, 45])
+    assert_chunks_stored(store, data, [43, 45])
+    with pytest.raises(ChecksumMismatchError, match="index=44"):
+        PackSource.open_pack(store, data.update_id).read_payload(44, None)
 
 
 async def test_only_partial_and_truncated_packs_are_removed_at_start(tmp_path):
     store = open_store(tmp_path)
-    await write_full_copy(store, create_random_version(MIB))
+    await store_version(store, create_random_version(MIB))
     os.truncate(next(store.directory.glob("*.pack")), MIB // 2)
     foreign_names = {"download.partial", "results.pack", f"pack-{'a' * 40}.pack"}
     for name in (f"{'a' * 32}.0123abcd.partial", f"{'b' * 32}.partial", *foreign_names):
@@ -144,11 +134,11 @@ async def test_removal_neither_blocks_the_loop_nor_removes_a_newer_pack(tmp_path
         unlink(path, **options)
 
     store, data = open_store(tmp_path), create_random_version(MIB)
-    await write_full_copy(store, data)
+    await store_version(store, data)
     may_unlink, unlink = threading.Event(), Path.unlink
     monkeypatch.setattr(Path, "unlink", unlink_when_permitted)
     removal = asyncio.create_task(store.remove_packs([data.update_id]))
-    rewrite = asyncio.create_task(write_full_copy(store, data))
+    rewrite = asyncio.create_task(store_version(store, data))
     await asyncio.wait([rewrite], timeout=0.5)
     assert len(list(store.directory.glob("*.pack"))) == 1 and not rewrite.done()
     may_unlink.set()
@@ -159,10 +149,10 @@ async def test_removal_neither_blocks_the_loop_nor_removes_a_newer_pack(tmp_path
 
 async def test_pack_of_a_later_format_is_refused_and_kept(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(pack, "PACK_FORMAT_VERSION", 2)
-        await write_full_copy(open_store(tmp_path), create_random_version(10))
+        patch.setattr(pack, "PACK_FORMAT_VERSION", 3)
+        await store_version(open_store(tmp_path), create_random_version(10))
 
-    with pytest.raises(ConfigurationError, match="format_version=2"):
+    with pytest.raises(ConfigurationError, match="format_version=3"):
         open_store(tmp_path)
     assert len(list(tmp_path.glob("archive/*.pack"))) == 1
 
@@ -171,7 +161,7 @@ async def test_write_beyond_the_limit_fails_and_returns_its_space(tmp_path):
     store = open_store(tmp_path, limit_bytes=20 * MIB)
 
     with pytest.raises(InsufficientSpaceError, match="limit_bytes=20971520"):
-        await write_full_copy(store, create_random_version(40 * MIB))
+        await store_version(store, create_random_version(40 * MIB))
 
     assert (store.used_bytes, list(store.directory.iterdir())) == (0, [])
 
@@ -180,7 +170,7 @@ async def test_default_limit_grows_when_a_full_disk_is_freed(tmp_path, monkeypat
     monkeypatch.setattr(shutil, "disk_usage", lambda path: (160 * MIB, 160 * MIB, 0))
     store = open_store(tmp_path)
     with pytest.raises(InsufficientSpaceError, match="file system is full"):
-        await write_full_copy(store, create_random_version(MIB))
+        await store_version(store, create_random_version(MIB))
     monkeypatch.setattr(shutil, "disk_usage", lambda path: (160 * MIB, 0, 160 * MIB))
 
     await store.measure_capacity()
@@ -201,7 +191,7 @@ async def test_archives_with_the_default_limit_leave_a_shared_disk_free_space(
     for store in stores * 25:
         await store.measure_capacity()
         with contextlib.suppress(InsufficientSpaceError):
-            await write_full_copy(store, create_random_version(MIB))
+            await store_version(store, create_random_version(MIB))
     assert 14 * MIB < get_disk_usage(tmp_path)[2] < 20 * MIB
 
     other_bytes = 10 * MIB
@@ -214,7 +204,7 @@ async def test_damaged_retention_marks_are_ignored(tmp_path, first_protected_ver
     settings = ClusterSettings("cluster", lease_seconds=1, max_pin_seconds=900)
     head = create_log(10)[-1]
     log = Mock(settings=settings, head=head, get_undecided_entries=list)
-    retention = ArchiveRetention(log, open_store(tmp_path), get_resident_ids=list)
+    retention = ArchiveRetention(log, open_store(tmp_path), get_upload_ids=list)
     (tmp_path / "archive" / "retention.json").write_text(
         first_protected_version
         and '{"cluster_id": "cluster", "first_kept_version": 1, '
@@ -227,17 +217,6 @@ async def test_damaged_retention_marks_are_ignored(tmp_path, first_protected_ver
     assert retention.horizon.first_protected_version == expected_version
 
 
-async def test_version_larger_than_the_available_memory_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr(resident_versions, "read_available_memory_bytes", lambda: MIB - 1)
-    residents = resident_versions.ResidentVersions(None, open_store(tmp_path).executor)
-
-    with pytest.raises(InsufficientSpaceError, match="required_bytes=1048576"):
-        await residents.allocate(create_random_version(MIB).manifest)
-    await residents.prepare_spare(create_random_version(1000).manifest)
-    with pytest.raises(InsufficientSpaceError, match="required_bytes=2097152"):
-        await residents.allocate(create_random_version(2 * MIB).manifest)
-
-
 async def test_failed_fsync_leaves_no_pack(tmp_path, monkeypatch):
     def fail_fsync(descriptor: int) -> None:
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
@@ -246,7 +225,7 @@ async def test_failed_fsync_leaves_no_pack(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "fsync", fail_fsync)
 
     with pytest.raises(InsufficientSpaceError, match="No space left on device"):
-        await write_full_copy(store, create_random_version(MIB))
+        await store_version(store, create_random_version(MIB))
 
     assert (store.packs, list(store.directory.iterdir())) == ({}, [])
 
@@ -256,36 +235,53 @@ async def test_descriptor_limit_does_not_mark_a_pack_as_corrupt(tmp_path, monkey
         raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
 
     store, data = open_store(tmp_path), create_random_version(MIB)
-    await write_full_copy(store, data)
+    await store_version(store, data)
 
     with monkeypatch.context() as patch, pytest.raises(NotReadyError, match="Too many open files"):
         patch.setattr(os, "open", fail_open)
-        await store.read_chunk_digests(data.update_id)
+        store.read_table(data.update_id)
 
     assert store.is_rebuildable(data.update_id)
 
 
-async def test_packs_of_format_1_stay_readable(tmp_path):
-    shutil.copytree(FIXTURE_DIRECTORY, tmp_path / "archive")
-    store = open_store(tmp_path)
-    encodings = set()
-    base = None
-    for stored in store.get_chain("3" * 32):
-        manifest = stored.summary.manifest
-        blank = create_version_data({file.name: bytes(file.size) for file in manifest.files})
-        data = VersionData(manifest, blank.files)
-        chunks = await read_chunks(store, data.update_id, range(data.layout.chunk_count))
-        for index, chunk in chunks.items():
-            decode_chunk(chunk, data, index, base)
-            encodings.add(chunk.encoding)
-        hash_all_chunks(data)
-        assert data.compute_digest() == stored.summary.digest
-        base = data
+@pytest.mark.parametrize(
+    ("name", "expected_digests"),
+    [
+        ("format-1", ("5062e82fd25b7ff086f9930f5c2e161b30de77f72cf8d3fd5a58dd1db4ee2e7f", "")),
+        (
+            "format-2",
+            (
+                "5062e82fd25b7ff086f9930f5c2e161b30de77f72cf8d3fd5a58dd1db4ee2e7f",
+                "7daa723d08d3688c8c5405d95fd5da81d4180cbe374e15b7ad76857d1e81cc8d",
+            ),
+        ),
+    ],
+)
+async def test_packs_of_every_format_stay_readable(tmp_path, name, expected_digests):
+    def assert_readable(summary) -> None:
+        source = PackSource.open_pack(store, summary.update_id)
+        layout, table = ChunkLayout(summary.manifest), ChunkTable(summary.manifest)
+        for index in range(layout.chunk_count):
+            encodings.add(source.read_stored_payload(index).header.encoding)
+            header, payload = read_payload(source, index)
+            content = memoryview(bytearray(layout.locate_chunk(index).length))
+            decode_payload(EncodedChunk(header.encoding, payload), content)
+            table.set_row(index, ChunkRow.from_content(content))
+        assert table.compute_digests().digest == summary.digest
+        assert store.read_table(summary.update_id).compute_digests() == summary.digests
 
-    assert encodings == set(Encoding)
-    assert (
-        base.compute_digest() == "5062e82fd25b7ff086f9930f5c2e161b30de77f72cf8d3fd5a58dd1db4ee2e7f"
-    )
+    shutil.copytree(FIXTURE_DIRECTORY / name, tmp_path / "archive")
+    store, encodings = open_store(tmp_path), set()
+    chain = [stored.summary for stored in store.get_chain("3" * 32)]
+
+    for summary in chain:
+        assert_readable(summary)
+
+    assert (encodings, chain[-1].digests) == (set(Encoding), expected_digests)
+    await write_full_copy(store, chain[-1])
+    store = open_store(tmp_path)
+    assert [stored.summary.digests for stored in store.get_chain("3" * 32)] == [expected_digests]
+    assert_readable(chain[-1])
 
 
 def test_version_is_protected_until_max_pin_seconds_after_four_later_ones():
@@ -323,30 +319,35 @@ def test_base_is_dropped_only_with_all_its_dependents(
     assert "".join(dropped) == expected
 
 
-async def test_failed_write_keeps_no_view_of_the_version(tmp_path):
-    """A view in the error's traceback would keep the whole version in memory."""
-    data = create_random_version(2 * MIB)
-    store = open_store(tmp_path, limit_bytes=MIB)
-    mapping = data.files[0].view.obj
+async def test_cancelled_writer_leaves_no_file_descriptor_or_reservation(tmp_path):
+    async def write_one_chunk() -> None:
+        async with store.open_writer(data.manifest) as writer:
+            writer.add_payload(0, *encode_payloads(data)[0])
+            await asyncio.Event().wait()
 
-    with pytest.raises(InsufficientSpaceError) as raised:
-        await write_full_copy(store, data)
-    data.files[0].close()
+    store, data = open_store(tmp_path), create_random_version(MIB)
+    descriptor_count = count_descriptors()
+    task = asyncio.create_task(write_one_chunk())
+    await asyncio.sleep(0)
+    assert len(list(store.directory.glob("*.partial"))) == 1
 
-    assert mapping.closed, raised.traceback
+    await cancel_tasks([task])
+
+    assert (store.used_bytes, list(store.directory.iterdir())) == (0, [])
+    assert count_descriptors() == descriptor_count and not store.is_writing(data.update_id)
 
 
 async def test_concurrent_writers_drop_old_packs_when_the_freed_space_runs_out(tmp_path):
     """An upload and a full copy each find space for one version before either writes."""
     store = open_store(tmp_path, limit_bytes=7 * MIB)
     log = SimpleNamespace(is_active=True, head=None, settings=None, get_undecided_entries=list)
-    retention = ArchiveRetention(log, store, get_resident_ids=list)
+    retention = ArchiveRetention(log, store, get_upload_ids=list)
     versions = [create_random_version(2 * MIB) for _ in range(4)]
     for data in versions[:2]:
-        await write_full_copy(store, data)
+        await store_version(store, data)
     await retention.free_space(2 * MIB)
 
-    await asyncio.gather(*(write_full_copy(store, data) for data in versions[2:]))
+    await asyncio.gather(*(store_version(store, data) for data in versions[2:]))
 
     assert store.packs.keys() == {data.update_id for data in versions[1:]}
     assert store.used_bytes <= store.limit_bytes

@@ -4,48 +4,49 @@ import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import pytest
-from weightcast.origin.resident_versions import ResidentVersions
 
-from tests.support.weights import create_version_data
+from tests.support.packs import create_random_version, open_store
 from weightcast.archive.messages import BeginUpload
-from weightcast.archive.store import ArchiveStore
 from weightcast.errors import NotReadyError, WeightcastError
 from weightcast.origin.upload_receiver import UploadReceiver
+from weightcast.tasks import cancel_tasks
 from weightcast.transport.router import Router
 
 
+async def begin_upload(store, node, manifest, free_space):
+    router = Router()
+    retention = Mock(get_version=lambda update_id: None, free_space=free_space)
+    UploadReceiver(router, node, Mock(highest_epoch=1, head=None), store, retention)
+    await router.routes["BeginUpload"].handler(Mock(), BeginUpload(manifest, 1))
+    return router
+
+
 async def test_upload_yields_to_a_refill_that_starts_just_before_its_task(tmp_path):
-    manifest = create_version_data({"weights.bin": bytes(10)}).manifest
-    store = ArchiveStore(tmp_path / "archive", None, on_corruption=lambda: None)
-    node = Mock(withdraw=AsyncMock())
+    async def refill() -> None:
+        async with store.open_writer(manifest):
+            await asyncio.Event().wait()
 
-    class RacingResidents(ResidentVersions):
-        async def allocate(self, manifest):
-            resident = await super().allocate(manifest)
-            asyncio.get_running_loop().call_soon(store.create_writer, manifest)
-            return resident
+    async def start_refill(required_bytes: int) -> None:
+        tasks.append(asyncio.create_task(refill()))
 
-    router, residents = Router(), RacingResidents(node, store.executor)
-    retention = Mock(get_version=lambda update_id: None, free_space=AsyncMock())
-    UploadReceiver(router, node, Mock(highest_epoch=1, head=None), store, residents, retention)
+    store, manifest = open_store(tmp_path), create_random_version(10).manifest
+    node, tasks = Mock(withdraw_version=AsyncMock()), []
 
     with pytest.raises(NotReadyError, match="being copied from a peer"):
-        await router.routes["BeginUpload"].handler(Mock(), BeginUpload(manifest, 1))
+        await begin_upload(store, node, manifest, start_refill)
 
-    assert residents.versions == {}
-    await store.close()
+    node.start_download.assert_not_called()
+    await cancel_tasks(tasks)
 
 
 async def test_unexpected_error_is_logged_and_reaches_the_publisher(tmp_path, caplog):
-    manifest = create_version_data({"weights.bin": bytes(10)}).manifest
-    store = ArchiveStore(tmp_path / "archive", None, on_corruption=lambda: None)
-    node = Mock(withdraw=AsyncMock(), start_download=Mock(side_effect=MemoryError))
-    router, residents = Router(), ResidentVersions(node, store.executor)
-    retention = Mock(get_version=lambda update_id: None, free_space=AsyncMock())
-    UploadReceiver(router, node, Mock(highest_epoch=1, head=None), store, residents, retention)
+    store, manifest = open_store(tmp_path), create_random_version(10).manifest
+    node = Mock(withdraw_version=AsyncMock(), start_download=Mock(side_effect=MemoryError))
+
+    router = await begin_upload(store, node, manifest, AsyncMock())
 
     with pytest.raises(WeightcastError, match="MemoryError"):
-        await router.routes["BeginUpload"].handler(Mock(), BeginUpload(manifest, 1))
+        await router.routes["FinishUpload"].handler(Mock(), Mock(update_id=manifest.update_id))
 
     assert "MemoryError" in caplog.text and "MemoryError" in store.storage_error
-    await store.close()
+    assert not store.is_writing(manifest.update_id)

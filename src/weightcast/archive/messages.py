@@ -65,7 +65,7 @@ class ReadChunkTable(Struct, frozen=True):
 
 
 class ChunkTableRows(Struct, frozen=True):
-    rows: bytes
+    rows: bytes  # They may be corrupt.
 
 
 class ReadRange(Struct, frozen=True):

@@ -102,11 +102,11 @@ class PackFile:
             )
         return msgspec.msgpack.decode(summary, type=PackSummary)
 
-    def read_table(self) -> ChunkTable:
+    def read_table(self, *, verify: bool = True) -> ChunkTable:
         summary = self.read_summary()
         chunk_count = ChunkLayout(summary.manifest).chunk_count
         table = ChunkTable(summary.manifest, self._read_rows(range(chunk_count), chunk_count))
-        if table.compute_digests() != summary.digests:
+        if verify and table.compute_digests() != summary.digests:
             raise self._create_error("chunk table")
         return table
 

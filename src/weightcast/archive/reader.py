@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 import msgspec
+import numpy
 
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import (
@@ -25,7 +27,6 @@ from weightcast.broadcast.pacing import Pacer
 from weightcast.broadcast.topology import ORIGINS
 from weightcast.errors import (
     AuthenticationError,
-    ChecksumMismatchError,
     ConnectionFailedError,
     VersionUnavailableError,
 )
@@ -45,6 +46,12 @@ REPAIR_TIMEOUT_SECONDS = 60.0
 ProgressCallback = Callable[[int, int], None]  # Completed and total bytes.
 
 
+def _select_majority(copies: Collection[bytes]) -> bytes:
+    """A value that most copies have is their median."""
+    values = numpy.stack([numpy.frombuffer(copy, numpy.uint8) for copy in copies])
+    return bytes(numpy.sort(values, axis=0)[len(copies) // 2])
+
+
 class ArchiveReader:
     """Every method raises VersionUnavailableError if the archive no longer holds the upload."""
 
@@ -62,20 +69,22 @@ class ArchiveReader:
         self._node: BroadcastNode | None = None
 
     @contextlib.contextmanager
-    def keep_links_open(self) -> Iterator[None]:
+    def keep_links_open(self, excluded_address: str = "") -> Iterator[None]:
         """Let the reads in the block, one at a time, share their links. Origins limit those."""
-        with self._open_node() as self._node:
+        with self._open_node(excluded_address) as self._node:
             try:
                 yield
             finally:
                 self._node = None
 
     @contextlib.contextmanager
-    def _open_node(self) -> Iterator[BroadcastNode]:
+    def _open_node(self, excluded_address: str = "") -> Iterator[BroadcastNode]:
         if self._node is not None:
             yield self._node
             return
-        node = BroadcastNode(self._config, NodeKind.AGENT, pacer=self._pacer)
+        origins = tuple(item for item in self._config.origins if item != excluded_address)
+        config = dataclasses.replace(self._config, origins=origins)
+        node = BroadcastNode(config, NodeKind.AGENT, pacer=self._pacer)
         with contextlib.closing(node):
             node.set_parents([ORIGINS], LinkPurpose.ARCHIVE_READ)
             yield node
@@ -87,12 +96,23 @@ class ArchiveReader:
         return manifest
 
     async def read_table(self, manifest: Manifest, digests: UploadDigests) -> ChunkTable:
+        """If every origin's table is corrupt, the majority for each byte may still be intact."""
         request = ReadChunkTable(manifest.update_id)
-        reply, address = await self._client.call_any(request, ChunkTableRows, self._timeout_seconds)
-        table = ChunkTable(manifest, reply.rows)
-        if (actual_digests := await asyncio.to_thread(table.compute_digests)) != digests:
-            raise ChecksumMismatchError(f"{address} has {actual_digests}, expected {digests}")
-        return table
+        copies: dict[str, bytes] = {}  # By origin address.
+        while len(copies) < len(self._config.origins):
+            reply, address = await self._client.call_any(
+                request, ChunkTableRows, self._timeout_seconds, excluded_addresses=copies
+            )
+            table = ChunkTable(manifest, reply.rows)
+            copies[address] = reply.rows
+            if await asyncio.to_thread(table.compute_digests) == digests:
+                return table
+        table = ChunkTable(manifest, await asyncio.to_thread(_select_majority, copies.values()))
+        if await asyncio.to_thread(table.compute_digests) == digests:
+            return table
+        raise VersionUnavailableError(
+            f"the chunk table of update_id={manifest.update_id} is corrupt on every origin"
+        )
 
     async def read_range(self, update_id: str, byte_range: ChunkRange) -> bytes:
         """Return a few bytes of the content, which are not verified against the chunk table."""

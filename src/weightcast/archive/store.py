@@ -195,11 +195,11 @@ class ArchiveStore:
         finally:
             self._removals = {key: item for key, item in self._removals.items() if not item.done()}
 
-    def read_table(self, update_id: str) -> ChunkTable:
+    def read_table(self, update_id: str, *, verify: bool = True) -> ChunkTable:
         """Blocks; callable from any thread, like the public methods below."""
         self.get_pack(update_id)
         with self.detect_corruption(update_id), PackFile(self._get_path(update_id)) as file:
-            return file.read_table()
+            return file.read_table(verify=verify)
 
     def open_payload(self, update_id: str, index: int) -> tuple[PayloadHeader, FileRange]:
         chunk_count = self.get_pack(update_id).chunk_count

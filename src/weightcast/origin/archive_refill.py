@@ -52,6 +52,8 @@ class ArchiveRefill:
         self._peers = peers
         self._client = ArchiveClient(peers)
         self._reader = ArchiveReader(peers, timeout_seconds=PEER_TIMEOUT_SECONDS)
+        # It also reads from this origin, whose corrupt pack may hold the only copy of a chunk.
+        self._repair_reader = ArchiveReader(peers, timeout_seconds=PEER_TIMEOUT_SECONDS)
         self._log = log
         self._store = store
         self._retention = retention
@@ -99,7 +101,7 @@ class ArchiveRefill:
             self.wakeup.clear()
             if self._find_due_entry() is None:
                 continue
-            with self._reader.keep_links_open():
+            with self._reader.keep_links_open(excluded_address=self._address):
                 await self._read_peer_states()
                 while (entry := self._find_due_entry()) is not None:
                     await self._refill_or_postpone(entry)
@@ -179,4 +181,6 @@ class ArchiveRefill:
             )
         for pack in packs:
             if not self._store.is_rebuildable(pack.update_id):
-                await copy_pack(self._store, self._reader, pack)
+                is_repair = self._store.is_corrupt(pack.update_id)
+                reader = self._repair_reader if is_repair else self._reader
+                await copy_pack(self._store, reader, pack)
