@@ -152,9 +152,12 @@ async def test_partial_upload_is_rebuilt_from_a_base_with_larger_chunks(store):
         sink = PackSink(store, writer, base.update_id)
         sink.table.set_row(5, header.row)
         sink.write_payload(5, header, memoryview(payload))
+        descriptor_count = count_descriptors()
 
         assert read_payload(sink, 5, base.update_id) == (header, payload)
         assert read_payload(sink, 5)[1] == data.get_chunk(5)
+        sink.close()
+        assert count_descriptors() == descriptor_count
 
 
 async def test_only_a_pack_without_its_publishers_deltas_declines_holders_of_the_base(store):

@@ -211,6 +211,10 @@ class PackSink(PackSource):
         self.table = writer.table
         self._writer = writer
 
+    def close(self) -> None:
+        """Free the base's rebuilt chunks now: only the garbage collector frees a download."""
+        vars(self).pop("_base", None)
+
     def write_payload(self, index: int, header: PayloadHeader, payload: memoryview) -> bool:
         self._writer.add_payload(index, header, payload)
         return True

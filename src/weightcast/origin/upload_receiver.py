@@ -181,6 +181,7 @@ class UploadReceiver:
                 summary = await self._store.seal_pack(writer)
             finally:
                 await self._node.withdraw_version(manifest.update_id)
+                sink.close()
         logger.info(
             "stored upload: update_id=%s payload_bytes=%d version_bytes=%d seal_seconds=%.4f",
             manifest.update_id,
