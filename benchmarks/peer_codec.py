@@ -5,9 +5,11 @@
 
 Like its trainer, the sender copies each tensor as the next base, XORs it with the previous base,
 compresses the result and computes the checksum. Like its receiver, the other side then decompresses
-by blocks, patches its copy in place and checks the checksum. Two choices favor the peer: each
-tensor is a task, the largest first, where its trainer has buckets of 512 MiB; and the second method
-splits the tensors, which its format cannot. An untimed comparison with the model follows.
+by blocks, patches its copy in place and checks the checksum. Each tensor is a task, the largest
+first, which balances the threads better than its trainer's buckets of 512 MiB.
+
+`modelexpress-bound` is more than its code can do: the tensors are split into equal pieces, and the
+sender copies nothing. An untimed comparison with the model follows each update of either method.
 """
 
 import argparse
@@ -42,12 +44,13 @@ def load_peer_functions() -> SimpleNamespace:
 class PeerCodec:
     """A sender's base and a receiver's copy of `pieces`, which are views of the model."""
 
-    def __init__(self, pieces: list[np.ndarray], thread_count: int) -> None:
+    def __init__(self, pieces: list[np.ndarray], thread_count: int, *, has_snapshot: bool) -> None:
         self._peer = load_peer_functions()
         self._thread_count = thread_count
         self._pieces = sorted(pieces, key=len, reverse=True)
-        self._bases = [piece.copy() for piece in self._pieces]
+        self._has_snapshot = has_snapshot
         self._replicas = [piece.copy() for piece in self._pieces]
+        self._bases = [piece.copy() for piece in self._pieces] if has_snapshot else self._replicas
 
     def time_update(self) -> tuple[float, int]:
         """Return the seconds and the size of the deltas."""
@@ -64,13 +67,14 @@ class PeerCodec:
         return list(self._peer.threadpool_map(items, function, **options))
 
     def _encode_piece(self, index: int) -> tuple[int, np.ndarray, str] | None:
-        snapshot = self._pieces[index].copy()
-        difference, _ = self._peer.compute_delta(snapshot, self._bases[index])
-        self._bases[index] = snapshot
+        content, base = self._pieces[index], self._bases[index]
+        if self._has_snapshot:
+            content = self._bases[index] = content.copy()
+        difference, _ = self._peer.compute_delta(content, base)
         if difference is None:
             return None
         checksum = self._peer.checksum_factory(CHECKSUM_FORMAT)
-        checksum.update(snapshot)
+        checksum.update(content)
         return index, self._peer.compress_delta(difference), checksum.hexdigest()
 
     def _apply_delta(self, delta: tuple[int, np.ndarray, str]) -> None:
@@ -107,8 +111,8 @@ def main() -> None:
     model.apply_update(UpdateKind.DENSE)
     tensors = [np.frombuffer(tensor.data, np.uint8) for tensor in model.get_tensors().values()]
     split_tensors = [piece for tensor in tensors for piece in split_array(tensor, SPLIT_BYTES)]
-    for method, pieces in {"modelexpress": tensors, "modelexpress-split": split_tensors}.items():
-        codec = PeerCodec(pieces, len(os.sched_getaffinity(0)))
+    for method, pieces in {"modelexpress": tensors, "modelexpress-bound": split_tensors}.items():
+        codec = PeerCodec(pieces, len(os.sched_getaffinity(0)), has_snapshot=pieces is tensors)
         rows = []
         for _ in range(1 + options.version_count):
             model.apply_update(options.update)

@@ -181,11 +181,12 @@ class Cases:
         return f"{format_spread(delays)} s"
 
     def _compare_times(self, times: list[float], peers: dict[str, list[float]]) -> str:
-        speedup = min(map(statistics.median, peers.values())) / statistics.median(times)
-        cells = (f"{name} {format_spread(values)} s" for name, values in peers.items())
-        return (
-            f"{format_spread(times)} s = {speedup:.2f}x as fast as the best of {', '.join(cells)}"
+        median = statistics.median(times)
+        cells = (
+            f"{statistics.median(values) / median:.2f}x as fast as {name} {format_spread(values)} s"
+            for name, values in peers.items()
         )
+        return f"{format_spread(times)} s = {', '.join(cells)}"
 
     def _format_size_options(self, default_mib: int) -> list[str]:
         size_mib, version_count = (

@@ -97,3 +97,20 @@ lost host stops it.
 | Pause the fleet | 76.2% | 0% |
 
 Both baselines are imposed on the real cluster from outside, and get its transfer speed for free.
+
+## Data that does not suit the codec
+
+A model of bf16 tensors with evenly scattered changes is the delta codec's best case. Two layouts were
+added; the bytes of the `bf16` layout are unchanged, so its figures compare with those of `bffed30`.
+
+- `mixed`: an fp32 master copy changes in every element at each step, by as much as changes
+  `--changed-fraction` of the values after rounding to bf16. Changing 1% of its elements would have
+  been the same best case again. These changes are modelled, not taken from a training run.
+- `moe`: 5,000 tensors test the cost per tensor, and each step leaves other experts untouched.
+
+## The peer codec
+
+ModelExpress's functions are called as its trainer and receiver call them. Its trainer gives each
+thread a bucket of 512 MiB, which would use 2 of 16 cores at 1 GiB, so each tensor is a task instead.
+The model's largest tensor still limits that, and the snapshot costs page faults, so a second method
+splits the tensors and omits the snapshot. It bounds what tuning could gain.

@@ -8,7 +8,6 @@ from weightcast.config import MIB
 from weightcast.format.available_memory import read_available_memory_bytes
 
 PROCESS_BYTES = 60 * MIB
-ORIGIN_COPY_COUNT = 3  # In memory: the head, a staged version and a spare.
 LEARNER_COPY_COUNT = 4
 
 
@@ -18,8 +17,7 @@ def find_resource_shortage(
     """Return a description of the first resource that is too small, or None."""
     slot_bytes = spec.agent_count * slot_count * (model_bytes + MIB // 8)
     process_count = spec.origin_count + spec.agent_count * (1 + spec.workers_per_agent) + 4
-    copy_count = spec.origin_count * ORIGIN_COPY_COUNT + LEARNER_COPY_COUNT
-    memory_bytes = slot_bytes + copy_count * model_bytes + process_count * PROCESS_BYTES
+    memory_bytes = slot_bytes + LEARNER_COPY_COUNT * model_bytes + process_count * PROCESS_BYTES
     # An origin may use half of the free disk. The audit needs one more copy.
     archive_bytes = ((spec.origin_count + 1) * archived_copy_count + 1) * model_bytes + 64 * MIB
     memory_parent = get_memory_parent(spec)
