@@ -39,6 +39,7 @@ from weightcast.runtime import wait_for_event
 from weightcast.store.content import ContentStore
 from weightcast.store.interface import ChunkSink
 from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
 
 POLL_SECONDS = 0.1
 REPAIR_TIMEOUT_SECONDS = 60.0
@@ -63,6 +64,8 @@ class ArchiveReader:
         pacer: Pacer | None = None,
     ) -> None:
         self._config = origins.config
+        # A learner may have no fleet token.
+        self._kind = NodeKind.PUBLISHER if origins.role is Role.PUBLISH else NodeKind.AGENT
         self._client = ArchiveClient(origins)
         self._timeout_seconds = timeout_seconds
         self._pacer = pacer
@@ -84,7 +87,7 @@ class ArchiveReader:
             return
         origins = tuple(item for item in self._config.origins if item != excluded_address)
         config = dataclasses.replace(self._config, origins=origins)
-        node = BroadcastNode(config, NodeKind.AGENT, pacer=self._pacer)
+        node = BroadcastNode(config, self._kind, pacer=self._pacer)
         with contextlib.closing(node):
             node.set_parents([ORIGINS], LinkPurpose.ARCHIVE_READ)
             yield node

@@ -124,6 +124,7 @@ class OriginConnections:
 
     def __init__(self, config: ClusterConfig, role: Role, router: Router | None = None) -> None:
         self.config = config
+        self.role = role
         self.router = router or Router()
         self._connections = [
             PersistentConnection(address, config, role, self.router)
