@@ -15,6 +15,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, Shard, distribute_tensor
 
 import weightcast
+from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.pipeline import UploadPipeline
 from weightcast.publisher.snapshot import Snapshot
 
@@ -87,6 +88,9 @@ with weightcast.DistributedPublisher() as publisher:
         publish(publisher, weights, request_id="step-2")
         publish(publisher, weights, request_id="step-2")
         save_expected_weights()
+        train_one_step()
+        with weightcast.DistributedPublisher() as restarted_publisher:
+            publish(restarted_publisher, weights)
     elif scenario == "errors":
         publish_with_error(publisher, Snapshot, "copy_all")
         publish(publisher, weights, metadata={"value": object() if rank == 0 else 0})
@@ -117,8 +121,8 @@ with weightcast.DistributedPublisher() as publisher:
         if rank == 1 and scenario == "death_before_snapshot":
             os._exit(9)
         if rank == 1 and scenario == "death_with_chunks_unsent":
-            UploadPipeline._add_chunk = lambda *_: None
-            UploadPipeline.add_deferred_chunks = lambda _: os._exit(9)
+            UploadPipeline.add_all_chunks = lambda _: None
+            OriginUpload.wait_until_durable = lambda *_: os._exit(9)
         publish(publisher, weights)
 print(json.dumps(results), flush=True)
 if "death" not in scenario:

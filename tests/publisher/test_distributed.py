@@ -40,13 +40,16 @@ def test_ranks_upload_their_parts_and_agree_on_every_outcome(fetch_version, tmp_
     assert len(results) == RANK_COUNT
     directory = fetch_version(2)
     total_size = sum(path.stat().st_size for path in directory.iterdir())
-    for first, unequal, malformed, renamed, second, retry in results:
+    for first, unequal, malformed, renamed, second, retry, restarted in results:
         assert (first["outcome"], second["outcome"], retry["outcome"]) == (1, 2, 2)
         assert "'replica' has different values on ranks 0 and 1" in unequal["outcome"]
         assert "'bad' has type list" in malformed["outcome"]
         assert renamed["outcome"].startswith("SchemaChangeError")
         assert 0.2 * total_size < first["encoded_bytes"] < 0.8 * total_size
         assert second["encoded_bytes"] < 0.05 * total_size
+        assert restarted["outcome"] == 3
+        assert restarted["encoded_bytes"] < 0.05 * total_size
+    fetch_version(3)
 
     expected, actual = {}, {}
     for path in tmp_path.glob("expected*"):

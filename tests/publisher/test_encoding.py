@@ -1,16 +1,19 @@
 """The encoded size of each kind of update, and that origins rebuild it exactly."""
 
+import os
 import sys
+from pathlib import Path
 
 import numpy
 import pytest
 import safetensors.numpy
 
-from tests.support.cluster import wait_until
-from tests.support.weights import generate_bf16_words
-from weightcast import Publisher, SchemaChangeError
+from tests.support.weights import generate_bf16_words, perturb_words
+from weightcast import OperationTimeoutError, Publisher, SchemaChangeError, VersionUnavailableError
+from weightcast.archive.reader import ArchiveReader
 from weightcast.config import MIB
-from weightcast.publisher.link_meter import LinkMeter, LinkState
+from weightcast.log.client import LogClient
+from weightcast.publisher.origin_upload import OriginUpload
 
 
 def make_model():
@@ -38,10 +41,16 @@ def get_size(model):
 
 
 @pytest.fixture
-def publish_model(fetch_version):
+def publisher(cluster):
+    with Publisher() as publisher:
+        yield publisher
+
+
+@pytest.fixture
+def publish_model(fetch_version, publisher):
     """Publish, compare the archived copy with the model, and return its encoded size."""
 
-    def publish(model, wrap=dict, **options):
+    def publish(model, wrap=dict, publisher=publisher, **options):
         initial_bytes = publisher.encoded_bytes
         published = publisher.publish(wrap(model.items()), **options)
         actual = safetensors.numpy.load_file(fetch_version(published.version) / "model.safetensors")
@@ -50,8 +59,7 @@ def publish_model(fetch_version):
         }
         return publisher.encoded_bytes - initial_bytes
 
-    with Publisher() as publisher:
-        yield publish
+    return publish
 
 
 def test_mixed_dtypes_and_uneven_updates_cost_only_what_changed(publish_model):
@@ -80,13 +88,20 @@ def test_changed_shapes_cost_only_their_tensors(publish_model):
     assert publish_model(apply_sparse_step(model, seed=1)) < 0.03 * get_size(model)
 
 
-@pytest.mark.parametrize(("rate", "is_compressed"), [(100e6, True), (5e9, False)])
-def test_dense_update_is_compressed_only_on_a_slow_link(
-    publish_model, monkeypatch, rate, is_compressed
-):
-    monkeypatch.setattr(LinkMeter, "read_state", lambda _: LinkState(8 * MIB, rate, True))
-    model = {"weight": generate_bf16_words(4 * MIB)}
-    assert (publish_model(model) < 0.8 * get_size(model)) == is_compressed
+@pytest.mark.parametrize("is_link_slow", [True, False])
+def test_dense_update_is_compressed_only_on_a_slow_link(publish_model, monkeypatch, is_link_slow):
+    monkeypatch.setattr(OriginUpload, "is_limited_by_link", lambda _: is_link_slow)
+    for seed in range(2):
+        model = {"weight": generate_bf16_words(4 * MIB, seed)}
+        assert (publish_model(model) < 0.8 * get_size(model)) == is_link_slow
+
+
+def count_copies(size):
+    sizes = {}
+    for path in Path("/proc/self/fd").iterdir():
+        if path.exists() and os.readlink(path).startswith("/memfd:weightcast "):
+            sizes[path.stat().st_ino] = path.stat().st_size
+    return sum(size <= file_size < size + 1000 for file_size in sizes.values())
 
 
 def test_large_model_is_encoded_by_processes_that_end_with_the_publisher(fetch_version):
@@ -94,29 +109,85 @@ def test_large_model_is_encoded_by_processes_that_end_with_the_publisher(fetch_v
     switch_interval = sys.getswitchinterval()
     with Publisher() as publisher:
         publisher.publish({"w": words})
-        pool = publisher._session._encoders
-        wait_until(pool.count_ready_processes)
+        pool = publisher._session.encoders
         initial_bytes = publisher.encoded_bytes
-        for step in range(1, 4):
+        for step in range(1, 5):
             words[step::101] += 1
-            publisher.publish_async({"w": words}).result()
+            if step < 3:
+                publisher.publish({"w": words})
+                assert count_copies(words.nbytes) == 1
+            else:
+                future = publisher.publish_async({"w": words})
+                assert sys.getswitchinterval() == switch_interval
+                future.result()
+                assert count_copies(words.nbytes) == 2
         assert publisher.encoded_bytes - initial_bytes < 0.05 * words.nbytes
         assert publisher.uploaded_bytes >= publisher.encoded_bytes
-    assert all(parent.poll() == 0 for parent in pool._parent_processes)  # After their children.
-    assert sys.getswitchinterval() == switch_interval
-    actual = safetensors.numpy.load_file(fetch_version(4) / "model.safetensors")
+        assert any(process.pid for process in pool._idle_processes)
+    assert [parent.poll() for parent in pool._parent_processes] == [0]  # After its children.
+    actual = safetensors.numpy.load_file(fetch_version(5) / "model.safetensors")
     assert numpy.array_equal(actual["w"], words)
 
 
-def test_link_meter_reports_the_backlog_and_the_recent_rate():
-    counter, clock = [1000], [0.0]
-    meter = LinkMeter(lambda: counter[0], lambda: clock[0])
-    meter.add_payload(50_000_000)
-    assert meter.read_state() == LinkState(50_000_000, 0.0, False)
-    states = []
-    for sent_bytes in [8_000_000] * 2 + [1_000_000] * 20:
-        counter[0] += sent_bytes
-        clock[0] += 0.01
-        states.append(meter.read_state())
-    assert not states[5].is_rate_stable
-    assert states[-1] == LinkState(14_000_000, pytest.approx(100e6), True)
+@pytest.mark.parametrize("has_new_layout", [False, True])
+def test_corrupt_base_costs_only_bytes(publisher, publish_model, caplog, has_new_layout):
+    model = make_model()
+    publish_model(model)
+    publisher._session._base.data.files[0].view[5 * MIB] ^= 1
+    model = apply_sparse_step(model, seed=1) | ({"new": numpy.ones(9)} if has_new_layout else {})
+    encoded_size = publish_model(model, allow_schema_change=True)
+    if not has_new_layout:
+        assert 4 * MIB < encoded_size < 5 * MIB
+        assert "sending chunks raw" in caplog.text
+    assert publish_model(apply_sparse_step(model, seed=2)) < 0.03 * get_size(model)
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_failed_publish_keeps_the_base(publisher, publish_model, monkeypatch, is_async):
+    async def time_out(*arguments, **options):
+        raise OperationTimeoutError("a lease has not expired")
+
+    model = make_model()
+    publish_model(model)
+    monkeypatch.delattr(ArchiveReader, "read_range")
+    publish = publisher.publish_async if is_async else publisher.publish
+    for seed in (1, 2):
+        with monkeypatch.context() as patch, pytest.raises(OperationTimeoutError):
+            patch.setattr(LogClient, "append", time_out)
+            publish(apply_sparse_step(model, seed)).result()
+    assert publish_model(apply_sparse_step(model, seed=3)) < 0.03 * get_size(model)
+
+
+@pytest.mark.parametrize("wrap", [dict, iter])
+@pytest.mark.parametrize("has_new_layout", [False, True])
+def test_restarted_learner_sends_a_delta(publish_model, monkeypatch, wrap, has_new_layout):
+    publish_model(model := make_model())
+    publish_model(model := apply_sparse_step(model, seed=1))
+    model = apply_sparse_step(model, seed=2) | ({"new": numpy.ones(9)} if has_new_layout else {})
+    with monkeypatch.context() as patch:
+        patch.delenv("WEIGHTCAST_FLEET_TOKEN")
+        restarted_publisher = Publisher()
+    with restarted_publisher:
+        size = publish_model(model, wrap, restarted_publisher, allow_schema_change=True)
+    assert size < 0.03 * get_size(model)
+
+
+def test_restarted_learner_downloads_nothing_for_a_dense_update(publish_model, monkeypatch):
+    publish_model({"w": generate_bf16_words(MIB, seed=1)})
+    monkeypatch.delattr(ArchiveReader, "read_chunks")
+    with Publisher() as restarted_publisher:
+        publish_model({"w": generate_bf16_words(MIB, seed=2)}, publisher=restarted_publisher)
+
+
+@pytest.mark.parametrize("method_name", ["read_range", "read_chunks"])
+def test_restarted_learner_publishes_densely_if_the_origins_lack_the_base(
+    publish_model, monkeypatch, method_name
+):
+    async def refuse_request(*arguments, **options):
+        raise VersionUnavailableError("the pack is corrupt")
+
+    publish_model({"w": (words := generate_bf16_words(MIB))})
+    monkeypatch.setattr(ArchiveReader, method_name, refuse_request)
+    with Publisher() as restarted_publisher:
+        size = publish_model({"w": perturb_words(words, 0.01)}, publisher=restarted_publisher)
+    assert size > 0.6 * words.nbytes

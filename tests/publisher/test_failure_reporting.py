@@ -1,6 +1,7 @@
 """No failure of a publish passes unseen, and none leaves the Publisher waiting."""
 
 import asyncio
+import itertools
 import subprocess
 import sys
 import threading
@@ -10,7 +11,7 @@ import pytest
 
 import weightcast
 from weightcast import Publisher
-from weightcast.broadcast.node import BroadcastNode
+from weightcast.publisher.upload_buffer import UploadBuffer
 
 WEIGHTS = {"w": numpy.ones(1000)}
 RENAMED_WEIGHTS = {"renamed": numpy.ones(1000)}
@@ -71,10 +72,14 @@ def test_async_publish_succeeds_if_its_threads_cannot_start(cluster, monkeypatch
         assert [publisher.publish_async(WEIGHTS).result().version for _ in range(2)] == [1, 2]
 
 
-def test_failure_of_the_sender_is_named(cluster, monkeypatch):
-    async def fail_to_run(node):
-        raise MemoryError
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
+def test_failed_sending_thread_is_replaced(cluster, monkeypatch):
+    def fail_three_times(*arguments):
+        if next(call_counter) < 3:
+            raise MemoryError
+        return read_payload(*arguments)
 
-    monkeypatch.setattr(BroadcastNode, "run", fail_to_run)
-    with Publisher() as publisher, pytest.raises(weightcast.WeightcastError, match="MemoryError"):
-        publisher.publish(WEIGHTS)
+    call_counter, read_payload = itertools.count(), UploadBuffer.read_payload
+    monkeypatch.setattr(UploadBuffer, "read_payload", fail_three_times)
+    with Publisher() as publisher:
+        assert publisher.publish(WEIGHTS).version == 1

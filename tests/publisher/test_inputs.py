@@ -11,6 +11,7 @@ import safetensors.torch
 import torch
 
 from weightcast import InvalidWeightsError, RawTensor, SchemaChangeError, WeightcastError
+from weightcast.codec.base_ranges import create_range_reader
 from weightcast.format.safetensors import read_schema
 from weightcast.publisher.schema_check import check_schema
 from weightcast.publisher.snapshot_factory import SnapshotFactory
@@ -28,7 +29,9 @@ def take_snapshot(weights, extra_files=None, after_opening=lambda: None, factory
         snapshot = (factory or own_factory).create_snapshot(weights, extra_files)
         after_opening()
         snapshot.copy_all()
-    assert read_schema(snapshot.data) == snapshot.schema
+    assert (
+        read_schema(snapshot.data.manifest, create_range_reader(snapshot.data)) == snapshot.schema
+    )
     specs, files = snapshot.data.manifest.files, snapshot.data.files
     contents = {spec.name: bytes(file.view) for spec, file in zip(specs, files, strict=True)}
     snapshot.release()

@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy
@@ -19,7 +20,7 @@ from tests.support.cluster import wait_until
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast import Publisher
 from weightcast.log.client import LogClient
-from weightcast.publisher.link_meter import LinkMeter, LinkState
+from weightcast.publisher.upload_buffer import UploadBuffer
 
 
 def make_weights(value):
@@ -152,7 +153,9 @@ def test_unknown_outcome_never_leaves_a_wrong_base(
             publisher.publish({"w": steps[1]}, request_id="lost")
         if is_retried:
             assert publisher.publish({"w": steps[1]}, request_id="lost").version == 2
+        initial_bytes = publisher.encoded_bytes
         last = publisher.publish({"w": steps[2]})
+        assert publisher.encoded_bytes - initial_bytes < 0.05 * steps[2].nbytes
     assert last.version == 2 + (is_committed or is_retried)
     assert_equal_weights(fetch_version(last.version), {"w": steps[2]})
 
@@ -206,16 +209,17 @@ def test_works_inside_a_running_event_loop_and_frees_its_descriptors(cluster):
 
 
 def test_interrupt_during_a_stalled_upload_publishes_nothing(cluster, monkeypatch):
-    def read_stalled_state(_):
+    def reserve_nothing(self, length, timeout_seconds):
         if threading.current_thread() is threading.main_thread() and next(call_counter) == 50:
             raise KeyboardInterrupt
-        return LinkState(1 << 40, 0.0, False)
+        time.sleep(0.001)
+        return False
 
     call_counter = itertools.count()
     with Publisher() as publisher:
         with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-            patch.setattr(LinkMeter, "read_state", read_stalled_state)
-            publisher.publish(make_weights(1))
+            patch.setattr(UploadBuffer, "reserve", reserve_nothing)
+            publisher.publish({"w": numpy.zeros(1 << 22)})
         assert publisher.publish(make_weights(2)).version == 1
 
 

@@ -15,6 +15,8 @@ resource.setrlimit(resource.RLIMIT_NOFILE, (1024, resource.getrlimit(resource.RL
 tensors, aliases = collect_tensors({f"w{i}": numpy.full(8, i) for i in range(256)})
 source = Source(build_shard_files(split_into_shards(tensors, max_shard_size=64), aliases))
 snapshots = [Snapshot(source, InputFiles(), FilePool()) for _ in range(2)]
+for snapshot in snapshots:
+    snapshot.copy_all()
 print(sum(len(snapshot.data.files) for snapshot in snapshots))
 """
 

@@ -1,6 +1,9 @@
 """The choice of an encoding for each chunk. Thread-safe."""
 
+from typing import Any
+
 import numpy
+from numpy.typing import NDArray
 
 from weightcast.codec import delta_encoder
 from weightcast.codec.base_ranges import read_base_range
@@ -22,26 +25,45 @@ _MIN_COMPRESSED_LENGTH = 4 * KIB
 def encode_chunk(
     target: VersionData, index: int, base: VersionData | None, *, compress: bool
 ) -> EncodedChunk:
+    """Apply `encode_content` to one chunk of a version."""
+    byte_range = target.layout.locate_chunk(index)
+    base_content = None if base is None else read_base_range(target.manifest, byte_range, base)
+    return encode_content(target.get_range(byte_range), base_content, compress=compress)
+
+
+def encode_content(
+    content: memoryview,
+    base_content: memoryview | None,
+    *,
+    compress: bool,
+    on_progress: delta_encoder.ProgressCallback | None = None,
+) -> EncodedChunk:
     """Return a sparse delta if few words changed, else the raw content.
 
     `compress` also allows the encodings that cost more time than a fast link would save.
     """
-    content = target.get_chunk(index)
-    base_content = None
-    if base is not None:
-        base_content = read_base_range(target.manifest, target.layout.locate_chunk(index), base)
-        payload = delta_encoder.encode_sparse_delta(content, base_content)
+    values, ratio = None, 0.0
+    if compress and len(content) >= _MIN_COMPRESSED_LENGTH:
+        values, ratio = _choose_value_width(content)
+    if base_content is not None:
+        payload = delta_encoder.encode_delta(
+            content,
+            base_content,
+            max_dense_ratio=min(ratio, _MAX_USEFUL_RATIO),
+            on_progress=on_progress,
+        )
         if payload is not None and len(payload) <= len(content):
             return EncodedChunk(Encoding.DELTA, payload)
-    if compress and len(content) >= _MIN_COMPRESSED_LENGTH:
-        chunk = _compress_chunk(content, base_content)
-        if len(chunk.payload) <= _MAX_USEFUL_RATIO * len(content):
-            return chunk
+    if values is not None and ratio < _MAX_USEFUL_RATIO:
+        planes = encode_planes(values, values.itemsize)
+        payload = b"".join([bytes([values.itemsize]), *planes, content[values.nbytes :]])
+        if len(payload) <= _MAX_USEFUL_RATIO * len(content):
+            return EncodedChunk(Encoding.COMPRESSED, payload)
     return EncodedChunk(Encoding.RAW, content)
 
 
-def _compress_chunk(content: memoryview, base_content: memoryview | None) -> EncodedChunk:
-    """Return the dense encoding with the smallest sample; raw if none is useful."""
+def _choose_value_width(content: memoryview) -> tuple[NDArray[Any], float]:
+    """Return the view of `content` whose sample compresses best, and its expected ratio."""
     value_arrays = [
         numpy.frombuffer(content, value_type, len(content) // width)
         for width, value_type in VALUE_TYPES.items()
@@ -49,14 +71,4 @@ def _compress_chunk(content: memoryview, base_content: memoryview | None) -> Enc
     ratios = [estimate_plane_ratio(sample_values(values)) for values in value_arrays]
     # Two planes decode faster than four, so they win a near tie.
     best_index = int(ratios[1] < ratios[0] - 0.04)
-    values, ratio = value_arrays[best_index], min(ratios[best_index], _MAX_USEFUL_RATIO)
-    if (
-        base_content is not None
-        and delta_encoder.estimate_dense_ratio(content, base_content) < ratio
-    ):
-        return EncodedChunk(Encoding.DELTA, delta_encoder.encode_dense_delta(content, base_content))
-    if ratio == _MAX_USEFUL_RATIO:
-        return EncodedChunk(Encoding.RAW, content)
-    planes = encode_planes(values, values.itemsize)
-    payload = b"".join([bytes([values.itemsize]), *planes, content[values.nbytes :]])
-    return EncodedChunk(Encoding.COMPRESSED, payload)
+    return value_arrays[best_index], ratios[best_index]

@@ -1,5 +1,6 @@
 """Finds the words that differ between two buffers, and writes them as patches."""
 
+from collections.abc import Callable
 from itertools import groupby
 
 import numpy
@@ -11,7 +12,7 @@ from weightcast.codec.byte_planes import (
     sample_values,
 )
 from weightcast.codec.patch_format import BIAS, PATCH_HEADER, PatchKind, Words, split_words
-from weightcast.format.digest import LEAF_SIZE, ChunkHasher
+from weightcast.format.digest import LEAF_SIZE
 
 # Above this fraction of changed words, listing them costs more time than it saves on a fast link.
 MAX_SPARSE_FRACTION = 0.25
@@ -22,20 +23,48 @@ _MAX_LITERAL_FRACTION = 0.875
 _MAX_FRACTION_BESIDE_LITERALS = 0.1
 
 
-def encode_sparse_delta(
-    content: memoryview, base_content: memoryview, hasher: ChunkHasher | None = None
-) -> bytes | None:
-    """Return a delta, or None if a sample shows that most of the content has changed.
+ProgressCallback = Callable[[int], object]  # The number of leading bytes that have been compared.
 
-    With a `hasher` of `content`, each leaf is compared and hashed while it is in the L2 cache. That
-    takes less CPU time, but releases the GIL seven times per leaf, so it does not suit threads.
+
+def is_sparse(is_changed: NDArray[numpy.bool_]) -> bool:
+    """The one definition of "sparse", for a sample of the words of a chunk or of a version."""
+    return bool(numpy.count_nonzero(is_changed) <= MAX_SPARSE_FRACTION * is_changed.size)
+
+
+def encode_delta(
+    content: memoryview,
+    base_content: memoryview,
+    *,
+    max_dense_ratio: float = 0.0,
+    on_progress: ProgressCallback | None = None,
+) -> bytes | None:
+    """Return a sparse delta, or a dense one if a sample of it is below `max_dense_ratio`, or None.
+
+    Every delta comes from this function. With `on_progress`, it compares one leaf at a time, so
+    that the caller can hash it in the L2 cache. That releases the GIL too often for threads.
     """
+    payload = _encode_sparse_delta(content, base_content, on_progress)
+    if payload is not None or not max_dense_ratio:
+        return payload
+    is_smaller = _estimate_dense_ratio(content, base_content) < max_dense_ratio
+    return _encode_dense_delta(content, base_content) if is_smaller else None
+
+
+def subtract_delta(content: memoryview, differences: memoryview) -> None:
+    """Undo a delta, given what it makes of zeros. The bytes of a literal patch are lost."""
+    words = split_words(content)[0]
+    words -= split_words(differences)[0]
+
+
+def _encode_sparse_delta(
+    content: memoryview, base_content: memoryview, on_progress: ProgressCallback | None
+) -> bytes | None:
     words, base_words = split_words(content)[0], split_words(base_content)[0]
     # An odd stride samples both halves of fp32 values.
     stride = max(0, len(words) // _SAMPLE_COUNT - 1) | 1
     is_changed = words[::stride][:_SAMPLE_COUNT] != base_words[::stride][:_SAMPLE_COUNT]
-    if numpy.count_nonzero(is_changed) <= MAX_SPARSE_FRACTION * len(is_changed):
-        return _encode_sparse_patch(content, base_content, 0, hasher)
+    if is_sparse(is_changed):
+        return _encode_sparse_patch(content, base_content, 0, on_progress)
     if len(is_changed) < _SAMPLE_COUNT:
         return None
     # A replaced or added tensor may share the chunk with tensors that barely changed.
@@ -49,7 +78,7 @@ def encode_sparse_delta(
     return _encode_blocks(content, base_content, are_literal, 2 * stride * _SAMPLES_PER_BLOCK)
 
 
-def estimate_dense_ratio(content: memoryview, base_content: memoryview) -> float:
+def _estimate_dense_ratio(content: memoryview, base_content: memoryview) -> float:
     """Return the expected size of a dense delta as a fraction of the content's, from a sample."""
     pairs, base_pairs = (
         sample_values(split_words(buffer)[0].view(numpy.uint32)).view(numpy.uint16)
@@ -58,7 +87,7 @@ def estimate_dense_ratio(content: memoryview, base_content: memoryview) -> float
     return estimate_plane_ratio(_subtract_pairs(pairs, base_pairs))
 
 
-def encode_dense_delta(content: memoryview, base_content: memoryview) -> bytes:
+def _encode_dense_delta(content: memoryview, base_content: memoryview) -> bytes:
     words, tail = split_words(content)
     planes = encode_planes(_subtract_pairs(words, split_words(base_content)[0]), 4)
     return b"".join([PATCH_HEADER.pack(PatchKind.DENSE, 0, 0, 0, len(content)), *planes, tail])
@@ -89,12 +118,12 @@ def _encode_blocks(
 
 
 def _find_changes(
-    words: Words, base_words: Words, hasher: ChunkHasher | None
+    words: Words, base_words: Words, on_progress: ProgressCallback | None
 ) -> tuple[NDArray[numpy.intp], Words]:
     """Return the indexes and the biased differences of the words that differ."""
     # Comparing four words at a time makes the only full-length mask four times smaller.
     groups, base_groups = words.view(numpy.uint64), base_words.view(numpy.uint64)
-    block_length = len(groups) + 1 if hasher is None else LEAF_SIZE // groups.itemsize
+    block_length = len(groups) + 1 if on_progress is None else LEAF_SIZE // groups.itemsize
     index_parts, difference_parts = [], []
     for start in range(0, len(groups) or 1, block_length):
         block, base_block = (array[start : start + block_length] for array in (groups, base_groups))
@@ -104,8 +133,8 @@ def _find_changes(
         group_indexes += start
         index_parts.append(group_indexes)
         difference_parts.append(differences)
-        if hasher is not None:
-            hasher.hash_prefix(groups.itemsize * (start + len(block)))
+        if on_progress is not None:
+            on_progress(groups.itemsize * (start + len(block)))
     differences = numpy.concatenate(difference_parts)
     positions = (differences != 0).nonzero()[0]
     indexes = numpy.concatenate(index_parts).take(positions >> 2) << 2 | positions & 3
@@ -113,10 +142,13 @@ def _find_changes(
 
 
 def _encode_sparse_patch(
-    content: memoryview, base_content: memoryview, offset: int, hasher: ChunkHasher | None = None
+    content: memoryview,
+    base_content: memoryview,
+    offset: int,
+    on_progress: ProgressCallback | None = None,
 ) -> bytes:
     words, tail = split_words(content)
-    indexes, differences = _find_changes(words, split_words(base_content)[0], hasher)
+    indexes, differences = _find_changes(words, split_words(base_content)[0], on_progress)
     if not len(indexes):
         return PATCH_HEADER.pack(PatchKind.SPARSE, 0, 0, offset, len(content)) + tail
     gaps = numpy.empty(len(indexes), numpy.uint32)

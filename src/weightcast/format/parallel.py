@@ -37,11 +37,12 @@ def run_in_parallel(
     function: Callable[[ItemT], object],
     items: Iterable[ItemT],
     max_thread_count: int = MAX_CODING_THREAD_COUNT,
+    pool: ThreadPoolExecutor | None = None,
 ) -> None:
-    """Call `function` on each item, starting them in order, on the calling thread and the pool.
+    """Call `function` on each item, starting them in order, on the calling thread and `pool`.
 
     The first exception cancels the remaining items and is re-raised. No call is still running
-    when this returns or raises. It may be called from a pool thread.
+    when this returns or raises. It may be called from a thread of the default pool.
     """
     pending_items = list(items)
     iterator = iter(pending_items)  # A list iterator hands each item to exactly one thread.
@@ -57,11 +58,13 @@ def run_in_parallel(
             failed.set()
             raise
 
+    if pool is None:
+        pool, max_thread_count = get_thread_pool(), min(get_thread_count(), max_thread_count)
     futures = []
     try:
         with contextlib.suppress(RuntimeError):  # The pool refuses work at interpreter exit.
-            for _ in range(min(get_thread_count(), max_thread_count, len(pending_items)) - 1):
-                futures.append(get_thread_pool().submit(process_items))
+            for _ in range(min(max_thread_count, len(pending_items)) - 1):
+                futures.append(pool.submit(process_items))
         process_items()
     finally:
         started_futures = [future for future in futures if not future.cancel()]

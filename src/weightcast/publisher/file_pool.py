@@ -1,13 +1,38 @@
 """Reuse of mapped files across versions: refilling a touched mapping avoids its page faults."""
 
 import mmap
+import os
 import threading
 from collections import deque
 from collections.abc import Callable
 
-from weightcast.format.manifest import Manifest
+import numpy
+
+from weightcast.errors import InsufficientSpaceError
+from weightcast.format.huge_pages import HUGE_PAGE_SIZE, allocate_huge_pages
+from weightcast.format.manifest import MAX_CHUNK_SIZE, Manifest
 from weightcast.format.mapped_file import MappedFile, close_files
+from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.format.version_data import VersionData
+
+
+def create_memory_file(size: int) -> MappedFile:
+    """Return an anonymous file of huge pages, which an encoder process maps at almost no cost."""
+    if size < HUGE_PAGE_SIZE:
+        return MappedFile.create_in_memory(size)
+
+    def allocate_block(offset: int) -> None:
+        allocate_huge_pages(file.fileno(), offset, min(MAX_CHUNK_SIZE, size - offset))
+
+    try:
+        with os.fdopen(os.memfd_create("weightcast"), "rb") as file:
+            os.ftruncate(file.fileno(), size)
+            run_in_parallel(allocate_block, range(0, size, MAX_CHUNK_SIZE), MAX_THREAD_COUNT)
+            return MappedFile(os.dup(file.fileno()), size)
+    except OSError as error:
+        raise InsufficientSpaceError(
+            f"cannot allocate required_bytes={size} of memory: {error.strerror}"
+        ) from error
 
 
 class FilePool:
@@ -19,26 +44,17 @@ class FilePool:
     def __init__(
         self,
         max_free_versions: int = 1,
-        create_file: Callable[[int], MappedFile] = MappedFile.create_in_memory,
+        create_file: Callable[[int], MappedFile] = create_memory_file,
     ) -> None:
-        self._max_free_versions = max_free_versions
+        self.max_free_versions = max_free_versions
         self._create_file = create_file
         self._free_versions: deque[list[MappedFile]] = deque()
         self._lock = threading.Lock()
-
-    @property
-    def has_free_files(self) -> bool:
-        return bool(self._free_versions)
-
-    @property
-    def reusable_bytes(self) -> int:
-        """The size of the files that the next `acquire` either reuses or closes."""
-        with self._lock:
-            return sum(file.size for file in self._free_versions[-1]) if self._free_versions else 0
+        self._allocation_lock = threading.RLock()  # `acquire` takes what `prepare` is allocating.
 
     def acquire(self, manifest: Manifest) -> VersionData:
         """Return files of the manifest's sizes, with arbitrary content and empty digests."""
-        with self._lock:
+        with self._allocation_lock, self._lock:
             free_files = self._free_versions.pop() if self._free_versions else []
         files_by_size: dict[int, list[MappedFile]] = {}
         for file in reversed(free_files):
@@ -62,29 +78,29 @@ class FilePool:
         """Take back the files of `data`, which nothing may read or write any more."""
         with self._lock:
             self._free_versions.append(list(data.files))
-            is_full = len(self._free_versions) > self._max_free_versions
+            is_full = len(self._free_versions) > self.max_free_versions
             oldest_files = self._free_versions.popleft() if is_full else []
         close_files(oldest_files)
 
     def prepare(self, manifest: Manifest) -> None:
         """Unless files are free, allocate and touch a set, so that the next `acquire` is fast."""
-        if self.has_free_files:
-            return
-        data = self.acquire(manifest)
-        for file in data.files:
-            _touch_pages(file.view)
-        self.release(data)
+        with self._allocation_lock:
+            if self._free_versions:
+                return
+            data = self.acquire(manifest)
+            for file in data.files:
+                _touch_pages(file.view)
+            self.release(data)
 
     def close(self) -> None:
         """Close the free files, and from now on every file that is released."""
         with self._lock:
-            self._max_free_versions = 0
+            self.max_free_versions = 0
             free_versions, self._free_versions = self._free_versions, deque()
         for files in free_versions:
             close_files(files)
 
 
 def _touch_pages(view: memoryview) -> None:
-    import numpy  # Unlike a memoryview, it releases the GIL during the page faults.
-
+    """Unlike a memoryview, numpy releases the GIL during the page faults."""
     numpy.frombuffer(view, numpy.uint8)[:: mmap.PAGESIZE] = 0

@@ -14,14 +14,11 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.format.chunk_table import UploadDigests
-from weightcast.format.digest import hash_chunk
-from weightcast.format.encoding import EncodedChunk, Encoding
-from weightcast.format.version_data import VersionData
+from weightcast.publisher.link_speed import LinkSpeed
 from weightcast.publisher.request import PublishRequest
+from weightcast.publisher.upload_buffer import UploadBuffer
+from weightcast.publisher.window_encoder import ChunkResult
 from weightcast.runtime import wait_for_event
-from weightcast.store.content import ContentStore
-from weightcast.store.deltas import PayloadCache
-from weightcast.store.interface import PayloadHeader
 from weightcast.tasks import create_logged_task
 from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
@@ -36,15 +33,17 @@ _TRANSIENT_ERRORS = (
 
 
 class OriginUpload:
-    """Offers the chunks of `data` to the origins. Create and close it on the event loop."""
+    """Offers the chunks of `buffer` to the origins. Create and close it on the event loop."""
 
-    def __init__(self, origins: OriginConnections, node: BroadcastNode, data: VersionData) -> None:
+    def __init__(
+        self, origins: OriginConnections, node: BroadcastNode, buffer: UploadBuffer
+    ) -> None:
         self._origins = origins
         self._node = node
-        self._manifest = data.manifest
-        self._chunks = ContentStore(data, cache=PayloadCache())
-        self._chunks.base_update_id = data.manifest.base_update_id
-        self._transfer = node.serve_version(self._chunks, is_complete=False)
+        self.buffer = buffer
+        self._manifest = buffer.manifest
+        self._link_speed = LinkSpeed(node.list_sending_sockets)
+        self._transfer = node.serve_version(buffer, is_complete=False)
         self._failure: WeightcastError | None = None  # Set once a majority is impossible.
         self._digests = UploadDigests("", "")
         self._has_digest = asyncio.Event()
@@ -62,21 +61,20 @@ class OriginUpload:
             for origin in self._origins
         ]
 
-    def add_chunk(self, index: int, chunk: EncodedChunk) -> None:
-        """Call it from any thread, once the chunk's content and row are in place."""
-        if chunk.encoding is not Encoding.RAW:
-            table, digest = self._chunks.table, hash_chunk(chunk.payload)
-            table.set_row(index, row := table.get_row(index)._replace(payload_digest=digest))
-            self._chunks.cache_payload(
-                index, PayloadHeader(chunk.encoding, digest, row), chunk.payload
-            )
-        self._transfer.add_chunks(1 << index, is_verified=True)
+    def add_chunks(self, indexes: range, results: list[ChunkResult], reserved_length: int) -> None:
+        """Callable from any thread."""
+        self.buffer.add_chunks(indexes, results, reserved_length)
+        self._transfer.add_chunks((1 << indexes.stop) - (1 << indexes.start), is_verified=True)
+
+    def is_limited_by_link(self) -> bool:
+        """Whether chunks are waiting for a slow link. Callable from any thread."""
+        return self.buffer.has_unsent_chunks and self._link_speed.is_slow()
 
     def set_digests(self, digests: UploadDigests) -> None:
         self._digests = digests
         self._has_digest.set()
 
-    def fail(self, error: WeightcastError) -> None:
+    def _fail(self, error: WeightcastError) -> None:
         """Make the upload raise `error`, unless its outcome is already decided."""
         if not self._is_decided.is_set():
             self._failure = error
@@ -145,6 +143,6 @@ class OriginUpload:
     def _record_refusal(self, error: WeightcastError) -> None:
         self._refusal_count += 1
         if isinstance(error, PublisherFencedError):
-            self.fail(error)
+            self._fail(error)
         elif len(self._origins) - self._refusal_count < self._origins.config.majority_count:
-            self.fail(type(error)(f"nothing was published: {self._describe_origins()}"))
+            self._fail(type(error)(f"nothing was published: {self._describe_origins()}"))

@@ -1,97 +1,119 @@
 """Builds the manifest of an upload: its base, where each tensor is in that base, its chunk size."""
 
 import secrets
-from collections.abc import Iterator, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple, Protocol
 
 import msgspec
 import numpy
 
-from weightcast.codec.base_ranges import read_base_range
+from weightcast.codec.base_ranges import copy_base_range
+from weightcast.codec.delta_encoder import is_sparse
 from weightcast.config import KIB, MIB
 from weightcast.format.manifest import (
     MAX_CHUNK_SIZE,
     MAX_EXTENT_COUNT,
     MIN_CHUNK_SIZE,
     UPDATE_ID_LENGTH,
-    ChunkLayout,
     ChunkRange,
     Extent,
     FileSpec,
     Manifest,
     RangeReader,
 )
+from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.format.safetensors import Header, get_name_prefix
 from weightcast.format.version_data import VersionData
 
 # A relay adds one chunk's transfer time per hop, so a dense update needs many small chunks. A
 # sparse one needs large chunks, because each costs a fixed number of interpreter steps.
 DENSE_CHUNK_COUNT = 512
-SPARSE_CHUNK_COUNT = 16
+SPARSE_CHUNK_COUNT = 128
 SPARSE_CHUNK_SIZE = 4 * MIB
-MAX_SPARSE_UPDATE_FRACTION = 0.2
-_MAX_SIZE_CHUNK_COUNT = 1024  # The fewest dense chunks of MAX_CHUNK_SIZE.
-_SAMPLE_COUNT = 48
-_SAMPLE_LENGTH = 1 * KIB
+_SAMPLE_COUNT = 16  # An origin rebuilds a chunk for each.
+_SAMPLE_LENGTH = 4 * KIB
 
 
-class Base(NamedTuple):
-    """The publisher's private copy of a committed version."""
+class NewVersion(Protocol):
+    """What planning reads of a snapshot."""
 
     data: VersionData
-    headers: Mapping[str, Header]
+    local_manifest: Manifest
+    headers: dict[str, Header]
+
+    def read_range(self, byte_range: ChunkRange, destination: memoryview) -> None: ...
+
+
+class UploadPlan(NamedTuple):
+    manifest: Manifest
+    is_sparse: bool = False
 
 
 def plan_dense_upload(files: tuple[FileSpec, ...]) -> Manifest:
     total_size = sum(file.size for file in files)
-    chunk_size = MIN_CHUNK_SIZE
-    while chunk_size < MAX_CHUNK_SIZE and total_size >= 2 * chunk_size * (
-        DENSE_CHUNK_COUNT if 2 * chunk_size < MAX_CHUNK_SIZE else _MAX_SIZE_CHUNK_COUNT
-    ):
-        chunk_size *= 2
+    chunk_size = _choose_chunk_size(total_size, MIN_CHUNK_SIZE, DENSE_CHUNK_COUNT)
     return Manifest(secrets.token_hex(UPDATE_ID_LENGTH // 2), files, chunk_size)
 
 
-def plan_delta_upload(manifest: Manifest, headers: Mapping[str, Header], base: Base) -> Manifest:
-    """Add `base` to a dense manifest."""
-    has_same_layout = manifest.files == base.data.manifest.files and headers == base.headers
-    extents = None if has_same_layout else _match_extents(manifest.files, headers, base)
+def get_sparse_chunk_size(manifest: Manifest) -> int:
+    return _choose_chunk_size(manifest.total_size, SPARSE_CHUNK_SIZE, SPARSE_CHUNK_COUNT)
+
+
+def add_base(
+    version: NewVersion, base_manifest: Manifest, base_headers: Mapping[str, Header]
+) -> Manifest:
+    """Return the manifest of `version` with that base."""
+    manifest, extents = version.data.manifest, None
+    if manifest.files != base_manifest.files or version.headers != base_headers:
+        base_ranges = dict(_list_ranges(base_manifest.files, base_headers))
+        extents = _match_extents(manifest.files, version.headers, base_ranges)
     return msgspec.structs.replace(
-        manifest, base_update_id=base.data.update_id, base_extents=extents
+        manifest, base_update_id=base_manifest.update_id, base_extents=extents
     )
 
 
-def choose_chunk_size(
-    manifest: Manifest, chunk_indexes: Sequence[int], read_range: RangeReader, base: Base
-) -> Manifest:
-    """Enlarge the chunks if samples from `chunk_indexes` show that few words changed."""
-    layout = ChunkLayout(manifest)
-    sample_count = min(_SAMPLE_COUNT, len(chunk_indexes))
-    samples = numpy.zeros((2, sample_count, _SAMPLE_LENGTH), numpy.uint8)
-    sampled_length = 0
-    for sample_index in range(sample_count):
-        chunk_index = chunk_indexes[
-            (2 * sample_index + 1) * len(chunk_indexes) // (2 * sample_count)
-        ]
-        file_index, offset, chunk_length = layout.locate_chunk(chunk_index)
-        length = min(chunk_length, _SAMPLE_LENGTH)
-        byte_range = ChunkRange(file_index, offset + (chunk_length - length) // 2, length)
-        read_range(byte_range, samples[0, sample_index, :length].data)
-        samples[1, sample_index].data[:length] = read_base_range(manifest, byte_range, base.data)
-        sampled_length += length
-    words, base_words = samples.view(numpy.uint16)
-    if 2 * numpy.count_nonzero(words != base_words) > MAX_SPARSE_UPDATE_FRACTION * sampled_length:
-        return manifest
-    return msgspec.structs.replace(manifest, chunk_size=get_sparse_chunk_size(manifest))
+def plan_delta_upload(
+    version: NewVersion, manifest: Manifest, read_base: RangeReader
+) -> UploadPlan:
+    """`manifest` has a base. Its chunks are enlarged if the update is sparse."""
+    if not is_sparse_update(version, manifest, read_base):
+        return UploadPlan(manifest)
+    chunk_size = get_sparse_chunk_size(manifest)
+    return UploadPlan(msgspec.structs.replace(manifest, chunk_size=chunk_size), is_sparse=True)
 
 
-def get_sparse_chunk_size(manifest: Manifest) -> int:
-    chunk_size = max(manifest.chunk_size, SPARSE_CHUNK_SIZE)
-    while (
-        chunk_size < MAX_CHUNK_SIZE and manifest.total_size >= 2 * chunk_size * SPARSE_CHUNK_COUNT
-    ):
-        chunk_size *= 2
-    return chunk_size
+def is_sparse_update(
+    version: NewVersion, manifest: Manifest, read_base: RangeReader, *, is_remote: bool = False
+) -> bool:
+    """Compare evenly spaced samples of this rank's files with the base that `manifest` names."""
+    comparisons = []
+
+    def compare_sample(byte_range: ChunkRange) -> None:
+        sample, base_sample = numpy.zeros((2, byte_range.length + 1 >> 1), numpy.uint16)
+        version.read_range(byte_range, sample.data.cast("B")[: byte_range.length])
+        output = base_sample.data.cast("B")[: byte_range.length]
+        copy_base_range(manifest, byte_range, read_base, output)
+        comparisons.append(sample != base_sample)
+
+    thread_count = MAX_THREAD_COUNT if is_remote else 1
+    run_in_parallel(compare_sample, _list_samples(version.local_manifest), thread_count)
+    return bool(comparisons) and is_sparse(numpy.concatenate(comparisons))
+
+
+def _list_samples(manifest: Manifest) -> Iterator[ChunkRange]:
+    stride = max(_SAMPLE_LENGTH, manifest.total_size // _SAMPLE_COUNT)
+    position = (stride - _SAMPLE_LENGTH) // 2
+    for file_index, file in enumerate(manifest.files):
+        while position < file.size:
+            offset = position & ~1
+            yield ChunkRange(file_index, offset, min(_SAMPLE_LENGTH, file.size - offset))
+            position += stride
+        position -= file.size
+
+
+def _choose_chunk_size(total_size: int, min_chunk_size: int, min_chunk_count: int) -> int:
+    largest_size = 1 << (total_size // min_chunk_count).bit_length() >> 1
+    return min(max(min_chunk_size, largest_size), MAX_CHUNK_SIZE)
 
 
 def _list_ranges(
@@ -113,9 +135,10 @@ def _list_ranges(
 
 
 def _match_extents(
-    files: tuple[FileSpec, ...], headers: Mapping[str, Header], base: Base
+    files: tuple[FileSpec, ...],
+    headers: Mapping[str, Header],
+    base_ranges: Mapping[object, ChunkRange],
 ) -> tuple[Extent, ...]:
-    base_ranges = dict(_list_ranges(base.data.manifest.files, base.headers))
     extents: list[Extent] = []
     for key, (file_index, offset, length) in _list_ranges(files, headers):
         base_file_index, base_offset, base_length = base_ranges.get(key, (0, 0, 0))

@@ -11,19 +11,21 @@ from typing import Any, Self
 
 from weightcast.config import MIB, TlsConfig, load_config
 from weightcast.errors import ConfigurationError, WeightcastError
+from weightcast.format.control_group import get_core_count
 from weightcast.format.manifest import Manifest
+from weightcast.format.parallel import MAX_CODING_THREAD_COUNT
 from weightcast.publisher.publish_future import PublishFuture
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.publisher.session import PublishSession
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import SnapshotFactory
-from weightcast.publisher.switch_interval import shorten_switch_interval
 
 PathLike = str | os.PathLike[str]
 Weights = PathLike | Mapping[str, Any] | Iterable[tuple[str, Any]]
 
 MIN_SIZE_FOR_ENCODER_PROCESSES = 64 * MIB
+_BYTES_PER_ENCODER_PROCESS = 16 * MIB
 
 
 class Publisher:
@@ -32,10 +34,10 @@ class Publisher:
         with weightcast.Publisher() as publisher:
             published = publisher.publish(model.state_dict(), metadata={"step": 120})
 
-    Arguments override the `WEIGHTCAST_*` environment variables. It holds two copies of the
-    weights: in memory, or for an iterator in `spool_directory` (default: the temporary directory).
-    Unless `preallocate` is false, the first publish also allocates the second copy and starts
-    encoder processes, which makes later ones faster.
+    Arguments override the `WEIGHTCAST_*` environment variables. It holds one copy of the weights
+    in memory, and two once `publish_async` is used. An iterator's copies are in `spool_directory`
+    (default: the temporary directory). Unless `preallocate` is false, it starts encoder processes,
+    and the first `publish_async` allocates the second copy, which makes later calls faster.
     """
 
     _group = RankGroup()
@@ -57,6 +59,7 @@ class Publisher:
         self._snapshots = SnapshotFactory(
             None if spool_directory is None else os.fspath(spool_directory)
         )
+        self._snapshots.memory_pool.max_free_versions = 0
         self._publish_lock = threading.Lock()  # Held from the snapshot until the outcome.
         self._call_indexes = itertools.count()
         self._async_publishes: dict[PublishFuture, threading.Thread] = {}  # Until checked.
@@ -196,8 +199,12 @@ class Publisher:
                 self._wait_for_preallocation()
                 snapshot = self._create_snapshot(weights, extra_files, request)
                 cleanup.callback(snapshot.release)
+                if self._should_preallocate:
+                    self._start_encoders(snapshot)
                 if copies_now:
                     snapshot.copy_all()
+                if snapshot.data.files and not snapshot.is_spooled:
+                    self._keep_second_copy(snapshot.local_manifest)
             cleanup.pop_all()
         return snapshot
 
@@ -232,23 +239,31 @@ class Publisher:
 
     def _finish_publish(self, snapshot: Snapshot, request: PublishRequest) -> PublishedVersion:
         try:
-            if self._should_preallocate and not snapshot.is_spooled:
-                self._should_preallocate = False
-                manifest = snapshot.local_manifest
-                thread = threading.Thread(target=self._preallocate, args=(manifest,))
-                with contextlib.suppress(RuntimeError):  # It is only an optimization.
-                    thread.start()
-                    self._preallocation = thread
-            with self._group.disconnect_on_local_error(), shorten_switch_interval():
+            with self._group.disconnect_on_local_error():
                 return PublishedVersion.from_entry(self._session.publish(snapshot, request))
         finally:
             self._publish_lock.release()
 
-    def _preallocate(self, manifest: Manifest) -> None:
-        with contextlib.suppress(WeightcastError):  # The next publish retries, and reports it.
-            self._snapshots.memory_pool.prepare(manifest)
-        if manifest.total_size >= MIN_SIZE_FOR_ENCODER_PROCESSES:
-            self._session.start_encoders()
+    def _start_encoders(self, snapshot: Snapshot) -> None:
+        if (size := snapshot.local_manifest.total_size) >= MIN_SIZE_FOR_ENCODER_PROCESSES:
+            process_count = min(get_core_count(), size // _BYTES_PER_ENCODER_PROCESS)
+            if snapshot.is_spooled:  # The caller is short of memory.
+                process_count = min(process_count, MAX_CODING_THREAD_COUNT)
+            self._session.encoders.start_processes(process_count)
+
+    def _keep_second_copy(self, manifest: Manifest) -> None:
+        pool = self._snapshots.memory_pool
+
+        def allocate_files() -> None:
+            with contextlib.suppress(WeightcastError):  # The next publish retries, and reports it.
+                pool.prepare(manifest)
+
+        is_first_call, pool.max_free_versions = not pool.max_free_versions, 1
+        if is_first_call and self._should_preallocate and not self._session.has_base:
+            thread = threading.Thread(target=allocate_files)
+            with contextlib.suppress(RuntimeError):  # It is only an optimization.
+                thread.start()
+                self._preallocation = thread
 
     def _wait_for_preallocation(self) -> None:
         if self._preallocation is not None:

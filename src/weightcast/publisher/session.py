@@ -4,23 +4,26 @@ from collections.abc import Callable
 
 import msgspec
 
+from weightcast.archive.reader import ArchiveReader
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.errors import PublishOutcomeUnknownError, RankFailedError
 from weightcast.format.chunk_table import UploadDigests
-from weightcast.format.manifest import ChunkRange, Manifest
-from weightcast.format.parallel import get_thread_count
+from weightcast.format.encoding import Encoding
+from weightcast.format.safetensors import Header, Schema
 from weightcast.log.entry import LogEntry
+from weightcast.publisher.base import Base
+from weightcast.publisher.base_download import BaseDownload
 from weightcast.publisher.encoder_pool import EncoderPool
-from weightcast.publisher.link_meter import LinkMeter
 from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_digest
 from weightcast.publisher.loop_thread import LoopThread
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.pipeline import UploadPipeline
-from weightcast.publisher.planning import choose_chunk_size, plan_delta_upload
+from weightcast.publisher.planning import UploadPlan, add_base, plan_delta_upload
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
+from weightcast.publisher.upload_buffer import UploadBuffer
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
@@ -28,15 +31,16 @@ RANK_CHECK_SECONDS = 0.5  # How soon the ranks notice that one has died with chu
 
 
 class PublishSession:
-    """Owns the connections, the epoch, and the base: a snapshot that the log is known to name."""
+    """Owns the connections, the epoch, and the encoders and the base."""
 
     def __init__(self, config: ClusterConfig, group: RankGroup) -> None:
         self.encoded_bytes = 0
         self._group = group
-        self._base: Snapshot | None = None
-        self._upload: OriginUpload | None = None
-        self._pipeline: UploadPipeline | None = None
-        self._encoders = EncoderPool()
+        self._base: Base | None = None
+        self._headers_and_schema: tuple[dict[str, Header], Schema] | None = None  # The last ones.
+        self._upload: OriginUpload | None = None  # It outlasts its publish, for a slow origin.
+        self._get_progress: Callable[[], float] = float
+        self.encoders = EncoderPool()
         self._loop = LoopThread()
         try:
             self._loop.call(lambda: self._connect(config))
@@ -48,83 +52,98 @@ class PublishSession:
     def uploaded_bytes(self) -> int:
         return self._node.uploaded_bytes
 
-    def get_uploaded_fraction(self) -> float:
-        pipeline = self._pipeline
-        return 0.0 if pipeline is None else pipeline.get_uploaded_fraction()
+    @property
+    def has_base(self) -> bool:
+        return self._base is not None
 
-    def start_encoders(self) -> None:
-        """Callable from any thread."""
-        self._encoders.start_processes(get_thread_count())
+    def get_uploaded_fraction(self) -> float:
+        return self._get_progress()
 
     def publish(self, snapshot: Snapshot, request: PublishRequest) -> LogEntry:
         """Takes ownership of `snapshot`: it becomes the base, or its files are released."""
-        if self._base is not None and self._base.headers == snapshot.headers:
-            snapshot.schema = self._base.schema  # Saves building it and comparing it.
+        if self._headers_and_schema and self._headers_and_schema[0] == snapshot.headers:
+            snapshot.schema = self._headers_and_schema[1]  # Saves building it and comparing it.
         try:
             with self._log.record_fencing():
                 state = self._group.run_on_leader(
-                    lambda: self._loop.run(self._log.prepare(request, snapshot)),
+                    lambda: self._loop.run(self._prepare_publish(snapshot, request)),
                     LogState,
                     request,
                 )
-                if state.existing_entry is None:
-                    digests = self._upload_snapshot(snapshot, request, state)
-                    entry = self._commit_snapshot(snapshot, request, state, digests)
-                else:
-                    entry = state.existing_entry
-                    self._close_upload()
-                    digest = self._compute_digests(
-                        snapshot, snapshot.load_all_chunks, request
-                    ).digest
-                    self._group.run_on_all(lambda: check_retry_digest(entry, digest), None, request)
+                self._close_upload()
+                if state.existing_entry is not None:
+                    self._check_retry(snapshot, request, state.existing_entry, state.head)
+                    return state.existing_entry
+                digests = self._upload_snapshot(snapshot, request, state)
+                entry = self._commit_snapshot(snapshot, request, state, digests)
+            self._headers_and_schema = snapshot.headers, snapshot.schema
+            self._replace_base(snapshot.convert_to_base(entry.digest))
+            return entry
         except BaseException:
+            self._record_uncommitted_deltas(snapshot)
             self._close_upload()
-            snapshot.release()
             raise
         finally:
-            self._pipeline = None
-        self._replace_base(snapshot, entry)
-        return entry
+            self._get_progress = float
+            snapshot.release()
 
     def close(self) -> None:
         self._close_upload()
         self._loop.call(self._origins.close)
         self._loop.call(self._node.close)
         self._loop.close()
-        self._encoders.close()
-        if self._base is not None:
-            self._base.release()
+        self.encoders.close()
+        self._replace_base(None)
 
     def _connect(self, config: ClusterConfig) -> None:
         self._origins = OriginConnections(config, Role.PUBLISH)
         self._log = LogWriter(self._origins)
+        self._archive = ArchiveReader(self._origins)
         self._node = BroadcastNode(config, NodeKind.PUBLISHER)
         self._node.set_upload_addresses(config.origins)
+
+    async def _prepare_publish(self, snapshot: Snapshot, request: PublishRequest) -> LogState:
+        state = await self._log.prepare(request, snapshot)
+        await self._withdraw_upload()  # Saves `_close_upload` a call on the loop.
+        return state
+
+    def _check_retry(
+        self, snapshot: Snapshot, request: PublishRequest, entry: LogEntry, head: LogEntry | None
+    ) -> None:
+        """Raise unless `entry` has this content. If it is the head, it becomes the base."""
+        is_new_base = entry == head and (self._base is None or self._base.digest != entry.digest)
+
+        def hash_chunks() -> None:
+            if is_new_base:
+                self._replace_base(None)
+                snapshot.copy_all()
+            snapshot.hash_all_chunks()
+
+        digest = self._compute_digests(snapshot, hash_chunks, request).digest
+        self._group.run_on_all(lambda: check_retry_digest(entry, digest), None, request)
+        if is_new_base:
+            self._replace_base(snapshot.convert_to_base(digest))
 
     def _upload_snapshot(
         self, snapshot: Snapshot, request: PublishRequest, state: LogState
     ) -> UploadDigests:
-        """Return the version digest once a majority of the origins has stored the bytes."""
-        manifest = self._group.run_on_leader(
-            lambda: self._plan_upload(snapshot, state.head), Manifest, request
-        )
-        snapshot.set_manifest(manifest)
-        self._encoders.replace_failed_processes()
-        upload = self._loop.run(self._begin_upload(snapshot, request, state.epoch))
+        """Return the digests once a majority of the origins has stored the bytes."""
+        plan = self._group.run_on_all(
+            lambda: self._plan_upload(snapshot, request, state.head), UploadPlan, request
+        )[0]
+        snapshot.set_manifest(plan.manifest)
+        base = self._base if plan.manifest.base_update_id else None
+        snapshot.allocate_files(base if plan.manifest.base_extents is None else None)
+        upload = self._loop.call(lambda: self._begin_upload(snapshot, request, state.epoch))
         try:
-            base = self._get_base(snapshot, manifest.base_update_id)
-            link_meter = LinkMeter(lambda: self._node.uploaded_bytes)
-            pipeline = self._pipeline = UploadPipeline(
-                snapshot, base, upload, request, link_meter, self._encoders
+            chunk_count = max(1, len(snapshot.list_ranges(plan.manifest.chunk_size)))
+            self._get_progress = lambda: upload.buffer.sent_count / chunk_count
+            pipeline = UploadPipeline(
+                snapshot, base, upload, self.encoders, request, is_sparse=plan.is_sparse
             )
-
-            def add_all_chunks() -> None:
-                pipeline.load_chunks()
-                pipeline.add_deferred_chunks()
-
-            digests = self._compute_digests(snapshot, add_all_chunks, request)
+            digests = self._compute_digests(snapshot, pipeline.add_all_chunks, request)
             self._loop.call_soon(upload.set_digests, digests)
-            self.encoded_bytes += link_meter.added_bytes
+            self.encoded_bytes += upload.buffer.encoded_bytes
 
             def wait_until_durable() -> bool:
                 return self._loop.run(upload.wait_until_durable(request, RANK_CHECK_SECONDS))
@@ -167,48 +186,59 @@ class PublishSession:
                 snapshot.data.table.rows[offset : offset + len(rows)] = rows
         return snapshot.data.table.compute_digests()
 
-    def _get_base(self, snapshot: Snapshot, update_id: str | None) -> Snapshot | None:
+    def _plan_upload(
+        self, snapshot: Snapshot, request: PublishRequest, head: LogEntry | None
+    ) -> UploadPlan:
+        """Make the base the head, which is what origins and agents hold, or drop it."""
         base = self._base
-        if base is None or base.data.update_id != update_id:
-            return None
-        if self._group.size > 1 and not base.has_same_layout(snapshot):
-            return None  # A tensor may have been in another rank's file.
-        return base
+        if base is not None and (
+            head is None
+            or base.digest != head.digest
+            or (self._group.size > 1 and not snapshot.has_layout_of(base))
+        ):
+            self._replace_base(None)
+        if head is not None and self._base is None:
+            # The other half of the time suffices to upload the same number of bytes.
+            download = BaseDownload(self._archive, self._loop, head, request.remaining_seconds / 2)
+            self._base = download.fetch_base(snapshot)
+        if head is None or (base := self._base) is None:
+            return UploadPlan(snapshot.data.manifest)
+        base.revert_uncommitted_deltas()
+        # Another upload of the same content may have become the head.
+        base_manifest = msgspec.structs.replace(base.data.manifest, update_id=head.update_id)
+        manifest = add_base(snapshot, base_manifest, base.headers)
+        if manifest.base_extents is not None and not base.is_intact():
+            self._replace_base(None)
+            return UploadPlan(snapshot.data.manifest)
+        return plan_delta_upload(snapshot, manifest, base.read_range)
 
-    def _plan_upload(self, snapshot: Snapshot, head: LogEntry | None) -> Manifest:
-        """Use the base only if it is the head, because that is what origins and agents hold."""
-        manifest = snapshot.data.manifest
-        base = self._get_base(snapshot, head.update_id if head else None)
-        if base is None:
-            return manifest
-
-        def read_sample(byte_range: ChunkRange, destination: memoryview) -> None:
-            snapshot.read_range(byte_range, destination)
-            snapshot.unmap_range()  # Reading one byte of a file may map megabytes of it.
-            base.unmap_range()
-
-        manifest = plan_delta_upload(manifest, snapshot.headers, base.get_base())
-        return choose_chunk_size(manifest, snapshot.list_chunks(), read_sample, base.get_base())
-
-    async def _begin_upload(
+    def _begin_upload(
         self, snapshot: Snapshot, request: PublishRequest, epoch: int
     ) -> OriginUpload:
-        if self._upload is not None:
-            await self._upload.close()
-        self._upload = OriginUpload(self._origins, self._node, snapshot.data)
+        buffer = UploadBuffer(snapshot.data, is_spooled=snapshot.is_spooled)
+        self._upload = OriginUpload(self._origins, self._node, buffer)
         self._upload.begin(epoch, request)
         return self._upload
 
-    def _close_upload(self) -> None:
+    async def _withdraw_upload(self) -> None:
         upload, self._upload = self._upload, None
         if upload is not None:
-            self._loop.run(upload.close())
+            await upload.close()
 
-    def _replace_base(self, snapshot: Snapshot, entry: LogEntry) -> None:
-        """`snapshot` has the digest of `entry`, even if an earlier attempt uploaded that entry."""
-        if snapshot.data.update_id != entry.update_id:
-            manifest = snapshot.data.manifest
-            snapshot.set_manifest(msgspec.structs.replace(manifest, update_id=entry.update_id))
-        previous_base, self._base = self._base, snapshot
-        if previous_base is not None:
-            previous_base.release()
+    def _close_upload(self) -> None:
+        if self._upload is not None:
+            self._loop.run(self._withdraw_upload())
+
+    def _record_uncommitted_deltas(self, snapshot: Snapshot) -> None:
+        """The next publish reverts them, so that it needs no download to be sparse."""
+        if self._base and self._upload and self._base.data.files is snapshot.data.files:
+            self._base.uncommitted_deltas = [
+                (snapshot.data.layout.locate_chunk(index), chunk)
+                for index, chunk in list(self._upload.buffer.payloads.items())
+                if chunk.encoding is Encoding.DELTA
+            ]
+
+    def _replace_base(self, base: Base | None) -> None:
+        previous, self._base = self._base, base
+        if previous is not None and not (base and base.data.files is previous.data.files):
+            previous.release()

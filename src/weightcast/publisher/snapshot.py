@@ -1,24 +1,27 @@
-"""The publisher's private copy of the weights.
+"""A new version on its way into the publisher's private memory.
 
-Digests, deltas and uploads are all computed from this copy, never from the caller's memory or
-files, so nothing that the caller does later can make bytes and digest disagree.
+Each byte of the caller's memory or files is read into that memory once, and digests, deltas and
+uploads are computed from there. Nothing that the caller does can make them disagree.
 """
 
 from collections.abc import Sequence
 from functools import cached_property
 
 import msgspec
+import numpy
 
+from weightcast.codec.base_ranges import copy_bytes
 from weightcast.format.chunk_table import ROW_SIZE, ChunkRow
-from weightcast.format.manifest import ChunkLayout, ChunkRange, FileSpec, Manifest
+from weightcast.format.manifest import MAX_VERSION_SIZE, ChunkRange, FileSpec, Manifest
 from weightcast.format.mapped_file import MappedFile
 from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.format.safetensors import Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
+from weightcast.publisher.base import Base
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.input_files import MANY_FILES_COUNT, InputFiles
 from weightcast.publisher.model_format import ModelFormat
-from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, Base, plan_dense_upload
+from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, plan_dense_upload
 from weightcast.publisher.source import Source
 from weightcast.publisher.spool import unmap_pages
 from weightcast.runtime import raise_descriptor_limit
@@ -27,7 +30,7 @@ _MIN_BLOCKS_PER_THREAD = 4  # A model of a few blocks is copied sooner without w
 
 
 class Snapshot:
-    """Files from `pool`, filled from `source` either chunk by chunk or all at once."""
+    """Filled from `source` either range by range or all at once. At first it may have no files."""
 
     def __init__(
         self,
@@ -40,19 +43,18 @@ class Snapshot:
         self.headers = source.headers
         self.model_format = ModelFormat.from_files(source.files if source.headers else ())
         self.is_spooled = source.is_spooled
-        self._pool = pool
+        self.pool = pool
         self._source: Source | None = source
         self._input_files = input_files
-        self.local_file_indexes = [
-            index for index, file in enumerate(source.files) if file.is_local
-        ]
+        self.has_all_files = all(file.is_local for file in source.files)
+        self._owns_files = bool(files)
         if len(source.files) > MANY_FILES_COUNT:  # Tensors of 1 TiB make 257 files.
             raise_descriptor_limit()
         manifest = plan_dense_upload(source.file_specs)
         # The files that other ranks upload take no memory here.
         local_specs = (FileSpec(file.name, file.length * file.is_local) for file in source.files)
         self.local_manifest = msgspec.structs.replace(manifest, files=tuple(local_specs))
-        self.data = VersionData(manifest, files or pool.acquire(self.local_manifest).files)
+        self.data = VersionData(manifest, files)
 
     @cached_property
     def schema(self) -> Schema:
@@ -66,61 +68,74 @@ class Snapshot:
         """Change the upload's ID, base or chunk size. It clears the chunk table."""
         self.data = VersionData(manifest, self.data.files)
 
-    def list_chunks(self) -> list[int]:
-        """Return the indexes of the chunks that this rank uploads."""
-        layout = self.data.layout
-        return [index for i in self.local_file_indexes for index in layout.get_file_chunks(i)]
+    def allocate_files(self, base: Base | None = None) -> None:
+        """Unless it has files, take new ones, or borrow those of `base`, which has its layout."""
+        if self.data.files:
+            return
+        if base is not None and base.pool is self.pool:
+            self.data.files = base.data.files
+        else:
+            self.data.files = self.pool.acquire(self.local_manifest).files
+            self._owns_files = True
+
+    def list_ranges(self, max_length: int) -> list[ChunkRange]:
+        """Divide the files that this rank uploads."""
+        return [
+            ChunkRange(file_index, offset, min(max_length, file.size - offset))
+            for file_index, file in enumerate(self.local_manifest.files)
+            for offset in range(0, file.size, max_length)
+        ]
 
     def get_table_rows(self) -> list[tuple[int, bytes]]:
         """Return this rank's parts of the chunk table, each with its offset."""
-        file_chunks = map(self.data.layout.get_file_chunks, self.local_file_indexes)
+        file_chunks = map(self.data.layout.find_chunks, self.list_ranges(MAX_VERSION_SIZE))
         bounds = [(item.start * ROW_SIZE, item.stop * ROW_SIZE) for item in file_chunks]
         return [(start, bytes(self.data.table.rows[start:end])) for start, end in bounds]
 
     def read_range(self, byte_range: ChunkRange, destination: memoryview) -> None:
         if self._source is None:
-            destination[:] = self.data.get_range(byte_range)
+            copy_bytes(destination, self.data.get_range(byte_range))
+            self.unmap_range()  # Reading one byte of a file may map megabytes of it.
         else:
             self._source.copy_range(byte_range, destination)
 
+    def copy_range(self, byte_range: ChunkRange) -> None:
+        """Does nothing after `copy_all`."""
+        if self._source is not None:
+            self._source.copy_range(byte_range, self.data.get_range(byte_range))
+
     def copy_all(self) -> None:
         """Copy everything now, after which the caller may change its tensors and files."""
-        layout = ChunkLayout(
-            msgspec.structs.replace(self.local_manifest, chunk_size=SPARSE_CHUNK_SIZE)
-        )
 
-        def copy_block(index: int) -> None:
-            byte_range = layout.locate_chunk(index)
-            self._copy_range(byte_range)
+        def copy_block(byte_range: ChunkRange) -> None:
+            self.copy_range(byte_range)
             self.unmap_range(byte_range)
 
         if self._source is not None:
-            thread_count = min(MAX_THREAD_COUNT, layout.chunk_count // _MIN_BLOCKS_PER_THREAD)
-            run_in_parallel(copy_block, range(layout.chunk_count), max(1, thread_count))
+            self.allocate_files()
+            blocks = self.list_ranges(SPARSE_CHUNK_SIZE)
+            thread_count = min(MAX_THREAD_COUNT, len(blocks) // _MIN_BLOCKS_PER_THREAD)
+            run_in_parallel(copy_block, blocks, max(1, thread_count))
         self.detach_source()
 
-    def copy_chunk(self, index: int) -> None:
-        """Does nothing after `copy_all`."""
-        self._copy_range(self.data.layout.locate_chunk(index))
+    def hash_all_chunks(self) -> None:
+        """Fill this rank's rows of the chunk table. It needs no files."""
 
-    def hash_chunk(self, index: int) -> None:
-        self.data.table.set_row(index, ChunkRow.from_content(self.data.get_chunk(index)))
+        def hash_chunk(byte_range: ChunkRange) -> None:
+            self.read_range(byte_range, content := numpy.empty(byte_range.length, "u1").data)
+            index = self.data.layout.find_chunks(byte_range).start
+            self.data.table.set_row(index, ChunkRow.from_content(content))
 
-    def load_all_chunks(self) -> None:
-        def load_and_unmap_chunk(index: int) -> None:
-            self.copy_chunk(index)
-            self.hash_chunk(index)
-            self.unmap_range(self.data.layout.locate_chunk(index))
+        run_in_parallel(hash_chunk, self.list_ranges(self.data.manifest.chunk_size))
 
-        run_in_parallel(load_and_unmap_chunk, self.list_chunks())
-
-    def has_same_layout(self, other: "Snapshot") -> bool:
-        is_same_part = self.local_manifest.files == other.local_manifest.files
-        is_same_size = self.data.manifest.files == other.data.manifest.files
-        return is_same_part and is_same_size and self.headers == other.headers
+    def has_layout_of(self, base: Base) -> bool:
+        local_sizes = [file.size for file in self.local_manifest.files]
+        is_same_part = local_sizes == [file.size for file in base.data.files]
+        is_same_size = self.data.manifest.files == base.data.manifest.files
+        return is_same_part and is_same_size and self.headers == base.headers
 
     def detach_source(self) -> None:
-        """Call it once every chunk is copied. Raises if a source file changed meanwhile."""
+        """Call it once every chunk is read. Raises if a source file changed meanwhile."""
         self._input_files.verify_unchanged()
         self._input_files.close()
         self._source = None
@@ -129,14 +144,14 @@ class Snapshot:
         if self.is_spooled:
             unmap_pages(self.data, byte_range)
 
-    def get_base(self) -> Base:
-        return Base(self.data, self.headers)
+    def convert_to_base(self, digest: str) -> Base:
+        """The result owns the files, even if they were borrowed."""
+        self._owns_files = False
+        return Base(digest, self.data, self.headers, self.pool, is_spooled=self.is_spooled)
 
     def release(self) -> None:
         self._input_files.close()
         self._source = None
-        self._pool.release(self.data)
-
-    def _copy_range(self, byte_range: ChunkRange) -> None:
-        if self._source is not None:
-            self._source.copy_range(byte_range, self.data.get_range(byte_range))
+        if self._owns_files:
+            self._owns_files = False
+            self.pool.release(self.data)

@@ -65,7 +65,7 @@ def test_hash_all_chunks_works_from_a_pool_thread():
     data = create_version_data({"a": os.urandom(20 * MIN_CHUNK_SIZE + 1), "b": b"", "c": b"x"})
     get_thread_pool().submit(hash_all_chunks, data).result()
     for index in range(data.layout.chunk_count):
-        assert data.get_chunk_digest(index) == hash_chunk(data.get_chunk(index))
+        assert data.table.get_row(index).digest == hash_chunk(data.get_chunk(index))
 
 
 def test_no_call_is_running_after_an_error():

@@ -6,11 +6,12 @@ import tracemalloc
 import numpy
 import pytest
 import zstandard
+from xxhash import xxh3_128_digest
 
 from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
-from weightcast.codec.chunk_decoder import decode_and_hash_chunk, decode_chunk
+from weightcast.codec.chunk_decoder import decode_and_checksum_chunk, decode_chunk
 from weightcast.codec.chunk_encoder import encode_chunk
-from weightcast.codec.delta_encoder import encode_sparse_delta
+from weightcast.codec.delta_encoder import encode_delta
 from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.digest import ChunkHasher, hash_chunk
@@ -32,8 +33,8 @@ def transfer_file(content, base_content=None, *, compress=False, chunk_size=MIB,
         decode_chunk(chunk, target, index, base)
         assert bytes(target.get_chunk(index)) == bytes(source.get_chunk(index))
         numpy.frombuffer(target.get_chunk(index), numpy.uint8).fill(0xA5)
-        digest = decode_and_hash_chunk(chunk, target, index, base)
-        assert digest == hash_chunk(source.get_chunk(index))
+        checksum = decode_and_checksum_chunk(chunk, target, index, base)
+        assert checksum == xxh3_128_digest(source.get_chunk(index))
     assert target.files[0].view == source.files[0].view
     return chunks
 
@@ -133,7 +134,9 @@ def test_decoding_memory_does_not_grow_with_the_chunk(fraction):
     assert chunk.encoding == (Encoding.DELTA if fraction else Encoding.COMPRESSED)
     tracemalloc.start()
     try:
-        assert decode_and_hash_chunk(chunk, target, 0, base) == hash_chunk(source.get_chunk(0))
+        assert decode_and_checksum_chunk(chunk, target, 0, base) == xxh3_128_digest(
+            source.get_chunk(0)
+        )
         assert tracemalloc.get_traced_memory()[1] < 10 * MIB
     finally:
         tracemalloc.stop()
@@ -166,7 +169,7 @@ def test_concatenated_deltas_apply_as_a_chain_and_in_place():
 def test_rebuild_by_block_patches_both_sides_of_each_boundary(
     thread_count, chain_length, monkeypatch
 ):
-    monkeypatch.setattr("weightcast.format.codec.get_thread_count", lambda: thread_count)
+    monkeypatch.setattr("weightcast.codec.chunk_decoder.get_thread_count", lambda: thread_count)
     steps = [generate_bf16_words(MIB + 4000)]
     for _ in range(chain_length):
         steps.append(steps[-1].copy())
@@ -178,9 +181,11 @@ def test_rebuild_by_block_patches_both_sides_of_each_boundary(
         for base, version in itertools.pairwise(versions)
     )
     target = create_version_data({"w": bytes(steps[0].nbytes)}, 4 * MIB)
-    digest = decode_and_hash_chunk(EncodedChunk(Encoding.DELTA, payload), target, 0, versions[0])
+    checksum = decode_and_checksum_chunk(
+        EncodedChunk(Encoding.DELTA, payload), target, 0, versions[0]
+    )
     assert bytes(target.get_chunk(0)) == steps[-1].tobytes()
-    assert digest == hash_chunk(versions[-1].get_chunk(0))
+    assert checksum == xxh3_128_digest(versions[-1].get_chunk(0))
 
 
 @pytest.mark.parametrize("word_count", [1, 4, 128 * 1024, 128 * 1024 + 3, 384 * 1024 + 4001])
@@ -193,8 +198,8 @@ def test_hashing_during_the_encoding_changes_neither_result(word_count, replaced
     words[: int(replaced_fraction * word_count)] ^= 0x5555
     content, base_content = memoryview(words.tobytes()), memoryview(base.tobytes())
     hasher = ChunkHasher(content)
-    expected_payload = encode_sparse_delta(content, base_content)
-    assert encode_sparse_delta(content, base_content, hasher) == expected_payload
+    expected_payload = encode_delta(content, base_content)
+    assert encode_delta(content, base_content, on_progress=hasher.hash_prefix) == expected_payload
     assert hasher.compute_digest() == hash_chunk(content)
 
 
@@ -210,14 +215,14 @@ def test_extents_compare_moved_bytes_with_their_old_offset():
 def test_base_without_the_range_is_rejected(extents):
     target = create_version_data({"w": bytes(100)}, base_extents=extents)
     chunk = EncodedChunk(Encoding.DELTA, b"\x01" + bytes(13))
-    with pytest.raises(ChecksumMismatchError, match="has no range"):
+    with pytest.raises(ChecksumMismatchError, match="has no ChunkRange"):
         decode_chunk(chunk, target, 0, create_version_data({"w": bytes(64)}))
-    with pytest.raises(ChecksumMismatchError, match="needs a base"):
+    with pytest.raises(ChecksumMismatchError, match="there is no base"):
         decode_chunk(chunk, target, 0, None)
 
 
 @pytest.mark.parametrize(
-    ("decode", "word_count"), [(decode_chunk, 10_001), (decode_and_hash_chunk, 10_000)]
+    ("decode", "word_count"), [(decode_chunk, 10_001), (decode_and_checksum_chunk, 10_000)]
 )
 def test_corrupt_payloads_raise_only_checksum_mismatch(decode, word_count):
     words = generate_bf16_words(word_count)

@@ -1,0 +1,113 @@
+"""Obtains the head from the origins, so that a new publisher's first update is a delta too."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+from weightcast.archive.messages import MAX_PAGE_BYTES
+from weightcast.archive.reader import ArchiveReader
+from weightcast.errors import WeightcastError
+from weightcast.format.chunk_table import ChunkRow
+from weightcast.format.manifest import ChunkRange
+from weightcast.format.parallel import run_in_parallel
+from weightcast.format.safetensors import read_headers
+from weightcast.format.version_data import VersionData
+from weightcast.log.entry import LogEntry
+from weightcast.publisher.base import Base
+from weightcast.publisher.loop_thread import LoopThread
+from weightcast.publisher.planning import add_base, is_sparse_update
+from weightcast.publisher.snapshot import Snapshot
+from weightcast.store.content import ContentStore
+from weightcast.store.interface import PayloadHeader
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
+
+class _LocalFiles(ContentStore):
+    """Discards the chunks of other ranks' files that an origin sends before it learns of that."""
+
+    def write_payload(self, index: int, header: PayloadHeader, payload: memoryview) -> bool:
+        file = self.data.files[self.data.layout.locate_chunk(index).file_index]
+        return not file.size or super().write_payload(index, header, payload)
+
+
+class BaseDownload:
+    def __init__(
+        self, archive: ArchiveReader, loop: LoopThread, head: LogEntry, timeout_seconds: float
+    ) -> None:
+        self._archive = archive
+        self._loop = loop
+        self._head = head
+        self._deadline = time.monotonic() + timeout_seconds
+
+    def fetch_base(self, snapshot: Snapshot) -> Base | None:
+        """Return None if a sample shows a dense update, or if the origins cannot provide it."""
+        try:
+            return self._fetch_base(snapshot)
+        except (WeightcastError, TimeoutError) as error:
+            logger.warning(
+                "publishing without a base: version=%d error=%r", self._head.version, error
+            )
+            return None
+
+    def _fetch_base(self, snapshot: Snapshot) -> Base | None:
+        manifest = self._run(self._archive.read_manifest(self._head.update_id))
+        if manifest.files == snapshot.data.manifest.files:
+            headers, local_manifest = snapshot.headers, snapshot.local_manifest
+        elif snapshot.has_all_files:
+            headers, local_manifest = read_headers(manifest, self._read_range), manifest
+        else:
+            return None  # A tensor may have been in another rank's file.
+        if not is_sparse_update(
+            snapshot, add_base(snapshot, manifest, headers), self._read_range, is_remote=True
+        ):
+            return None
+        data = VersionData(manifest, snapshot.pool.acquire(local_manifest).files)
+        base = Base(self._head.digest, data, headers, snapshot.pool, is_spooled=snapshot.is_spooled)
+        try:
+            self._read_local_files(base)
+        except BaseException:
+            base.release()
+            raise
+        return base
+
+    def _read_local_files(self, base: Base) -> None:
+        data = base.data
+        local_indexes: list[int] = []
+        skipped_chunks = 0
+        for file_index, file in enumerate(data.files):
+            indexes = data.layout.get_file_chunks(file_index)
+            if file.size:
+                local_indexes += indexes
+            else:
+                skipped_chunks |= (1 << indexes.stop) - (1 << indexes.start)
+        self._run(
+            self._archive.read_chunks(
+                _LocalFiles(data),
+                self._head.digests,
+                lambda *_: base.unmap_range(),
+                skipped_chunks=skipped_chunks,
+            )
+        )
+
+        def add_checksum(index: int) -> None:
+            row = ChunkRow.from_content(data.get_chunk(index))
+            if row.digest == data.table.get_row(index).digest:
+                data.table.set_row(index, row)
+            base.unmap_range(data.layout.locate_chunk(index))
+
+        if not self._head.digests.table_digest:  # An upload of format 1.
+            run_in_parallel(add_checksum, local_indexes)
+
+    def _read_range(self, byte_range: ChunkRange, output: memoryview) -> None:
+        for start in range(0, byte_range.length, MAX_PAGE_BYTES):
+            page = output[start : start + MAX_PAGE_BYTES]
+            page_range = ChunkRange(byte_range.file_index, byte_range.offset + start, len(page))
+            page[:] = self._run(self._archive.read_range(self._head.update_id, page_range))
+
+    def _run(self, operation: Coroutine[Any, Any, ResultT]) -> ResultT:
+        return self._loop.run(asyncio.wait_for(operation, self._deadline - time.monotonic()))
