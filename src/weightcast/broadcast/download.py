@@ -11,6 +11,7 @@ from weightcast.broadcast.chunk_writer import ChunkWriter
 from weightcast.broadcast.links import SourceLink
 from weightcast.broadcast.masks import get_lowest_index, pack_mask, unpack_mask
 from weightcast.broadcast.messages import (
+    LinkPurpose,
     OfferChunks,
     RefuseChunk,
     RejectChunk,
@@ -18,9 +19,9 @@ from weightcast.broadcast.messages import (
     UnsubscribeChunks,
 )
 from weightcast.broadcast.pacing import Pacer
-from weightcast.broadcast.schedule import TICK_SECONDS, Schedule
+from weightcast.broadcast.schedule import RESUBSCRIBE_SECONDS, TICK_SECONDS, Schedule
 from weightcast.broadcast.transfer import Transfer
-from weightcast.errors import ChecksumMismatchError, VersionUnavailableError
+from weightcast.errors import ChecksumMismatchError, ConnectionFailedError, VersionUnavailableError
 from weightcast.format.chunk_table import ChunkTable
 from weightcast.store.interface import ChunkSink, PayloadHeader
 from weightcast.tasks import call_on_loop
@@ -120,14 +121,19 @@ class Download:
         origins = [
             item for item in self._byte_counts if item.connection.peer in self._origin_addresses
         ]
-        if len(origins) == len(self._origin_addresses) and self._schedule.is_refused_by_all(
-            refusal.index, origins
+        if not self._schedule.is_refused_by_all(refusal.index, origins):
+            return
+        chunk = f"chunk index={refusal.index} of update_id={self.update_id}"
+        origin_count = len(self._origin_addresses)
+        if len(origins) == origin_count:
+            self.stop(VersionUnavailableError(f"no origin can send {chunk}: {refusal.cause}"))
+        elif (
+            2 * len(origins) > origin_count
+            and time.monotonic() - self._start_seconds > RESUBSCRIBE_SECONDS  # Time to dial all.
+            and all(item.purpose is not LinkPurpose.UPLOAD for item in self._byte_counts)
         ):
             self.stop(
-                VersionUnavailableError(
-                    f"chunk index={refusal.index} of update_id={self.update_id} is corrupt on "
-                    f"every origin: {refusal.cause}"
-                )
+                ConnectionFailedError(f"no reachable origin can send {chunk}: {refusal.cause}")
             )
 
     def stop(self, error: Exception | None) -> None:
