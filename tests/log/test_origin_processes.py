@@ -189,3 +189,12 @@ def test_killed_agent_delays_a_fast_learner_far_less_than_the_longest_lease(star
     cluster.agents[0].kill()
     assert [publish_step(step)["version"] for step in range(2, 6)] == [2, 3, 4, 5]
     assert "lease_expired" in send_request(cluster, cluster.workers[0], "/health")[1]
+
+
+def test_restarted_agent_releases_the_lease_of_its_predecessor(start_cluster):
+    cluster = start_cluster(agent_count=1, gateway_count=0, init_arguments=FIXED_LEASE_ARGUMENTS)
+    publish_step(1)
+    cluster.wait_until_serving()
+    cluster.agents[0].kill()
+    cluster.agents[0].start()
+    assert [publish_step(step)["version"] for step in range(2, 6)] == [2, 3, 4, 5]

@@ -1,6 +1,7 @@
 """The agent process: one per host. It relays chunks and owns the host's version slots."""
 
 import asyncio
+import functools
 import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 from weightcast.agent.cpu_load import monitor_cpu_load
 from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.health import report_health
+from weightcast.agent.holder_file import exchange_holder_id
 from weightcast.agent.host import Host, StoredVersions
 from weightcast.agent.log_follower import LogDivergedError, LogFollower
 from weightcast.agent.metrics import report_metrics
@@ -71,7 +73,12 @@ async def serve_agent(
             await updater.run(stored_versions)
 
         follower = LogFollower(
-            origins, handle_head, host.set_admission, host.observe_version, advertised_address
+            origins,
+            handle_head,
+            host.set_admission,
+            host.observe_version,
+            advertised_address,
+            functools.partial(exchange_holder_id, data_directory, advertised_address),
         )
         host.add_lease_callback(follower.set_serving_version)
         reporter = FleetReporter(
