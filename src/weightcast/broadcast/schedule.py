@@ -25,6 +25,10 @@ RESUBSCRIBE_SECONDS = 2.0  # After this long without a byte, every subscription 
 # ago. The typical parent is the slowest of those that deliver the fastest 40% of the chunks.
 LATE_MULTIPLE = 1.125
 TYPICAL_QUANTILE = 0.4
+# A source ranks last while it has owed offered chunks for this long without sending a byte, or once
+# it has sent this many damaged chunks.
+HUNG_SECONDS = 0.5
+MAX_DAMAGED_COUNT = 3
 IN_TRANSIT_CHUNK_COUNT = 2  # Moving these from a parent that is sending would duplicate them.
 
 
@@ -51,6 +55,12 @@ class _Source:
     is_assignment_declined: bool = False
     is_queried: bool = False
     window: int = 1  # Limits `moved`, and doubles each time that all of those have arrived.
+    owed_seconds: float = 0.0
+    damaged_count: int = 0
+
+    @property
+    def is_faulty(self) -> bool:
+        return self.owed_seconds > HUNG_SECONDS or self.damaged_count >= MAX_DAMAGED_COUNT
 
 
 class Schedule(Generic[SourceT]):
@@ -85,13 +95,15 @@ class Schedule(Generic[SourceT]):
 
     def handle_failure(self, key: SourceT | None, mask: int, is_raw_required: bool) -> None:
         """Fetch chunks again that `key` sent damaged, or that the receiver has discarded."""
-        if is_raw_required:
-            self._raw_required |= mask
         for other_key, source in self._sources.items():
+            # The receiver's base is not at fault for a chunk that it requested raw.
+            if other_key == key or (key is None and mask & source.moved & self._raw_required):
+                source.failed |= mask
+                source.damaged_count += 1
             source.subscribed &= ~mask
             source.moved &= ~mask
-            if other_key == key:
-                source.failed |= mask
+        if is_raw_required:
+            self._raw_required |= mask
 
     def is_refused_by_all(self, index: int, keys: Collection[SourceT]) -> bool:
         """Return whether `keys` have refused the chunk, and no other source may still send it."""
@@ -106,8 +118,12 @@ class Schedule(Generic[SourceT]):
         """Call it every TICK_SECONDS. `active_keys` have sent bytes since the previous call."""
         self._missing = self._all_chunks & ~received
         late_start_seconds = now_seconds - (PACED_LATE_SECONDS if is_paced else LATE_SECONDS)
-        for key in active_keys:
-            self._activity_seconds = self._sources[key].activity_seconds = now_seconds
+        for key, source in self._sources.items():
+            if key in active_keys:
+                self._activity_seconds = source.activity_seconds = now_seconds
+                source.owed_seconds = 0.0
+            elif source.subscribed & source.offered & self._missing:
+                source.owed_seconds += min(now_seconds - self._typical_shares[-1][0], TICK_SECONDS)
         if now_seconds - max(self._activity_seconds, self._resubscription_seconds) > (
             RESUBSCRIBE_SECONDS
         ):
@@ -139,7 +155,7 @@ class Schedule(Generic[SourceT]):
 
     def _get_accepted_chunks(self, source: _Source) -> int:
         """Return the assigned chunks that `source` is expected to send."""
-        if source.is_assignment_declined:
+        if source.is_assignment_declined or source.damaged_count >= MAX_DAMAGED_COUNT:
             return 0
         return source.assigned & ~(source.refused | source.failed | self._raw_required)
 
@@ -200,7 +216,7 @@ class Schedule(Generic[SourceT]):
             for source in sources:
                 offered = mask & ~moved & source.offered & ~source.refused
                 if rank is not None:
-                    offered &= ~source.failed if source.rank is rank else 0
+                    offered &= ~source.failed if source.rank is rank and not source.is_faulty else 0
                 offered_by_rank |= offered
                 free_count = min(
                     source.window - source.moved.bit_count(), count - moved.bit_count()
