@@ -17,6 +17,7 @@ import sys
 import time
 from pathlib import Path
 
+import msgspec
 from blake3 import blake3
 
 import weightcast
@@ -105,13 +106,16 @@ def main() -> None:
     parser.add_argument("--link-mbit", type=float)
     parser.add_argument("--model-mib", type=int, default=256)
     parser.add_argument("--changed-fraction", type=float, default=0.01)
+    parser.add_argument("--layout", help="As in `weightcast bench`.")
     parser.add_argument("--version-count", type=int, default=5)
     parser.add_argument("--update", type=UpdateKind, action="append")
     parser.add_argument("--host-core-count", type=int, default=0, help="Divided among the agents.")
     parser.add_argument("--log-directory", type=Path)
     options = parser.parse_args()
     size = options.model_mib * MIB
-    model = SyntheticModel(ModelSpec(size_bytes=size, changed_fraction=options.changed_fraction))
+    fields = {"size_bytes": size, "changed_fraction": options.changed_fraction}
+    layout = {"layout": options.layout} if options.layout else {}
+    model = SyntheticModel(msgspec.convert(fields | layout, ModelSpec))
     spec = ClusterSpec(
         agent_count=options.agent_count,
         workers_per_agent=0,
@@ -142,7 +146,7 @@ def main() -> None:
                 )
                 print(kind, *cells, flush=True)
         memcpy_seconds = statistics.median(measure_memcpy_seconds(model) for _ in range(5))
-        print(f"{memcpy_seconds=:.3f}")
+        print(f"{memcpy_seconds=:.4f}")
         if options.link_mbit and options.agent_count > 1:
             hosts = [cluster.network.add_host() for _ in cluster.agents]
             relay_cpu_s = sorted(measure_minimal_relay(cluster, hosts, size) for _ in range(3))

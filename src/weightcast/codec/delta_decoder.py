@@ -55,11 +55,6 @@ def rebuild_content(
     return hasher.digest()
 
 
-def is_empty_delta(payload: bytes | memoryview) -> bool:
-    """Return whether `payload` is too short to change a word."""
-    return len(payload) < PATCH_HEADER.size + 8
-
-
 def _is_short_sparse_patch(payload: bytes | memoryview, content_length: int) -> bool:
     """Return whether `payload` is one patch, over the whole content, with one batch of changes."""
     reader = PayloadReader(payload)

@@ -58,7 +58,6 @@ class MappedFile:
         """`before_step` runs before each few milliseconds of the allocation."""
         self.descriptor = descriptor
         self.size = size
-        self.close_callbacks: set[Callable[[MappedFile], None]] = set()
         self._mapping: mmap.mmap | None = None
         keeps_descriptor = not _are_descriptors_scarce(descriptor)
         try:
@@ -107,8 +106,6 @@ class MappedFile:
             ) from error
 
     def close(self) -> None:
-        while self.close_callbacks:
-            self.close_callbacks.pop()(self)
         # While a slice of `view` is alive, the mapping stays valid and is unmapped with the slice.
         with contextlib.suppress(BufferError):
             self.view.release()

@@ -5,7 +5,6 @@ from collections.abc import Callable
 
 from weightcast.codec.base_ranges import copy_bytes
 from weightcast.codec.chunk_decoder import decode_and_checksum_chunk, decode_chunk
-from weightcast.codec.delta_decoder import is_empty_delta
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
@@ -85,15 +84,9 @@ class ContentStore:
             held = HeldPayload(self.manifest, self.base_update_id, header, payload)
             self._cache.add_payload(index, held, self.data.size)
 
-    def _holds_content(self, index: int, header: PayloadHeader) -> bool:
-        is_original = header.digest == header.row.payload_digest
-        return is_original and header.row.matches_content(self.data.get_chunk(index))
-
     def rebuild_chunk(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
         """A peer cannot influence the result of the publisher's own payload, so XXH3 suffices."""
         chunk, row = EncodedChunk(header.encoding, payload), header.row
-        if is_empty_delta(payload) and self._holds_content(index, header):
-            return  # A frozen tensor: the slot has it from an earlier version.
         if header.digest == row.payload_digest:
             is_intact = (
                 decode_and_checksum_chunk(chunk, self.data, index, self.base) == row.checksum
