@@ -16,11 +16,14 @@ def test_hosts_follow_the_restored_log(start_scenario: StartScenario):
     lost_version = harness.advance_fleet(3)
     lost_session = harness.create_session(lost_version)
     streams = [harness.start_request(server, 100_000) for server in (gateway, *cluster.workers)]
-    paused, killed = map(injector.get_host_processes, cluster.agents[:2])
-    with injector.pause(*paused), injector.kill(*killed):
-        head_version = harness.restore_origins()
-        recorder.wait_until_served(head_version, harness.get_other_workers(*paused, *killed))
-        harness.advance_fleet(lost_version - head_version + 1, *paused, *killed)
+    overtaken, killed, matched = map(injector.get_host_processes, cluster.agents[:3])
+    with injector.pause(*overtaken), injector.kill(*killed):
+        with injector.pause(*matched):  # Until the log has another version with its number.
+            head_version = harness.restore_origins()
+            recorder.wait_until_served(head_version, [cluster.workers[3].address])
+            harness.advance_fleet(lost_version - head_version, *overtaken, *killed, *matched)
+        recorder.wait_until_served(lost_version, [cluster.workers[2].address])
+        harness.advance_fleet(1, *overtaken, *killed)
     # The checker accepts tokens of a lost version for this long after the last fault.
     margin_seconds = FAULT_MARGIN_SECONDS + ORIGIN_RECOVERY_SECONDS + REVOCATION_SECONDS
     time.sleep(harness.history.setup.lease_seconds + margin_seconds)
