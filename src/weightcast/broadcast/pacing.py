@@ -12,6 +12,8 @@ CPU_SHARE = 0.06
 # Of the cores that others leave idle. Below 1, so that the rate falls back when inference returns.
 IDLE_SHARE = 0.8
 BURST_SECONDS = 0.01  # Per core. With CPU_SHARE, this bounds the loss in a window of 1 s.
+# Work that is not paced, such as an urgent update, is repaid by a pause of at most this long.
+MAX_DEBT_SECONDS = 0.5
 
 
 class Pacer:
@@ -35,9 +37,8 @@ class Pacer:
             if now_seconds >= self.pause_end_seconds and self._rate:
                 balance_seconds = self._balance_seconds + self._sample_cpu_seconds - cpu_seconds
                 balance_seconds += self._rate * (now_seconds - self._sample_seconds)
-                # The limit on debt forgives work that is not paced, such as the process's start.
-                burst_seconds = self._burst_seconds
-                self._balance_seconds = min(max(balance_seconds, -burst_seconds), burst_seconds)
+                burst_seconds, max_debt_seconds = self._burst_seconds, MAX_DEBT_SECONDS * self._rate
+                self._balance_seconds = min(max(balance_seconds, -max_debt_seconds), burst_seconds)
                 self._sample_seconds, self._sample_cpu_seconds = now_seconds, cpu_seconds
                 if self._balance_seconds < 0 and not self.is_urgent():
                     # Until the bucket is full: chunks cost less in bursts.
