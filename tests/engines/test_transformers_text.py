@@ -74,6 +74,17 @@ def test_chat_fields_reach_the_template(tokenizer, fields, expected):
     assert render_chat(tokenizer, fields) == expected
 
 
+def test_template_gets_the_date_of_the_request(tokenizer, monkeypatch):
+    template = (
+        "  {% if strftime_now is defined %}{% set today = strftime_now('%-d/%b/%Y') %}{% endif %}"
+        "{% macro get_day() %}{{ strftime_now('%d') | int + 1 }}{% endmacro %}"
+        "{{ '<' + today + '>' + get_day() }}"
+    )
+    monkeypatch.setattr(tokenizer, "chat_template", template)
+    request = GenerationRequest("", 1, 0, {"messages": [USER]}, created_unix_seconds=86_400)
+    assert tokenizer.decode(tokenize_prompt(tokenizer, request)) == "<2/Jan/1970>3"
+
+
 @pytest.mark.parametrize(
     ("fields", "name"),
     [

@@ -2,7 +2,9 @@
 
 import base64
 import contextlib
+import json
 import random
+import time
 
 import pytest
 from hypothesis import given, settings
@@ -12,6 +14,7 @@ from weightcast.api.requests import decode_request_body, parse_completion_reques
 from weightcast.api.responses import ResponseFormatter, assemble_stream
 from weightcast.api.resume_token import verify_resume_token
 from weightcast.api.trajectory import Trajectory
+from weightcast.audit.records import parse_record
 from weightcast.errors import InvalidRequestError, RequestAbortedError, RequestRefusedError
 
 KEY = b"k" * 32
@@ -122,6 +125,16 @@ def test_resume_token_of_format_1_opens(body, seed):
     )
     assert (trajectory.pin.version, trajectory.pin.digest) == (5, DIGEST)
     assert trajectory.request.seed == seed
+
+
+async def test_resumption_and_audit_get_the_time_of_the_first_request(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: 86_400.0)
+        (event,) = await create_events([[1]])
+    body = add_resume(BODY, event, [1])
+    resumed = create_trajectory(body).create_generation_request(can_hand_off=True)
+    claim = parse_record(json.dumps({"request": BODY, "response": event}), 1)
+    assert resumed.created_unix_seconds == claim.request.created_unix_seconds == 86_400
 
 
 async def test_resume_token_restores_the_pin_whatever_the_field_order():

@@ -10,6 +10,7 @@ import numpy as np
 
 CONTEXT_LENGTH = 4096
 CHAT_TEMPLATE = (
+    "{% if prints_date %}{{ strftime_now('%Y-%m-%d') }}{% endif %}"
     "{% for message in messages %}<{{ message.role }}>{{ message.content }}{% endfor %}"
     "{% if add_generation_prompt %}<assistant>{% endif %}"
 )

@@ -1,11 +1,12 @@
 """Validation of OpenAI completion and chat completion request bodies."""
 
 import secrets
+import time
 from typing import Annotated, Any
 
 import msgspec
 
-from weightcast.api.token_format import decode_token
+from weightcast.api.token_format import TokenFields, decode_token
 from weightcast.config import MIB
 from weightcast.engines.chat import join_content
 from weightcast.engines.fields import refuse_fields
@@ -42,6 +43,7 @@ class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
     resume: Resume | None = None
     is_streamed: bool = False
     includes_usage_event: bool = False
+    created_unix_seconds: int = 0  # A resumption keeps that of the first request.
 
     @property
     def is_chat(self) -> bool:
@@ -49,7 +51,13 @@ class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
 
     def create_generation_request(self) -> GenerationRequest:
         """Return the engine's input for the whole output, ignoring `resume`."""
-        return GenerationRequest(self.prompt, self.max_tokens, self.seed, self.parameters)
+        return GenerationRequest(
+            self.prompt,
+            self.max_tokens,
+            self.seed,
+            self.parameters,
+            created_unix_seconds=self.created_unix_seconds,
+        )
 
     def encode_inputs(self) -> bytes:
         """Return a self-delimiting encoding of the fields that determine the output."""
@@ -112,7 +120,8 @@ def parse_completion_request(
             f"n={fields.n} is not supported: send one request per sample, in one session, "
             "each with its own seed or none"
         )
-    seed = _select_seed(fields)
+    token = _decode_unverified_token(fields.resume)
+    seed = _select_seed(fields, token)
     if not -(1 << 63) <= seed < 1 << 64:
         raise InvalidRequestError(f"seed={seed} does not fit in 8 bytes")
     default_max_tokens = DEFAULT_CHAT_MAX_TOKENS if is_chat else DEFAULT_COMPLETION_MAX_TOKENS
@@ -134,16 +143,25 @@ def parse_completion_request(
         resume=fields.resume,
         is_streamed=bool(fields.stream),
         includes_usage_event=bool(fields.stream_options and fields.stream_options.include_usage),
+        created_unix_seconds=(token and token.created_unix_seconds) or int(time.time()),
     )
     _check_encodable(request)
     return request
 
 
-def _select_seed(fields: _Body) -> int:
+def _decode_unverified_token(resume: Resume | None) -> TokenFields | None:
+    """A server refuses a malformed token when it verifies it. An audit needs none."""
+    try:
+        return decode_token(resume.resume_token)[0] if resume else None
+    except InvalidRequestError:
+        return None
+
+
+def _select_seed(fields: _Body, token: TokenFields | None) -> int:
     if fields.seed is not None:
         return fields.seed
-    if fields.resume is not None:
-        return decode_token(fields.resume.resume_token)[0].seed
+    if token is not None:
+        return token.seed
     # Not `random`: every process of a learner that uses `Client` may have seeded it equally.
     return secrets.randbits(RANDOM_SEED_BITS)
 

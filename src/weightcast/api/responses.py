@@ -1,7 +1,6 @@
 """Response bodies and streamed events in the OpenAI format, with the version fields added."""
 
 import secrets
-import time
 from collections.abc import Iterable
 from typing import Any
 
@@ -61,7 +60,6 @@ class ResponseFormatter:
         self._request = trajectory.request
         self._signer = ResumeTokenSigner(signing_key, trajectory)
         self._id = ("chatcmpl-" if self._request.is_chat else "cmpl-") + secrets.token_hex(12)
-        self._created_unix_seconds = int(time.time())
         self._is_first_event = True
 
     def format_response(self, batch: TokenBatch) -> JsonObject:
@@ -101,7 +99,7 @@ class ResponseFormatter:
         return {
             "id": self._id,
             "object": chat_object_name if self._request.is_chat else "text_completion",
-            "created": self._created_unix_seconds,
+            "created": self._request.created_unix_seconds,
             "model": self._request.model,
             "choices": choices,
             "seed": self._request.seed,

@@ -70,6 +70,7 @@ class ResumeTokenSigner:
             get_boot_seconds(),
             bytes.fromhex(pin.digest),
             self._trajectory.request.seed,
+            self._trajectory.request.created_unix_seconds,
         )
         payload = encode_payload(fields)
         return encode_token(payload, self._output_hash.compute_signature(payload))

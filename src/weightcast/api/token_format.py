@@ -10,7 +10,7 @@ FORMAT_VERSION = 2
 ENGINE_FINGERPRINT_BYTES = 8
 SIGNATURE_BYTES = 16
 _FORMAT_1_LAYOUT = f"<B?QI{ENGINE_FINGERPRINT_BYTES}sf8sd32s"
-_LAYOUTS = {1: struct.Struct(_FORMAT_1_LAYOUT), 2: struct.Struct(_FORMAT_1_LAYOUT + "Q")}
+_LAYOUTS = {1: struct.Struct(_FORMAT_1_LAYOUT), 2: struct.Struct(_FORMAT_1_LAYOUT + "QI")}
 
 
 class TokenFields(NamedTuple):
@@ -23,6 +23,7 @@ class TokenFields(NamedTuple):
     signed_boot_seconds: float
     digest: bytes
     seed: int = 0  # Format 1 has none; its requests without a seed used 0.
+    created_unix_seconds: int = 0  # Format 1 has none.
 
 
 def encode_payload(fields: TokenFields) -> bytes:

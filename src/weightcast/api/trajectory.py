@@ -83,6 +83,7 @@ class Trajectory:
             token_ids=tuple(self.token_ids),
             pin_age_seconds=pin.age_seconds if pin else 0.0,
             can_hand_off=can_hand_off,
+            created_unix_seconds=request.created_unix_seconds,
         )
 
     def set_source(self, version: int, digest: str, engine_parameters: dict[str, Any]) -> None:

@@ -73,6 +73,7 @@ class _Response(msgspec.Struct):
     choices: Annotated[list[_Choice], msgspec.Meta(min_length=1, max_length=1)]
     weight_digest: str | None = None
     seed: int | None = None
+    created: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)] | None = None
     first_token_index: Annotated[int, msgspec.Meta(ge=0, le=1 << 32)] | None = None
 
 
@@ -176,6 +177,8 @@ def parse_record(line: str, line_number: int) -> Claim | None:
             raise InconsistentRecordError("the response has text but no token IDs")
         if not resumed_token_ids and (first_token_index or choice.finish_reason is None):
             return None
+    if response.created is not None:
+        request = msgspec.structs.replace(request, created_unix_seconds=response.created)
     generation = request.create_generation_request()
     if choice.finish_reason is None:
         token_count = max(len(resumed_token_ids), first_token_index + len(choice.token_ids))

@@ -29,6 +29,8 @@ class GenerationRequest(msgspec.Struct, frozen=True):
     token_ids: tuple[int, ...] = ()  # The output so far. The sink does not get these again.
     pin_age_seconds: float = 0.0
     can_hand_off: bool = False  # The caller resumes elsewhere after an abort, as a gateway does.
+    # Of the first attempt. A chat template that prints the date must get it from this.
+    created_unix_seconds: int = 0
 
 
 class GenerationSink(Protocol):

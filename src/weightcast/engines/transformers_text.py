@@ -3,6 +3,7 @@
 import inspect
 import re
 from collections.abc import Sequence
+from datetime import UTC, datetime
 from itertools import islice
 from typing import Any
 
@@ -16,6 +17,15 @@ from weightcast.errors import InvalidRequestError
 _CONTEXT_TOKEN_COUNT = 5
 _BYTE_TOKEN_PATTERN = re.compile(r"<0x[0-9A-Fa-f]{2}>")
 _REPLACEMENT_CHARACTER = "\ufffd"
+_TIME_CODE_PATTERN = re.compile(r"%[-_0^]?[A-Za-z]")
+# Hides the function that reads the clock, so that a resumption and an audit get the same prompt.
+# It is a macro because transformers passes only plain data to a template.
+_REQUEST_TIME_MACRO = (
+    "{% macro strftime_now(format) %}{% set result = namespace(text=format) %}"
+    "{% for code, value in request_time_fields.items() %}"
+    "{% set result.text = result.text.replace(code, value) %}"
+    "{% endfor %}{{ result.text }}{% endmacro %}\n"
+)
 
 
 class PromptOptions(msgspec.Struct, frozen=True):
@@ -31,7 +41,11 @@ def tokenize_prompt(tokenizer: Any, request: GenerationRequest) -> list[int]:
     options = parse_options(request.parameters, PromptOptions)
     prompt, adds_special_tokens = request.prompt, True
     if (messages := request.parameters.get("messages")) is not None:
-        prompt, adds_special_tokens = _render_chat(tokenizer, messages, options), False
+        created_time = datetime.fromtimestamp(request.created_unix_seconds, UTC)
+        prompt, adds_special_tokens = (
+            _render_chat(tokenizer, messages, options, created_time),
+            False,
+        )
     if not isinstance(prompt, str):
         return list(prompt)
     if options.add_special_tokens is not None:
@@ -39,7 +53,9 @@ def tokenize_prompt(tokenizer: Any, request: GenerationRequest) -> list[int]:
     return list(tokenizer.encode(prompt, add_special_tokens=adds_special_tokens))
 
 
-def _render_chat(tokenizer: Any, messages: list[dict[str, Any]], options: PromptOptions) -> str:
+def _render_chat(
+    tokenizer: Any, messages: list[dict[str, Any]], options: PromptOptions, created_time: datetime
+) -> str:
     if options.continue_final_message and options.add_generation_prompt:
         raise InvalidRequestError("continue_final_message=true needs add_generation_prompt=false")
     variables = dict(options.chat_template_kwargs)
@@ -53,6 +69,10 @@ def _render_chat(tokenizer: Any, messages: list[dict[str, Any]], options: Prompt
         variables["reasoning_effort"] = options.reasoning_effort
     conversation = [decode_tool_arguments(message) for message in normalize_messages(messages)]
     try:
+        if "strftime_now" in (template := tokenizer.get_chat_template(tools=options.tools)):
+            codes = _TIME_CODE_PATTERN.findall(template)
+            variables["request_time_fields"] = {c: created_time.strftime(c) for c in codes}
+            variables["chat_template"] = _REQUEST_TIME_MACRO + template
         text: str = tokenizer.apply_chat_template(
             conversation,
             tools=options.tools,

@@ -93,6 +93,15 @@ async def executor(tmp_path, host, list_servers):
     assert not list_servers()
 
 
+async def test_chat_that_prints_the_date_is_not_resumed_on_another_day(tmp_path, host, executor):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "model", 1))
+    fields = {"messages": [{"role": "user", "content": "q"}], "version": 1, "token_ids": (270,)}
+    for prints_date, expected in ((False, "length"), (True, "not_resumable")):
+        fields["chat_template_kwargs"] = {"prints_date": prints_date}
+        sink = await complete_request(executor, "", 2, created_unix_seconds=86_400, **fields)
+        assert sink.outcome == expected
+
+
 async def test_b1_b4_each_version_matches_a_fresh_server(tmp_path, host, executor, list_servers):
     directories = {seed: write_tiny_gguf(tmp_path / str(seed), seed) for seed in (1, 2)}
     expected = {seed: await compute_reference(d, PROMPT, 24) for seed, d in directories.items()}

@@ -15,6 +15,7 @@ import secrets
 import time
 from abc import abstractmethod
 from collections.abc import Callable
+from datetime import date
 
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.output import OutputBuffer
@@ -137,7 +138,11 @@ class ExternalModel(Model):
             sink.abort("not_resumable", message)
             return
         try:
-            await self._proxy_request(request, parsed, sink)
+            if await self._has_prompt_changed(request, parsed):
+                message = "the chat template prints the date, which has changed during the output"
+                sink.abort("not_resumable", message)
+            else:
+                await self._proxy_request(request, parsed, sink)
         except ServerError as error:
             is_invalid = error.status in _INVALID_REQUEST_STATUSES
             if not is_invalid:
@@ -148,6 +153,23 @@ class ExternalModel(Model):
         except Exception as error:
             logger.exception("proxying failed version=%d", self.pin.version)
             sink.abort("internal_error", f"version={self.pin.version} failed: {error}")
+
+    async def _has_prompt_changed(self, request: GenerationRequest, parsed: ParsedRequest) -> bool:
+        """A server renders a chat with its own clock, which a request cannot set."""
+        if parsed.chat is None or not request.token_ids:
+            return False
+        if date.fromtimestamp(request.created_unix_seconds) == date.today():
+            return False
+        # A string hides the template's function, so a template that calls it fails.
+        variables = {"strftime_now": ""} | parsed.chat.get("chat_template_kwargs", {})
+        prompt_ids = await self.api.tokenize_chat(parsed.chat)
+        try:
+            probe = parsed.chat | {"chat_template_kwargs": variables}
+            return await self.api.tokenize_chat(probe) != prompt_ids
+        except ServerError as error:
+            if not error.status:
+                raise
+            return True
 
     async def _proxy_request(
         self, request: GenerationRequest, parsed: ParsedRequest, sink: GenerationSink
