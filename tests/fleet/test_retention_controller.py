@@ -152,7 +152,7 @@ def test_versions_that_workers_admit_or_load_are_evicted_last():
     versions = [ResidentVersion(version, is_in_service=version == 2) for version in range(1, 6)]
     state = HostState(5, max_resident_versions=5, versions=tuple(versions), workers=(worker,))
     ranking = rank_eviction_candidates(state, plan, is_urgent=True)
-    assert [resident.version for _, resident in ranking] == [4, 1, 3, 2]
+    assert [resident.version for _, resident in ranking] == [4, 1, 5, 3, 2]
     assert select_early_evictions(state, plan) == [4]
 
 

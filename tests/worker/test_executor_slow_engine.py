@@ -1,6 +1,7 @@
 """Admission when a version is resident on the host but the engine has not loaded it yet."""
 
 import asyncio
+import math
 from collections import defaultdict
 
 import pytest
@@ -8,16 +9,19 @@ import pytest
 from tests.support.cluster import wait_until_async
 from tests.support.host import (
     RecordingSink,
+    create_files,
     install_version,
     open_host,
     run_executor,
     wait_for_serving_version,
 )
+from weightcast.agent.retention import RetentionController
 from weightcast.engines.interface import Engine, GenerationRequest, Model
 from weightcast.engines.standin import StandinEngine
 from weightcast.errors import RequestRefusedError, WeightcastError
 from weightcast.versions.state import MAX_CAUSE_LENGTH
 from weightcast.worker import executor as executor_module
+from weightcast.worker import load_failures
 
 
 class GatedEngine(Engine):
@@ -132,6 +136,26 @@ async def test_eviction_waits_for_the_engine_to_load_the_next_version(tmp_path, 
         assert list(engine.models) == [2]
 
 
+@pytest.mark.parametrize("has_failed", [False, True], ids=["loading", "failed"])
+async def test_version_in_service_keeps_one_of_two_slots(tmp_path, has_failed):
+    engine = GatedEngine()
+    if has_failed:
+        engine.invalid_versions |= {2, 3}
+        for version in engine.invalid_versions:
+            engine.load_gates[version].set()
+    async with open_host(tmp_path, 2) as host, run_executor(tmp_path, engine) as executor:
+        controller = RetentionController(host, reload_version=None)
+        await install_version(host, 1)
+        await serve_version(host, engine, executor, 1)
+        for version in (2, 3):
+            await install_version(host, version)
+            await wait_until_async(lambda v=version: v in (*engine.models, *engine.loaded_versions))
+            await controller.free_slot()
+            assert (host.get_versions(), start_request(executor, 1)[0].version) == ([1], 1)
+        await install_version(host, 4)
+        await serve_version(host, engine, executor, 4)
+
+
 async def test_in_place_engine_hands_off_before_it_reloads(tmp_path, host):
     engine = GatedEngine(max_loaded_versions=1)
     async with run_executor(tmp_path, engine) as executor:
@@ -165,6 +189,34 @@ async def test_load_that_hangs_times_out(tmp_path, host):
     engine.load_timeout_seconds = 0.05
     async with run_executor(tmp_path, engine) as executor:
         await wait_until_async(lambda: "load_timeout_seconds=0.05" in str(executor.get_refusal()))
+        await serve_version(host, engine, executor, 1)
+
+
+async def test_load_that_hangs_is_abandoned_for_a_newer_version(tmp_path, host, monkeypatch):
+    monkeypatch.setattr(executor_module, "MIN_LATE_LOAD_SECONDS", 0.0)
+    engine = GatedEngine()
+    async with run_executor(tmp_path, engine) as executor:
+        await serve_version(host, engine, executor, 1)
+        await install_version(host, 2)
+        await wait_until_async(lambda: 2 in engine.models)
+        await install_version(host, 3)
+        await wait_until_async(lambda: 3 in engine.models and 2 not in engine.models)
+        assert "version=2: not loaded in" in executor.get_state().engine_error
+        await serve_version(host, engine, executor, 3)
+
+
+async def test_number_that_a_restored_log_reuses_inherits_no_failure(tmp_path, host, monkeypatch):
+    monkeypatch.setattr(load_failures, "MIN_RETRY_DELAY_SECONDS", 1e9)
+    engine = GatedEngine()
+    engine.invalid_versions.add(1)
+    engine.load_gates[1].set()
+    async with run_executor(tmp_path, engine) as executor:
+        await wait_until_async(lambda: executor.get_state().engine_error)
+        engine.invalid_versions.clear()
+        await host.reopen("the log has lost version=1")
+        await host.drop(1)
+        await install_version(host, 1, create_files(2))
+        host.set_admission(math.inf, "")
         await serve_version(host, engine, executor, 1)
 
 

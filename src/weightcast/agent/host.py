@@ -47,6 +47,7 @@ class _Resident:
     entry: LogEntry
     data: VersionData
     is_adopted: bool  # False for a recovered version until the agent has checked it in the log.
+    is_skipped: bool = False  # Evicted while current; admission on an older version continues.
     eviction: asyncio.Task[None] | None = None
     eviction_boot_seconds: float = math.inf
     revocation_boot_seconds: float = math.inf
@@ -286,6 +287,11 @@ class Host:
         grace_seconds = math.inf if window_seconds > 0 else REVOCATION_GRACE_SECONDS
         await self._remove_version(version, window_seconds, grace_seconds)
 
+    async def skip_current_version(self) -> None:
+        """Free its slot for a newer committed version. Older versions keep admitting."""
+        self._residents[self.current_version].is_skipped = True
+        await self.evict(self.current_version, 0.0)
+
     async def drop(self, version: int) -> None:
         """Remove a version that must not be served, revoking its pins at once."""
         await self._remove_version(version, window_seconds=0.0, grace_seconds=0.0)
@@ -339,7 +345,7 @@ class Host:
             await self._wait_for_eviction_progress()
         announced_header = None
         while True:
-            if version == self.current_version:
+            if version == self.current_version and not resident.is_skipped:
                 self._admission.update(current_version=0)
             if slot.try_lock_exclusively():
                 break

@@ -33,6 +33,7 @@ class EvictingHost(ReportedHost, Protocol):
     @property
     def has_free_slot(self) -> bool: ...
     async def evict(self, version: int, window_seconds: float) -> None: ...
+    async def skip_current_version(self) -> None: ...
 
 
 class RetentionController:
@@ -99,7 +100,10 @@ class RetentionController:
                     resident.pin_count,
                     cost.name.lower(),
                 )
-                await self._host.evict(resident.version, 0.0)
+                if resident.version == state.current_version:
+                    await self._host.skip_current_version()
+                else:
+                    await self._host.evict(resident.version, 0.0)
             elif self._reload is not None and self._reload[1].cancel():
                 await asyncio.wait([self._reload[1]])
             else:

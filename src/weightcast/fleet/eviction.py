@@ -19,8 +19,9 @@ class EvictionCost(IntEnum):
     RELOAD = 2  # It is retained for sessions or for other hosts' requests.
     ABORT = 3  # Its requests have no known retainer; they abort unless a host reloads it.
     RETAINED_ABORT = 4  # The same, and other hosts rely on this copy.
-    LOAD = 5  # An engine is loading it for new requests, and would start again.
-    SERVICE = 6  # New requests get it until an engine has loaded a newer version.
+    SKIP = 5  # It is current, but no engine has it; they get the next version instead.
+    LOAD = 6  # An engine is loading it for new requests, and would start again.
+    SERVICE = 7  # New requests get it until an engine has loaded a newer version.
 
 
 def estimate_eviction_cost(
@@ -46,13 +47,25 @@ def estimate_eviction_cost(
     return EvictionCost.ABORT
 
 
+def _list_skippable_versions(state: HostState) -> list[tuple[EvictionCost, ResidentVersion]]:
+    """Return the current version, unless a process serves it or is reloading it in place."""
+    version = state.current_version
+    loaders = [worker for worker in state.workers if worker.loading_version == version]
+    is_served = any(version in (w.loaded_version, w.serving_version) for w in state.workers)
+    if is_served or state.local_client_count or any(w.is_single_version for w in loaders):
+        return []
+    cost = EvictionCost.LOAD if loaders else EvictionCost.SKIP
+    return [(cost, resident) for resident in state.versions if resident.version == version]
+
+
 def rank_eviction_candidates(
     state: HostState, plan: RetentionPlan, *, is_urgent: bool = False
 ) -> list[tuple[EvictionCost, ResidentVersion]]:
     """Return the versions older than the current one, the cheapest to evict first.
 
     A restarted agent has no current version until it holds the head, which may need the slot of any
-    version that it adopted. So if `is_urgent`, only the current version is excluded.
+    version that it adopted. So if `is_urgent`, newer versions are included. The current version
+    is too, if an engine is still on an older one and can skip to the next.
     """
     candidates = [
         (estimate_eviction_cost(resident, state, plan), resident)
@@ -60,6 +73,8 @@ def rank_eviction_candidates(
         if resident.version < state.current_version
         or (is_urgent and resident.version != state.current_version)
     ]
+    if is_urgent and any(cost >= EvictionCost.LOAD for cost, _ in candidates):
+        candidates += _list_skippable_versions(state)
     return sorted(candidates, key=lambda c: (c[0], not c[1].is_evicting, c[1].pin_count))
 
 

@@ -33,6 +33,9 @@ STALL_TIMEOUT_SECONDS = 120.0
 # A retry that unloads the version in service waits until that has served for this multiple of
 # the time that the last attempt cost.
 _SERVICE_TO_RETRY_RATIO = 10
+# A load is late after this multiple of the last one's duration, and the minimum.
+_LATE_LOAD_RATIO = 3
+MIN_LATE_LOAD_SECONDS = 30.0
 _MAX_DRAIN_HANDOFF_SECONDS = 1.0
 _CLOSE_TIMEOUT_SECONDS = 10.0
 
@@ -54,6 +57,8 @@ class Executor:
         self._failures = LoadFailures()
         # The last that new requests got. No other old version can return to service (P3).
         self._admitted_version, self._admitted_digest = 0, ""
+        self._load_seconds = 0.0  # Of the version that was last in service.
+        self._agent_id = ""
         self._restored_failure: LoadFailure | None = None  # After which it was last loaded again.
         self._progress_step_count, self._progress_boot_seconds = 0, get_boot_seconds()
         self._stall_message = ""
@@ -235,6 +240,9 @@ class Executor:
         self._served = [served for served in self._served if not served.task.done()]
         self._retire_evicted_versions()
         record = self._versions.read_admission_record()
+        if record.agent_id not in ("", self._agent_id):
+            self._agent_id = record.agent_id
+            self._failures.forget_all_failures()  # A restored log gives numbers to other weights.
         if record.max_pin_seconds is not None and record.max_pin_seconds != self.max_pin_seconds:
             self.max_pin_seconds = record.max_pin_seconds
             for served in self._served:
@@ -244,6 +252,7 @@ class Executor:
             self._restore_admitted_version(record)
             self._load_current_version(record)
         if (serving := self._get_serving_version()) is not None:
+            self._load_seconds = serving.load_seconds
             self._failures.resolve_failures(serving.version, record.current_version)
 
     def _detect_stall(self) -> None:
@@ -271,9 +280,12 @@ class Executor:
         version = record.current_version
         if (served := self._find_version(version)) is not None:
             served.was_current = True
-        # A load is not abandoned for a newer version, so that frequent publishes cannot keep the
-        # engine from ever serving.
-        elif self._get_loading_version() is None and self._failures.is_retry_due(version):
+        elif (loading := self._get_loading_version()) is not None:
+            # Only a late load is abandoned, or frequent publishes would prevent every load.
+            expected_seconds = max(self._load_seconds, self._failures.unresolved_load_seconds)
+            if expected_seconds and loading.version < version:
+                loading.limit_load(max(MIN_LATE_LOAD_SECONDS, _LATE_LOAD_RATIO * expected_seconds))
+        elif self._failures.is_retry_due(version):
             if self._has_engine_capacity():
                 self._open_for_new_requests(version)
             else:

@@ -19,6 +19,7 @@ class LoadFailure(NamedTuple):
 class LoadFailures:
     def __init__(self) -> None:
         self.unresolved_message = ""  # Of the newest failed version, until that or a newer serves.
+        self.unresolved_load_seconds = 0.0
         self._unresolved_version = 0
         self._failures: dict[int, LoadFailure] = {}  # By version, the latest last.
 
@@ -41,11 +42,19 @@ class LoadFailures:
             del self._failures[next(iter(self._failures))]
         if version >= self._unresolved_version:
             self._unresolved_version, self.unresolved_message = version, message
+            self.unresolved_load_seconds = load_seconds
 
     def forget_failure(self, version: int) -> None:
         self._failures.pop(version, None)
 
+    def forget_all_failures(self) -> None:
+        self._failures.clear()
+        self._clear_unresolved_failure()
+
     def resolve_failures(self, loaded_version: int, current_version: int) -> None:
         # After a restore of the log, `current_version` can be below a version that failed.
         if loaded_version >= self._unresolved_version or loaded_version == current_version:
-            self._unresolved_version, self.unresolved_message = 0, ""
+            self._clear_unresolved_failure()
+
+    def _clear_unresolved_failure(self) -> None:
+        self._unresolved_version, self.unresolved_message, self.unresolved_load_seconds = 0, "", 0.0

@@ -38,6 +38,8 @@ class ServedVersion:
         self._on_change = on_change
         self._handoff_deadline = self._abort_deadline = math.inf
         self._abort_timer: asyncio.TimerHandle | None = None
+        self._load_timeout: asyncio.Timeout | None = None  # While the model loads.
+        self._load_timeout_cause = ""
         self._is_drained = asyncio.Event()
         pin.request_count = 0
         self.task = create_logged_task(self._run())
@@ -57,6 +59,15 @@ class ServedVersion:
         self.generations.add(generation)
         self.pin.request_count = len(self.generations)
         return generation
+
+    def limit_load(self, limit_seconds: float) -> None:
+        """Fail the load if it has already taken `limit_seconds`."""
+        is_late = get_boot_seconds() - self.open_boot_seconds >= limit_seconds
+        if is_late and self._load_timeout is not None and not self._load_timeout.expired():
+            self._load_timeout_cause = (
+                f"not loaded in {limit_seconds:.0f} s; trying a newer version"
+            )
+            self._load_timeout.reschedule(0)
 
     def retire(
         self, code: str, message: str, handoff_boot_seconds: float, abort_boot_seconds: float
@@ -103,7 +114,8 @@ class ServedVersion:
         except Exception as error:
             cause = f"the engine failed on version={self.version}: {str(error) or repr(error)}"
             message = truncate_cause(cause)
-            self._failures.record_failure(self.version, message, self.load_seconds)
+            if self.pin.is_valid():  # Otherwise the number can return with other files.
+                self._failures.record_failure(self.version, message, self.load_seconds)
             self._on_change()
             is_expected = isinstance(error, WeightcastError) or not self.pin.is_valid()
             logger.error("%s", cause, exc_info=not is_expected)
@@ -128,12 +140,14 @@ class ServedVersion:
 
     async def _load_model(self) -> None:
         load_timeout_seconds = self._engine.load_timeout_seconds
+        self._load_timeout_cause = f"not loaded within {load_timeout_seconds=}"
         try:
-            async with asyncio.timeout(load_timeout_seconds):
+            async with asyncio.timeout(load_timeout_seconds) as self._load_timeout:
                 await self._model.load()
         except TimeoutError as error:
-            raise OperationTimeoutError(f"not loaded within {load_timeout_seconds=}") from error
+            raise OperationTimeoutError(self._load_timeout_cause) from error
         finally:
+            self._load_timeout = None
             self.load_seconds = get_boot_seconds() - self.open_boot_seconds
         self.pin.check_files()
         self.is_loaded = True
