@@ -34,7 +34,7 @@ LLAMA_ARGUMENTS = (
     "-m {directory}/model.gguf --alias {name} --host 127.0.0.1 --port {port} "
     "--threads 1 --parallel 16 --ctx-size 16384 --log-disable"
 )
-MOCK_ARGUMENTS = "{directory} --served-model-name {name} --port {port} --step-interval-seconds 0.02"
+MOCK_ARGUMENTS = "{directory} --served-model-name {name} --step-interval-seconds 0.02 --port {port}"
 SAMPLING = {"temperature": 0, "top_k": 0, "top_p": 1.0, "min_p": 0.0}
 
 
@@ -130,7 +130,16 @@ def main() -> None:
         template = f"{program} {LLAMA_ARGUMENTS}"
     else:
         parser.error("llama-server is not on PATH; set LLAMA_SERVER")
-    arguments = ("--engine", "external", "--server-type", server_type, "--server-command", template)
+    worker_template = (
+        template.replace("--port {port}", "--uds {socket}") if options.mock else template
+    )
+    arguments = (
+        "--engine=external",
+        "--server-type",
+        server_type,
+        "--server-command",
+        worker_template,
+    )
     spec = ClusterSpec(origin_count=1, agent_count=1, worker_arguments=arguments)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]

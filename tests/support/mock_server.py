@@ -7,7 +7,8 @@ initial checkpoint; a loader skips names that the model lacks.
 
 vLLM fills omitted sampling fields from generation_config.json, and refuses requests while paused.
 SGLang queues them, sends headers with the first token, randomizes buffers in a reset, takes the
-directory as its name after a reload, and by default reports logprobs after temperature.
+directory as its name after a reload, and by default reports logprobs after temperature. It refuses
+its control routes if it has no admin key.
 
 Run as a module, it serves one directory until it is terminated.
 """
@@ -117,6 +118,8 @@ class MockServer:
         self.server_type = server_type
         self.name = name
         self.port = 0
+        self.socket_path = ""  # If set, it listens there instead.
+        self.admin_api_key = os.environ.get("SGLANG_ADMIN_API_KEY", "")
         self.checkpoint = ""  # The directory that it started on. By default it has an empty config.
         self.release = "0.36.0" if server_type == "vllm" else "1.0.1"
         self.settings: dict[str, Any] = {"lora_strict_loading": True}  # SGLang's options.
@@ -141,7 +144,7 @@ class MockServer:
 
     @property
     def url(self) -> str:
-        return f"http://127.0.0.1:{self.port}"
+        return f"unix:{self.socket_path}" if self.socket_path else f"http://127.0.0.1:{self.port}"
 
     @property
     def is_paused(self) -> bool:
@@ -156,8 +159,11 @@ class MockServer:
         application.router.add_route("*", "/{path:.*}", self._handle_request)
         self._runner = web.AppRunner(application, shutdown_timeout=0.01, access_log=None)
         await self._runner.setup()
-        await web.TCPSite(self._runner, "127.0.0.1", self.port, backlog=4096).start()
-        self.port = self._runner.addresses[0][1]
+        if self.socket_path:
+            await web.UnixSite(self._runner, self.socket_path, backlog=4096).start()
+        else:
+            await web.TCPSite(self._runner, "127.0.0.1", self.port, backlog=4096).start()
+            self.port = self._runner.addresses[0][1]
 
     async def close(self) -> None:
         await self._runner.cleanup()
@@ -200,6 +206,11 @@ class MockServer:
             return web.json_response({"tokens": tokenize_text(text)})
         if self.server_type == "vllm":
             return web.json_response(await self._run_vllm_route(route, request.query, body))
+        if request.method == "POST" and not self.admin_api_key:
+            raise web.HTTPForbidden(text="this route needs a server with --admin-api-key")
+        is_admin = request.headers.get("Authorization") == f"Bearer {self.admin_api_key}"
+        if request.method == "POST" and not is_admin:
+            raise web.HTTPUnauthorized
         return web.json_response(await self._run_sglang_route(route, body))
 
     def _render_chat(self, body: Any) -> str:
@@ -411,7 +422,8 @@ def _encode_event(
 async def _serve_directory() -> None:
     parser = argparse.ArgumentParser()
     parser.add_argument("directory")
-    parser.add_argument("--port", type=int, required=True)
+    parser.add_argument("--port", type=int, default=0)
+    parser.add_argument("--uds", default="")
     parser.add_argument("--served-model-name", required=True)
     parser.add_argument("--server-type", default="vllm")
     parser.add_argument("--step-interval-seconds", type=float, default=0.0)
@@ -420,7 +432,7 @@ async def _serve_directory() -> None:
     server = MockServer(arguments.server_type, weights, arguments.served_model_name)
     if arguments.server_type == "sglang":
         server.reports_original_logprobs = os.environ.get("SGLANG_RETURN_ORIGINAL_LOGPROB") == "1"
-    server.checkpoint = arguments.directory
+    server.checkpoint, server.socket_path = arguments.directory, arguments.uds
     server.port, server.step_interval_seconds = arguments.port, arguments.step_interval_seconds
     await server.start()
     await asyncio.Event().wait()

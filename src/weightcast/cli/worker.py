@@ -39,7 +39,7 @@ def run_worker(
         ),
     ] = "",
     server_url: Annotated[
-        str, _create_server_option("A running server on this host, to reload in place.")
+        str, _create_server_option("A running server on this host: unix:/PATH or http://HOST:PORT.")
     ] = "",
     server_adapters: Annotated[
         bool, _create_server_option("Load versions as LoRA adapters instead.", "--server-adapters")

@@ -5,6 +5,12 @@ from tests.support.host import open_host
 from tests.support.mock_server import MockServer, create_weights
 
 
+@pytest.fixture(autouse=True)
+def set_server_keys(monkeypatch):
+    monkeypatch.setenv("SGLANG_ADMIN_API_KEY", "admin-key")
+    monkeypatch.setenv("WEIGHTCAST_SERVER_API_KEY", "admin-key")
+
+
 @pytest.fixture
 def initial_weights():
     return create_weights(0)

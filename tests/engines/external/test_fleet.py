@@ -52,6 +52,7 @@ async def start_fleet(start_cluster, tmp_path):
                     *("--server-url", server.url, "--reload-group", group),
                     *("--reload-stagger-seconds", "0.3", "--reload-drain-seconds", "0.2"),
                 ]
+                worker.environment["WEIGHTCAST_SERVER_API_KEY"] = server.admin_api_key
                 worker.restart()
             await asyncio.to_thread(cluster.wait_until_listening, cluster.workers)
             api = await stack.enter_async_context(open_http_api(cluster))

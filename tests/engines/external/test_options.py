@@ -1,6 +1,7 @@
 """The engine's options, and process mode on a mock server."""
 
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -12,7 +13,7 @@ from tests.support.external_engine import (
     wait_for_engine_error,
 )
 from tests.support.host import install_version, open_host, wait_for_serving_version
-from tests.support.mock_server import compute_output, create_weights, encode_files
+from tests.support.mock_server import MockServer, compute_output, create_weights, encode_files
 from weightcast.engines.registry import EngineOptions, ServerOptions, create_engine, open_recomputer
 from weightcast.errors import ConfigurationError
 
@@ -32,6 +33,7 @@ URL = "http://127.0.0.1:1"  # Never dialed.
         ({"command": "sh {directory} {port}"}, "{name}"),
         ({"command": "sh '{directory} {name} {port}"}, "cannot parse"),
         ({"command": "/missing {directory} {name} {port}"}, "no such program"),
+        ({"url": "unix:relative.sock"}, "unix:/PATH"),
     ],
 )
 def test_invalid_options_are_named(fields, cause):
@@ -54,7 +56,7 @@ async def test_server_processes_are_bounded_and_get_no_secret(tmp_path, monkeypa
         commands = find_marked_processes(f"{variable}={tmp_path}").values()
         return sum("tests.support.mock_server" in command for command in commands)
 
-    arguments = "{directory} --port {port} --served-model-name {name}"
+    arguments = "{directory} --uds {socket} --served-model-name {name}"
     command = f"{sys.executable} -m tests.support.mock_server {arguments}"
     options = {"server_type": "vllm", "command": command, "max_loaded_versions": 2}
     async with open_host(tmp_path) as host, run_external_executor(tmp_path, **options) as executor:
@@ -66,6 +68,20 @@ async def test_server_processes_are_bounded_and_get_no_secret(tmp_path, monkeypa
             assert count_servers() == min(version, 2)
         assert count_servers("WEIGHTCAST_FLEET_TOKEN") == 0
     assert count_servers() == 0
+
+
+async def test_running_server_is_reached_through_a_unix_socket(tmp_path):
+    server = MockServer("vllm", create_weights(0))
+    with tempfile.TemporaryDirectory() as directory:  # A socket's path has at most 107 bytes.
+        server.socket_path = f"{directory}/vllm.sock"
+        await server.start()
+        executor_context = run_external_executor(tmp_path, server_type="vllm", url=server.url)
+        async with open_host(tmp_path) as host, executor_context as executor:
+            await install_version(host, 1, encode_files(create_weights(1)))
+            await wait_for_serving_version(executor, 1)
+            sink = await complete_request(executor, [1], 4)
+        await server.close()
+    assert sink.token_ids == compute_output(create_weights(1), [1], 4)[0]
 
 
 async def test_error_of_a_server_that_exits_has_its_last_output(tmp_path):

@@ -26,7 +26,7 @@ async def test_version_serves_until_it_is_four_behind(tmp_path, monkeypatch, is_
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[3]))
     monkeypatch.setattr(retention, "IDLE_RETIREMENT_SECONDS", 0.0)
     (gate_path := tmp_path / "gate").touch()
-    arguments = f"{gate_path} {{directory}} --port {{port}} --served-model-name {{name}}"
+    arguments = f"{gate_path} {{directory}} --uds {{socket}} --served-model-name {{name}}"
     options = {"server_type": "vllm", "command": f"sh -c {shlex.quote(SCRIPT)} {arguments}"}
     async with (
         open_host(directory := tmp_path / "agent") as host,

@@ -81,6 +81,16 @@ async def test_ignored_tensor_may_be_unused(host, open_executor):
         await check_served(executor, WEIGHTS)
 
 
+async def test_checkpoint_and_its_state_dict_have_one_configuration(host, server, open_executor):
+    files = encode_files(WEIGHTS | {"model.layers.0.attn.bias": OTHER_DATA})
+    async with open_executor() as executor:
+        await install_version(host, 1, files)
+        await check_served(executor, WEIGHTS)
+        await install_version(host, 2, encode_files(create_weights(2)))
+        await check_served(executor, create_weights(2), version=2)
+    assert server.reload_count == 4  # Other names are loaded twice, as the first ones are.
+
+
 @on_vllm
 async def test_missing_tensor_that_the_server_hides_is_named(server, check_refused):
     server.empty_names = [name := "model.layers.0.self_attn.o_proj.weight"]
@@ -273,7 +283,7 @@ async def test_server_process_that_skips_a_tensor_gets_no_request(
 ):
     """SGLang's loader skips fused experts. vLLM's would fail, so it is given no such tensor."""
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[3]))
-    arguments = f"--server-type {server_type} --port {{port}} --served-model-name {{name}}"
+    arguments = f"--server-type {server_type} --uds {{socket}} --served-model-name {{name}}"
     command = f"{sys.executable} -m tests.support.mock_server {{directory}} {arguments}"
     experts_name = "model.layers.0.mlp.experts.w2_weight"
     configuration = {"parameters": [*TENSOR_NAMES[:3], experts_name, HEAD_NAME]}

@@ -14,6 +14,7 @@ from weightcast.errors import WeightcastError
 
 ReplyT = TypeVar("ReplyT")
 
+UNIX_SOCKET_URL = "http://localhost"
 MAX_EVENT_BYTES = 64 * MIB
 _MAX_ERROR_BYTES = 1000
 _TARGET_READS_PER_SECOND = 2000

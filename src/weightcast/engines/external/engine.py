@@ -1,12 +1,13 @@
 """The external engine: serves versions through a llama.cpp, vLLM or SGLang server."""
 
+import contextlib
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
 from weightcast.config import read_variable
 from weightcast.engines.external.adapter_mode import AdapterEngine
-from weightcast.engines.external.client import ServerClient
+from weightcast.engines.external.client import UNIX_SOCKET_URL, ServerClient
 from weightcast.engines.external.llama_cpp import LlamaCppApi
 from weightcast.engines.external.process_mode import ProcessEngine
 from weightcast.engines.external.reload_mode import ReloadEngine
@@ -49,20 +50,23 @@ def create_engine(options: EngineOptions) -> Engine:
     return engine
 
 
+def _parse_server_url(url: str) -> tuple[str, str]:
+    """Return the base URL, and the path of a Unix socket or an empty string."""
+    with contextlib.suppress(ValueError):
+        parts = urlsplit(url)
+        if parts.scheme == "unix" and parts.path.startswith("/") and not parts.netloc:
+            return UNIX_SOCKET_URL, parts.path
+        if parts.scheme in ("http", "https") and parts.hostname and parts.port != 0:
+            return url.rstrip("/").removesuffix("/v1"), ""
+    raise ConfigurationError(f"--server-url {url!r} is not http://HOST:PORT or unix:/PATH")
+
+
 def _connect_engine(api_class: type[ServerApi], server: ServerOptions) -> Engine:
     if not issubclass(api_class, ReloadableServerApi):
         raise ConfigurationError(f"{server.server_type} cannot reload: use --server-command")
-    try:
-        parts = urlsplit(server.url)
-        is_valid = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
-    except ValueError:
-        is_valid = False
-    if not is_valid:
-        raise ConfigurationError(f"--server-url {server.url!r} is not http://HOST:PORT")
-    url = server.url.rstrip("/").removesuffix("/v1")
-    api = api_class(
-        ServerClient(url, server.timeout_seconds, read_variable(API_KEY_VARIABLE) or "")
-    )
+    url, socket_path = _parse_server_url(server.url)
+    api_key = read_variable(API_KEY_VARIABLE) or ""
+    api = api_class(ServerClient(url, server.timeout_seconds, api_key, socket_path))
     if server.loads_adapters:
         return AdapterEngine(api, server)
     return ReloadEngine(api, server)

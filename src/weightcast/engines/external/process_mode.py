@@ -16,7 +16,7 @@ from collections import deque
 from pathlib import Path
 from typing import IO
 
-from weightcast.engines.external.client import ServerClient, ServerError
+from weightcast.engines.external.client import UNIX_SOCKET_URL, ServerClient, ServerError
 from weightcast.engines.external.llama_cpp import LlamaCppApi
 from weightcast.engines.external.model import ExternalModel
 from weightcast.engines.external.server_api import ReloadableServerApi, ServerApi
@@ -37,6 +37,8 @@ _REPORTED_LINE_COUNT = 4
 # Leads the server's process group. Its input ends when the worker closes it or dies, so no server
 # outlives its worker and keeps an accelerator.
 _WATCHDOG_SCRIPT = 'trap "" HUP INT TERM; read -r line; rm -rf -- "$0"; kill -s KILL 0'
+# SGLang's key protects only its control routes, which it refuses if it has none.
+_API_KEY_VARIABLES = ("LLAMA_API_KEY", "SGLANG_ADMIN_API_KEY", "VLLM_API_KEY")
 _SERVER_VARIABLES = {
     "SGLANG_RETURN_ORIGINAL_LOGPROB": "1",  # Logprobs before temperature, as on the other servers.
     "VLLM_SERVER_DEV_MODE": "1",  # Adds the route of the weight checker.
@@ -86,7 +88,7 @@ class ProcessEngine(Engine):
         self.api_class = api_class
         self.options = options
         self.command_template = parse_command_template(options.command)
-        self.verified_configuration_digest = ""  # A server has loaded all of such a version.
+        self.verified_loader_input: object = None  # A server has loaded all of such a version.
 
     def open_model(self, pin: VersionPin) -> Model:
         return _ProcessModel(self, pin)
@@ -150,13 +152,12 @@ class _ProcessModel(ExternalModel):
         checksums = await api.read_checksums()
         check = WeightCheck(api, expected, checksums)
         await check.check_names()
-        # What a loader skips depends only on the configuration and the tensor names.
-        is_verified = expected.configuration_digest == engine.verified_configuration_digest
+        is_verified = expected.loader_input == engine.verified_loader_input
         if api.skips_unknown_tensors and not is_verified:
             self._served_names.add(str(self.pin.directory))  # SGLang's name after a reload.
             async with pause_server(api):
                 await check.reset_and_reload(checksums)
-            engine.verified_configuration_digest = expected.configuration_digest
+            engine.verified_loader_input = expected.loader_input
         else:
             await check.check_content(checksums)
 
@@ -179,11 +180,10 @@ class _ProcessModel(ExternalModel):
         command = self._engine.command_template
         for placeholder, value in values.items():
             command = [argument.replace(placeholder, value) for argument in command]
-        # llama.cpp and vLLM read the key, which keeps other local users from generating.
         api_key = secrets.token_hex(16)
         environment = {k: v for k, v in os.environ.items() if not k.startswith("WEIGHTCAST_")}
-        environment |= _SERVER_VARIABLES | {"LLAMA_API_KEY": api_key, "VLLM_API_KEY": api_key}
-        url = f"http://127.0.0.1:{port}" if port else "http://localhost"
+        environment |= _SERVER_VARIABLES | dict.fromkeys(_API_KEY_VARIABLES, api_key)
+        url = f"http://127.0.0.1:{port}" if port else UNIX_SOCKET_URL
         client = ServerClient(url, options.timeout_seconds, api_key, socket_path)
         self.api = self._engine.api_class(client)
         logger.info("starting a server version=%d command=%r", self.pin.version, command)

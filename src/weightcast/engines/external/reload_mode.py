@@ -6,6 +6,7 @@ The executor has ended every request on the previous version before a reload beg
 import asyncio
 import contextlib
 import re
+from collections import deque
 
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.initial_checkpoint import check_initial_checkpoint
@@ -48,6 +49,7 @@ class ReloadEngine(Engine):
         self._group_index, self._group_count = parse_reload_group(options.reload_group)
         self._reload_task: asyncio.Task[str] | None = None
         self._initial_checksums: Checksums | None = None  # Set by the first verified reload.
+        self._verified_loader_inputs: deque[object] = deque(maxlen=2)
         # SGLang answers a failed reload by reading the previous directory again.
         self._rollback_pin: VersionPin | None = None
 
@@ -103,7 +105,7 @@ class ReloadEngine(Engine):
         try:
             async with pause_server(api):
                 first_checksums = None
-                if self._initial_checksums is None:
+                if expected.loader_input not in self._verified_loader_inputs:
                     await api.reload_weights(pin.directory)
                     first_checksums = await api.read_checksums()
                 await check.reset_and_reload(first_checksums)
@@ -111,12 +113,13 @@ class ReloadEngine(Engine):
             with contextlib.suppress(ServerError):
                 if isinstance(error, UnrepeatableLoadError):
                     await api.write_label(f"{_DAMAGE_PREFIX}{error}")
-                elif (
-                    not is_known_server
-                ):  # A version that never ran must not fix the configuration.
+                elif not is_known_server:
+                    # A version that never ran must not determine the configuration.
                     await api.write_label(create_load_name(0))
             raise
         self._initial_checksums = checksums
+        if first_checksums is not None:
+            self._verified_loader_inputs.append(expected.loader_input)
         return label
 
     async def _check_server(self, expected: ExpectedWeights) -> bool:
@@ -127,6 +130,7 @@ class ReloadEngine(Engine):
             raise ServerError(f"{label.removeprefix(_DAMAGE_PREFIX)}; restart the server")
         if (match := _LABEL_PATTERN.fullmatch(label)) is None:
             self._initial_checksums = None
+            self._verified_loader_inputs.clear()
             checkpoint = await self.api.read_initial_checkpoint()
             await asyncio.to_thread(check_initial_checkpoint, checkpoint, expected.directory)
         elif match[1] != expected.configuration_digest:

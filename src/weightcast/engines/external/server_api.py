@@ -99,6 +99,8 @@ class ServerApi:
     logprob_changing_fields: ClassVar[frozenset[str]] = frozenset()
     # Makes the server report the model's own logprobs.
     logprobs_setting: ClassVar[str] = "its default settings"
+    # Its API key does not protect the routes that replace weights, so it needs a private socket.
+    has_unprotected_routes: ClassVar[bool] = False
 
     def __init__(self, client: ServerClient) -> None:
         self.client = client

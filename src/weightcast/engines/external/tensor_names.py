@@ -58,9 +58,17 @@ def _remove_expert_index(name: str) -> str:
     return _EXPERT_INDEX.sub(".experts.", name)
 
 
+def remove_wrappers(name: str) -> str:
+    return ".".join(part for part in name.split(".") if part not in WRAPPER_MODULES)
+
+
+def is_inert(name: str) -> bool:
+    return _INERT_TENSOR.search(name) is not None
+
+
 def split_name(name: str) -> tuple[list[str], str]:
     """Return the paths of the modules that the tensor `name` belongs to, and its parameter."""
-    name = ".".join(part for part in name.split(".") if part not in WRAPPER_MODULES)
+    name = remove_wrappers(name)
     name = _FUSED_EXPERTS.sub(lambda match: f"experts.{match[1]}.{match[2] or 'weight'}", name)
     path, _, parameter = _remove_expert_index(name).rpartition(".")
     module = path.rpartition(".")[2]
@@ -86,7 +94,7 @@ def find_unmatched_names(names: Iterable[str], other_names: Iterable[str]) -> se
 
     @functools.cache
     def is_matched(name: str) -> bool:
-        return derive_keys(name) <= other_keys or _INERT_TENSOR.search(name) is not None
+        return derive_keys(name) <= other_keys or is_inert(name)
 
     return {name for name in names if not is_matched(_remove_expert_index(name))}
 

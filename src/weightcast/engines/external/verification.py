@@ -18,7 +18,9 @@ from weightcast.engines.external.tensor_names import (
     find_unmatched_names,
     format_names,
     is_ignored,
+    is_inert,
     refuse_unused_weights,
+    remove_wrappers,
     split_name,
 )
 from weightcast.errors import InvalidWeightsError
@@ -87,9 +89,9 @@ def _hash_casts(tensor: TensorView) -> set[str]:
 
 
 def _hash_configuration(directory: Path, tensors: Mapping[str, TensorView]) -> str:
-    hasher = hashlib.sha256()
-    for name, tensor in sorted(tensors.items()):
-        hasher.update(repr((name, tensor.dtype, tensor.shape)).encode())
+    """A checkpoint and the `state_dict` of its model have the same digest."""
+    specs = [(remove_wrappers(n), t.dtype, t.shape) for n, t in tensors.items() if not is_inert(n)]
+    hasher = hashlib.sha256(repr(sorted(specs)).encode())
     for path in sorted({p for pattern in _CONFIGURATION_PATTERNS for p in directory.glob(pattern)}):
         if path.is_file():
             hasher.update(path.name.encode() + hashlib.sha256(path.read_bytes()).digest())
@@ -147,6 +149,8 @@ class ExpectedWeights:
         self.names = list(tensors)
         # Covers everything that a reload cannot change.
         self.configuration_digest = _hash_configuration(directory, tensors)
+        # Determines which tensors a loader skips.
+        self.loader_input = (self.configuration_digest, frozenset(tensors))
         self._ignored_patterns = ignored_patterns
         self._norm_digests: dict[frozenset[str], set[str]] = {}
         for name, tensor in tensors.items():

@@ -52,6 +52,7 @@ class VllmApi(ReloadableServerApi):
     lora_settings = frozenset({"alpha_pattern", "rank_pattern", "use_rslora"})
     matches_adapter_prefixes = True
     logprobs_setting = "--logprobs-mode raw_logprobs"
+    has_unprotected_routes = True
     grammar_fields = frozenset({"response_format", "structured_outputs"})
     stateful_fields = ServerApi.stateful_fields | {
         "bad_words",
