@@ -121,13 +121,13 @@ class Peer:
 class Swarm(contextlib.AsyncExitStack):
     """The first `origin_count` origins that are added have the configured origin addresses."""
 
-    def __init__(self, origin_count=3, tls=None):
+    def __init__(self, origin_count=3):
         super().__init__()
         self.versions = self.enter_context(Versions())
         self.create_upload = self.versions.create_upload
         self._network = LoopbackNetwork()
         origins = tuple(self._allocate_address() for _ in range(origin_count))
-        self.config = ClusterConfig(origins, FLEET_TOKEN, PUBLISH_TOKEN, tls=tls)
+        self.config = ClusterConfig(origins, FLEET_TOKEN, PUBLISH_TOKEN)
         self._unused_origin_addresses = list(origins)
 
     @property

@@ -1,0 +1,70 @@
+"""A change of a version's memory that no file status shows is found by its checksums."""
+
+import asyncio
+
+import pytest
+
+import weightcast
+from tests.support.cluster import wait_until_async
+from tests.support.host import install_version, open_host
+from tests.support.http_api import compute_tokens, create_weights, get_token_ids, open_http_api
+from weightcast.agent import slot_monitor
+from weightcast.format.chunk_table import ChunkRow
+from weightcast.tasks import cancel_tasks
+
+
+@pytest.mark.parametrize("is_format_1", [False, True])
+@pytest.mark.parametrize("changed_version", [1, 2])
+async def test_recheck_revokes_only_the_changed_version(
+    tmp_path, monkeypatch, changed_version, is_format_1
+):
+    monkeypatch.setattr(slot_monitor, "MIN_RECHECK_INTERVAL_SECONDS", 3600.0)
+    async with open_host(tmp_path) as host:
+        for version in (1, 2):
+            await install_version(host, version)
+            data = host.get_data(version)
+            for index in range(data.layout.chunk_count if is_format_1 else 0):
+                data.table.set_row(index, ChunkRow(data.table.get_row(index).digest))
+        task = asyncio.create_task(host.run())
+        host.get_data(changed_version).files[0].view[-1] ^= 1
+        host.recheck_versions()
+        await wait_until_async(lambda: host.get_versions() == [3 - changed_version])
+        assert host.get_state().is_admitting == (changed_version == 1)
+        await cancel_tasks([task])
+
+
+def flip_weight_byte(process_id, path):
+    """Write through the mapping of the test's agent, as a fault of the memory would."""
+    with open(f"/proc/{process_id}/maps") as maps:
+        rows = [row for row in map(str.split, maps) if row[1] == "rw-s"]
+    (addresses,) = (row[0] for row in rows if int(row[4]) == path.stat().st_ino)
+    with open(f"/proc/{process_id}/mem", "r+b", buffering=0) as memory:
+        memory.seek(int(addresses.split("-")[0], 16) + path.stat().st_size - 1)
+        memory.write(bytes([path.read_bytes()[-1] ^ 1]))
+
+
+async def test_agent_revokes_and_replaces_a_version_whose_memory_changed(start_cluster):
+    cluster = start_cluster(
+        origin_count=1, agent_count=1, worker_arguments=["--step-interval-seconds", "0.01"]
+    )
+    (agent,), (worker,) = cluster.agents, cluster.workers
+    async with open_http_api(cluster) as api:
+        await api.publish(1)
+        stream = await api.open_stream(worker, prompt="s", max_tokens=1_000_000)
+        await stream.read(1)
+        with weightcast.LocalVersions(cluster.memory_directory / "agent0") as versions:
+            await asyncio.to_thread(versions.wait_for_version, 1)
+            pin = versions.pin_current_version()
+            flip_weight_byte(agent.pid, next(pin.directory.glob("*.safetensors")))
+            await wait_until_async(lambda: not pin.is_valid())
+            assert "error" in (await stream.read())[-1]
+            assert "differs from its checksum" in agent.read_log(100)
+
+            async def try_completion():
+                status, body = await api.complete(worker, prompt="a", max_tokens=50)
+                return status == 200 and body
+
+            body = await wait_until_async(try_completion)
+            assert get_token_ids([body]) == compute_tokens(1, "a", 50)
+            with versions.pin_current_version() as pin:
+                assert pin.load_tensors()["weight"].data == create_weights(1)

@@ -1,0 +1,207 @@
+"""A fleet of Schedules over the production topology, with modelled links and faulty sources.
+
+Time advances in ticks, and a control message takes one. A failure prints its scenario and seed.
+"""
+
+import random
+
+import pytest
+
+from weightcast.agent.updater import FALLBACK_IDLE_SECONDS
+from weightcast.broadcast.masks import create_stripe, get_lowest_index
+from weightcast.broadcast.messages import SourceRank
+from weightcast.broadcast.schedule import TICK_SECONDS, Schedule
+from weightcast.broadcast.topology import ORIGINS, STRIPE_COUNT, Topology
+
+HOST_COUNT = 40
+CHUNK_COUNT = 256
+ALL = create_stripe(CHUNK_COUNT)
+CHUNKS_PER_TICK = 8  # That one node can upload.
+IDEAL_SECONDS = CHUNK_COUNT / CHUNKS_PER_TICK * TICK_SECONDS
+TIMEOUT_SECONDS = 30.0
+
+
+class Link:
+    def __init__(self, source, receiver):
+        self.source, self.receiver = source, receiver
+        self.pending = self.last_offer = 0
+        self.is_queried = False
+
+
+class Node:
+    """`fault` begins at `fault_seconds`, and the node's connections stay open unless it is dead.
+
+    slow: uploads at a twentieth of the rate. hung: does nothing. mute: offers everything and sends
+    nothing. damaging: its payloads fail their digest. forging: its payloads do not rebuild.
+    """
+
+    def __init__(self, rank, generator):
+        self.rank, self.received = rank, 0
+        self.fault, self.fault_seconds = "", 0.0
+        self.schedule = Schedule(CHUNK_COUNT, 0.0, generator)
+        self.assignments, self.sources, self.receivers, self.active_keys = {}, {}, [], set()
+        self.credit = self.progress_seconds = 0.0
+        self.upload_count = self.download_count = self.rejected_count = self.message_count = 0
+
+    def get_fault(self, now_seconds):
+        return self.fault if now_seconds >= self.fault_seconds else ""
+
+    def add_source(self, source, mask):
+        if source not in self.sources:
+            self.sources[source] = Link(source, self)
+            source.receivers.append(self.sources[source])
+        self.assignments[source] = self.assignments.get(source, 0) | mask
+
+    def upload_chunks(self, now_seconds, generator):
+        fault = self.get_fault(now_seconds)
+        if fault in ("dead", "hung"):
+            return
+        links = [
+            link
+            for link in self.receivers
+            if link.receiver.received != ALL
+            and link.receiver.get_fault(now_seconds) not in ("dead", "hung")
+        ]
+        offer = ALL if fault == "mute" else self.received
+        for link in links:
+            if link.is_queried and offer != link.last_offer:
+                link.is_queried, link.last_offer = False, offer
+                link.receiver.schedule.handle_offer(self, offer, self.rank, False)
+        rate = {"slow": 0.05, "mute": 0.0}.get(fault, 1.0)
+        self.credit = self.credit % 1 + rate * CHUNKS_PER_TICK
+        generator.shuffle(links)
+        while self.credit >= 1 and links:
+            link = links.pop(0)
+            if sendable := link.pending & self.received:
+                bit = 1 << get_lowest_index(sendable)
+                link.pending ^= bit
+                link.receiver.receive_chunk(self, bit, fault, now_seconds)
+                self.credit -= 1
+                self.upload_count += 1
+                links.append(link)
+
+    def receive_chunk(self, source, bit, fault, now_seconds):
+        self.download_count += 1
+        self.rejected_count += fault in ("damaging", "forging")
+        self.active_keys.add(source)
+        if fault == "damaging":
+            self.schedule.handle_failure(source, bit, is_raw_required=False)
+        elif fault == "forging":
+            self.schedule.handle_failure(None, bit, is_raw_required=True)
+        else:
+            self.received |= bit
+            self.progress_seconds = now_seconds
+
+    def send_subscriptions(self, now_seconds, origins):
+        if now_seconds - self.progress_seconds > FALLBACK_IDLE_SECONDS and self not in origins:
+            for origin in origins:
+                self.add_source(origin, 0)
+        assignments = {
+            source: mask
+            for source, mask in self.assignments.items()
+            if source.get_fault(now_seconds) != "dead"
+        }
+        self.schedule.set_sources(assignments, now_seconds)
+        active_keys, self.active_keys = self.active_keys & assignments.keys(), set()
+        changes = self.schedule.plan_subscriptions(now_seconds, self.received, active_keys, False)
+        for source, change in changes.items():
+            link = self.sources[source]
+            link.pending = link.pending & ~change.cancelled | change.assigned | change.requested
+            link.is_queried |= change.is_query
+            self.message_count += 1
+
+
+class Fleet:
+    def __init__(self, seed):
+        self.generator = generator = random.Random(seed)
+        self.publisher = Node(SourceRank.PUBLISHER, generator)
+        self.publisher.received = ALL
+        self.origins = [Node(SourceRank.FALLBACK, generator) for _ in range(3)]
+        hosts = {f"{seed}-{i}:1": Node(SourceRank.RELAY, generator) for i in range(HOST_COUNT)}
+        self.hosts, self.roots = list(hosts.values()), []
+        parts = {node: create_stripe(CHUNK_COUNT, i, 3) for i, node in enumerate(self.origins)}
+        for origin in self.origins:
+            for other, part in parts.items():
+                origin.add_source(self.publisher if other is origin else other, part)
+        topology = Topology()
+        for address in hosts:
+            topology.add_host(address, "")
+        topology.rebuild_trees(0.0)
+        for address, host in hosts.items():
+            for stripe, parent in enumerate(topology.get_parents(address)):
+                mask = create_stripe(CHUNK_COUNT, stripe, STRIPE_COUNT)
+                if parent != ORIGINS:
+                    host.add_source(hosts[parent], mask)
+                    continue
+                self.roots.append(host)
+                for origin, part in parts.items():
+                    host.add_source(origin, mask & part)
+
+    def add_faults(self, nodes, faults):
+        for node in nodes:
+            node.fault = self.generator.choice(faults)
+            node.fault_seconds = self.generator.uniform(0, IDEAL_SECONDS)
+
+    def run_update(self):
+        """Return the time at which the last healthy host finishes, or the timeout."""
+        now_seconds, receivers = 0.0, self.origins + self.hosts
+        while now_seconds < TIMEOUT_SECONDS and any(
+            not host.fault and host.received != ALL for host in self.hosts
+        ):
+            for node in receivers:
+                if node.received != ALL and node.get_fault(now_seconds) not in ("dead", "hung"):
+                    node.send_subscriptions(now_seconds, self.origins)
+            now_seconds += TICK_SECONDS
+            self.generator.shuffle(receivers)
+            for node in [self.publisher, *receivers]:
+                node.upload_chunks(now_seconds, self.generator)
+        return now_seconds
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_every_process_transfers_about_one_copy_without_faults(seed):
+    fleet = Fleet(seed)
+    assert IDEAL_SECONDS <= fleet.run_update() < 1.5 * IDEAL_SECONDS
+    assert {host.download_count for host in fleet.hosts} == {CHUNK_COUNT}
+    assert fleet.publisher.upload_count <= 1.1 * CHUNK_COUNT
+    assert max(node.upload_count for node in fleet.origins + fleet.hosts) <= 1.25 * CHUNK_COUNT
+    assert sum(host.message_count for host in fleet.hosts) < HOST_COUNT * CHUNK_COUNT / 4
+
+
+FAULTS = ["slow", "dead", "hung", "mute", "damaging", "forging"]
+
+
+@pytest.mark.parametrize("target", ["hosts", "roots", "origin"])
+@pytest.mark.parametrize("faults", [*([fault] for fault in FAULTS), FAULTS], ids="-".join)
+def test_healthy_hosts_finish_with_bounded_traffic(faults, target):
+    for seed in range(4):
+        fleet = Fleet(seed)
+        nodes = {
+            "hosts": fleet.generator.sample(fleet.hosts, HOST_COUNT // 5),
+            "roots": fleet.roots,
+            "origin": fleet.generator.sample(fleet.origins, 1),
+        }[target]
+        fleet.add_faults(nodes, faults)
+        seconds = fleet.run_update()
+        hosts = [host for host in fleet.hosts if not host.fault]
+        copies = [(host.download_count - host.rejected_count) / CHUNK_COUNT for host in hosts]
+        rejected_copies = max(host.rejected_count for host in hosts) / CHUNK_COUNT
+        origin_copies = max(origin.upload_count for origin in fleet.origins) / CHUNK_COUNT
+        publisher_copies = fleet.publisher.upload_count / CHUNK_COUNT
+        context = f"{seed=} {seconds=} {max(copies)=} {origin_copies=} {publisher_copies=}"
+        assert seconds < TIMEOUT_SECONDS, context
+        assert sum(copies) / len(copies) <= 1.1, context
+        assert max(copies) <= 1.5, context
+        assert publisher_copies <= 2, context
+        # While only lying sources offer a chunk, they are asked for it again on each tick.
+        assert rejected_copies <= (3 if target == "roots" else 0.5), f"{seed=} {rejected_copies=}"
+        assert origin_copies <= 4, context
+
+
+def test_seed_reproduces_the_result():
+    def run_update(seed):
+        fleet = Fleet(seed)
+        fleet.add_faults(fleet.hosts[:8], FAULTS)
+        return fleet.run_update(), [host.upload_count for host in fleet.hosts]
+
+    assert run_update(1) == run_update(1) != run_update(2)
