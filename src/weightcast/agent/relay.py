@@ -23,6 +23,7 @@ class Relay:
         self._on_corruption = on_corruption
         self._cache = PayloadCache()
         self._downloads: dict[ContentStore, Download] = {}
+        self._served_copies: dict[str, VersionData] = {}  # By update ID.
         self._loop = asyncio.get_running_loop()
 
     async def run(self) -> None:
@@ -59,11 +60,14 @@ class Relay:
                     store.base_update_id = None
                     download.restart_subscriptions()
                     await download.transfer.wait_until_unused()
-        await self.node.withdraw_version(data.update_id)
+        if self._served_copies.get(data.update_id) is data:  # A reload may discard a second copy.
+            del self._served_copies[data.update_id]
+            await self.node.withdraw_version(data.update_id)
 
     def _create_store(self, data: VersionData, base: VersionData | None) -> ContentStore:
         def report_corruption(index: int) -> None:
             cause = f"chunk {index=} differs from its checksum"
             call_on_loop(self._loop, self._on_corruption, data, cause)
 
+        self._served_copies[data.update_id] = data
         return ContentStore(data, base, self._cache, report_corruption)
