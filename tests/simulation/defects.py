@@ -7,6 +7,7 @@ import pytest
 from tests.support import log_defects
 from tests.support.log_defects import Defect
 from weightcast import directories
+from weightcast.agent.cpu_load import monitor_cpu_load
 from weightcast.agent.host import Host
 from weightcast.agent.log_follower import LogFollower
 from weightcast.agent.slot_monitor import SlotMonitor
@@ -160,6 +161,11 @@ SIMULATED_DEFECTS = {
         "P7",
         [Defect(ReceivingStream._receive_chunk, "self._pacer.wait_for_budget()", "pass")],
     ),
+    "own_cpu_time_counts_as_idle_time": SimulatedDefect(
+        "inference_during_update",
+        "P7",
+        [Defect(monitor_cpu_load, "MAX_OWN_RATIO * unused_seconds", "1e9")],
+    ),
     "pacing_ignores_idle_time": SimulatedDefect(
         "returning_inference", "P4", [Defect(Pacer.set_load, "IDLE_SHARE *", "0 *")]
     ),
@@ -296,7 +302,7 @@ SIMULATED_DEFECTS = {
 
 UNIT_TESTED_DEFECTS = {
     "stalled_hosts_all_fall_back_to_an_origin": UnitTestedDefect(
-        "broadcast/test_node.py::test_origin_bounds_its_rescue_links",
+        "broadcast/test_node.py::test_origin_bounds_its_fallback_links",
         [Defect(LinkSet.accept_link, ">= MAX_LINK_COUNTS[purpose]", "< 0")],
     ),
     "rebuilt_chunk_is_not_verified": UnitTestedDefect(

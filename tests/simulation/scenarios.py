@@ -461,3 +461,17 @@ def update_at_pacing_deadline(world: World) -> None:
     )
     machine.cpu_time_multiplier = 0.0
     require_events(world, "pacer_pause")
+
+
+@add_schedule("inference_during_update", host_core_count=1, model_bytes=28 * MIB)
+def saturate_host_during_update(world: World) -> None:
+    """The agent has used most of the idle core, and must give it back within two samples."""
+    machine = world.cluster.agents[0].machine
+    machine.cpu_time_multiplier = 66.0
+    kernel.sleep(1.0)
+    world.publish_versions()
+    machine.update_idle_seconds(kernel.now_seconds)
+    machine.saturation_start_seconds = kernel.now_seconds
+    kernel.sleep(DETECTION_SECONDS + 2 * WINDOW_SECONDS)
+    machine.cpu_time_multiplier = 0.0
+    require_events(world, "paced_window")

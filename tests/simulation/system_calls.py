@@ -186,7 +186,7 @@ def _intercept_files() -> None:
     os.dup = duplicate_if_permitted
     os.close = close_tracked_descriptor
     os.pwritev, os.posix_fallocate = _require_space(os.pwritev), _require_space(os.posix_fallocate)
-    for name in ("dup", "pread", "pwrite", "pwritev", "rename"):
+    for name in ("dup", "pread", "preadv", "pwrite", "pwritev", "rename"):
         setattr(os, name, add_preemption(getattr(os, name)))
     fcntl.flock = add_preemption(fcntl.flock)
     os.fsync = lambda descriptor: _wait_for_disk()

@@ -15,6 +15,7 @@ from weightcast.broadcast.pacing import Pacer
 from weightcast.format.control_group import read_cpu_quotas
 
 SAMPLE_SECONDS = 0.5
+MAX_OWN_RATIO = 8.0  # To the idle time. The pacer's IDLE_SHARE alone leaves a ratio of 4.
 STAT_PATH = Path("/proc/stat")
 
 
@@ -48,7 +49,9 @@ async def monitor_cpu_load(pacer: Pacer) -> None:
             unused_seconds = min(
                 new[1] - old[1] for new, old in zip(budgets, previous, strict=True)
             )
-            available_seconds = unused_seconds + cpu_seconds - previous_cpu_seconds
+            # Without idle time, this process's own time was taken from the others.
+            own_seconds = min(cpu_seconds - previous_cpu_seconds, MAX_OWN_RATIO * unused_seconds)
+            available_seconds = unused_seconds + own_seconds
             pacer.set_load(
                 min(budget.core_count for budget in budgets),
                 available_seconds / (now_seconds - previous_seconds),
