@@ -23,6 +23,7 @@ MAX_RETRANSMISSION_SECONDS = 1.0
 DEFAULT_USER_TIMEOUT_SECONDS = 900.0
 KEEPALIVE_INTERVAL_SECONDS = 10.0
 FIRST_DESCRIPTOR = 1 << 20  # Above every real one.
+_TCP_INFO = struct.Struct("=120xQ40xQQ")  # tcpi_bytes_acked, tcpi_busy_time, tcpi_rwnd_limited.
 
 
 class Control(Enum):
@@ -92,6 +93,7 @@ class Socket:
         self._inbox: deque[memoryview] = deque()
         self._outbox: deque[tuple[float, bytes | Control]] = deque()  # With its arrival time.
         self._unread_bytes = 0  # Sent by this end, and not yet read by the peer.
+        self._sent_bytes, self._busy_seconds = 0, 0.0
         self._low_watermark_bytes = 1
         self._error_number = 0
         self._is_connected = self._is_closed = self._has_sent_fin = self._is_at_end = False
@@ -135,6 +137,8 @@ class Socket:
             self._low_watermark_bytes = min(value, BUFFER_BYTES)
 
     def getsockopt(self, level: int, option: int, length: int = 0) -> int | bytes:
+        if (level, option) == (socket.IPPROTO_TCP, socket.TCP_INFO):
+            return _TCP_INFO.pack(self._sent_bytes, int(1e6 * self._busy_seconds), 0)
         value = self._error_number if (level, option) == (socket.SOL_SOCKET, socket.SO_ERROR) else 0
         return struct.pack("i", value).ljust(length, b"\0") if length else value
 
@@ -332,7 +336,9 @@ class Socket:
         if self._outbox:
             arrival_seconds = max(arrival_seconds, self._outbox[-1][0])
         if isinstance(segment, bytes):
-            arrival_seconds += len(segment) / conditions.bytes_per_second
+            arrival_seconds += (busy_seconds := len(segment) / conditions.bytes_per_second)
+            self._sent_bytes += len(segment)
+            self._busy_seconds += busy_seconds
             if kernel.generator.random() < conditions.corruption_probability:
                 corrupted = bytearray(segment)
                 corrupted[kernel.generator.randrange(len(segment))] ^= 0xFF

@@ -424,9 +424,11 @@ def catch_up_across_chunk_sizes(world: World) -> None:
         with world.injector.kill(agent):
             version = world.publish_versions(2, is_dense=False).version
         world.wait_until_admitted(version)
-    require_events(world, "payload other_chunk_size", "payload other_layout", "full_copy")
     if rejected_count := world.invariants.counts["rejected_delta"]:
         kernel.fail("deltas", f"{rejected_count=} although nothing is corrupt")
+    kernel.sleep(0.6)  # The origins write full copies periodically.
+    payload_kinds = "chain", "other_chunk_size", "other_layout"
+    require_events(world, "full_copy", *(f"payload {kind}" for kind in payload_kinds))
 
 
 @add_schedule("returning_inference", host_core_count=1, model_bytes=12 * MIB)
