@@ -1,6 +1,6 @@
 """Finds the words that differ between two buffers, and writes them as patches."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from itertools import groupby
 
 import numpy
@@ -15,12 +15,12 @@ from weightcast.codec.patch_format import BIAS, PATCH_HEADER, PatchKind, Words, 
 from weightcast.format.digest import LEAF_SIZE
 
 # Above this fraction of changed words, listing them costs more time than it saves on a fast link.
-MAX_SPARSE_FRACTION = 0.25
+MAX_SPARSE_FRACTION = 1 / 3
 _BLOCK_COUNT = 30
 _SAMPLES_PER_BLOCK = 16
 _SAMPLE_COUNT = _BLOCK_COUNT * _SAMPLES_PER_BLOCK  # Small enough that numpy keeps the GIL.
 _MAX_LITERAL_FRACTION = 0.875
-_MAX_FRACTION_BESIDE_LITERALS = 0.1
+_MAX_GROUPED_FRACTION = 0.1  # Above it, most groups of four words have a change.
 
 
 ProgressCallback = Callable[[int], object]  # The number of leading bytes that have been compared.
@@ -64,18 +64,19 @@ def _encode_sparse_delta(
     stride = max(0, len(words) // _SAMPLE_COUNT - 1) | 1
     is_changed = words[::stride][:_SAMPLE_COUNT] != base_words[::stride][:_SAMPLE_COUNT]
     if is_sparse(is_changed):
-        return _encode_sparse_patch(content, base_content, 0, on_progress)
+        has_many_changes = numpy.count_nonzero(is_changed) > _MAX_GROUPED_FRACTION * len(is_changed)
+        find_changes = _find_changed_words if has_many_changes else _find_changed_groups
+        return _encode_sparse_patch(content, 0, *find_changes(words, base_words, on_progress))
     if len(is_changed) < _SAMPLE_COUNT:
         return None
     # A replaced or added tensor may share the chunk with tensors that barely changed.
-    change_counts = is_changed.reshape(-1, _SAMPLES_PER_BLOCK).sum(axis=1).tolist()
-    are_literal = [count > _SAMPLES_PER_BLOCK // 2 for count in change_counts]
-    sparse_counts = [count for count in change_counts if count <= _SAMPLES_PER_BLOCK // 2]
-    if sum(are_literal) > _MAX_LITERAL_FRACTION * len(are_literal) or (
-        sum(sparse_counts) > _MAX_FRACTION_BESIDE_LITERALS * _SAMPLES_PER_BLOCK * len(sparse_counts)
-    ):
+    blocks = is_changed.reshape(_BLOCK_COUNT, _SAMPLES_PER_BLOCK)
+    are_literal = blocks.sum(axis=1) > _SAMPLES_PER_BLOCK // 2
+    if are_literal.mean() > _MAX_LITERAL_FRACTION or not is_sparse(blocks[~are_literal]):
         return None
-    return _encode_blocks(content, base_content, are_literal, 2 * stride * _SAMPLES_PER_BLOCK)
+    return _encode_blocks(
+        content, base_content, are_literal.tolist(), 2 * stride * _SAMPLES_PER_BLOCK
+    )
 
 
 def _estimate_dense_ratio(content: memoryview, base_content: memoryview) -> float:
@@ -112,43 +113,57 @@ def _encode_blocks(
         if is_literal:
             parts += (PATCH_HEADER.pack(PatchKind.LITERAL, 0, 0, start, len(run)), run)
         else:
-            parts.append(_encode_sparse_patch(run, base_content[start:end], start))
+            words, base_words = split_words(run)[0], split_words(base_content[start:end])[0]
+            changes = _find_changed_groups(words, base_words, None)
+            parts.append(_encode_sparse_patch(run, start, *changes))
         start = end
     return b"".join(parts)
 
 
-def _find_changes(
+def _iterate_blocks(word_count: int, on_progress: ProgressCallback | None) -> Iterator[slice]:
+    block_length = word_count + 1 if on_progress is None else LEAF_SIZE // 2
+    for start in range(0, word_count or 1, block_length):
+        yield (block := slice(start, min(start + block_length, word_count)))
+        if on_progress is not None:
+            on_progress(2 * block.stop)
+
+
+def _find_changed_words(
     words: Words, base_words: Words, on_progress: ProgressCallback | None
 ) -> tuple[NDArray[numpy.intp], Words]:
-    """Return the indexes and the biased differences of the words that differ."""
-    # Comparing four words at a time makes the only full-length mask four times smaller.
-    groups, base_groups = words.view(numpy.uint64), base_words.view(numpy.uint64)
-    block_length = len(groups) + 1 if on_progress is None else LEAF_SIZE // groups.itemsize
+    """Return the indexes and the differences of the words that differ."""
     index_parts, difference_parts = [], []
-    for start in range(0, len(groups) or 1, block_length):
-        block, base_block = (array[start : start + block_length] for array in (groups, base_groups))
-        group_indexes = (block != base_block).nonzero()[0]
-        differences = block.take(group_indexes).view(numpy.uint16)
-        differences -= base_block.take(group_indexes).view(numpy.uint16)
-        group_indexes += start
+    for block in _iterate_blocks(len(words), on_progress):
+        differences = words[block] - base_words[block]
+        indexes = (differences != 0).nonzero()[0]
+        difference_parts.append(differences.take(indexes))
+        index_parts.append(indexes + block.start)
+    return numpy.concatenate(index_parts), numpy.concatenate(difference_parts)
+
+
+def _find_changed_groups(
+    words: Words, base_words: Words, on_progress: ProgressCallback | None
+) -> tuple[NDArray[numpy.intp], Words]:
+    """Like `_find_changed_words`. Comparing four words at a time makes the mask smaller."""
+    index_parts, difference_parts = [], []
+    for block in _iterate_blocks(len(words), on_progress):
+        groups, base_groups = words[block].view(numpy.uint64), base_words[block].view(numpy.uint64)
+        group_indexes = (groups != base_groups).nonzero()[0]
+        differences = groups.take(group_indexes).view(numpy.uint16)
+        differences -= base_groups.take(group_indexes).view(numpy.uint16)
+        group_indexes += block.start // 4
         index_parts.append(group_indexes)
         difference_parts.append(differences)
-        if on_progress is not None:
-            on_progress(groups.itemsize * (start + len(block)))
     differences = numpy.concatenate(difference_parts)
     positions = (differences != 0).nonzero()[0]
     indexes = numpy.concatenate(index_parts).take(positions >> 2) << 2 | positions & 3
-    return indexes, differences.take(positions) + BIAS
+    return indexes, differences.take(positions)
 
 
 def _encode_sparse_patch(
-    content: memoryview,
-    base_content: memoryview,
-    offset: int,
-    on_progress: ProgressCallback | None = None,
+    content: memoryview, offset: int, indexes: NDArray[numpy.intp], differences: Words
 ) -> bytes:
-    words, tail = split_words(content)
-    indexes, differences = _find_changes(words, split_words(base_content)[0], on_progress)
+    tail = split_words(content)[1]
     if not len(indexes):
         return PATCH_HEADER.pack(PatchKind.SPARSE, 0, 0, offset, len(content)) + tail
     gaps = numpy.empty(len(indexes), numpy.uint32)
@@ -159,5 +174,5 @@ def _encode_sparse_patch(
         PatchKind.SPARSE, gap_plane_count, len(indexes), offset, len(content)
     )
     return b"".join(
-        [header, *encode_planes(gaps, gap_plane_count), *encode_planes(differences, 2), tail]
+        [header, *encode_planes(gaps, gap_plane_count), *encode_planes(differences + BIAS, 2), tail]
     )

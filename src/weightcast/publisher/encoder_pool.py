@@ -49,7 +49,7 @@ Stager = Callable[[memoryview], object]  # Fills the staging buffer with what th
 class _Process:
     """The connection to one process and its staging file, for one thread at a time."""
 
-    def __init__(self) -> None:
+    def __init__(self, staging_size: int) -> None:
         self.pid: int | None = None  # Known after the first job.
         self._socket, self.child_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
         for end in (self._socket, self.child_socket):
@@ -60,7 +60,7 @@ class _Process:
         self.staging_file = os.fdopen(os.memfd_create("weightcast-staging"), "rb")
         os.ftruncate(self.staging_file.fileno(), MAX_CHUNK_SIZE)
         self._staging = memoryview(mmap.mmap(self.staging_file.fileno(), 0))
-        self._allocated_length = 0
+        self._staging_size = staging_size
 
     @property
     def is_closed(self) -> bool:
@@ -70,9 +70,8 @@ class _Process:
         self, job: WindowJob, stage: Stager, files: list[MappedFile]
     ) -> list[ChunkResult] | None:
         """Return None if the process fails. Afterward it no longer accesses the files."""
-        if job.length > self._allocated_length:
-            self._allocated_length = job.length
-            allocate_huge_pages(self.staging_file.fileno(), 0, job.length)
+        if self.pid is None:  # A longer window gets small pages as it touches them.
+            allocate_huge_pages(self.staging_file.fileno(), 0, self._staging_size)
         stage(self._staging[: job.length])
         descriptors = array.array("i", [file.descriptor for file in files])
         try:
@@ -117,13 +116,13 @@ class EncoderPool:
         self._parent_processes: list[subprocess.Popen[bytes]] = []
         self._threads = ThreadPoolExecutor(MAX_PROCESS_COUNT, "weightcast-encoder")
 
-    def start_processes(self, process_count: int) -> None:
+    def start_processes(self, process_count: int, staging_size: int = 0) -> None:
         """Start those that are missing or have failed, without waiting for them."""
         self._parent_processes = [item for item in self._parent_processes if item.poll() is None]
         missing_count = min(process_count, MAX_PROCESS_COUNT) - len(self._idle_processes)
         if missing_count > 0 and not getattr(sys, "frozen", False):
             try:
-                self._spawn_processes(missing_count)
+                self._spawn_processes(missing_count, staging_size)
             except (OSError, TypeError) as error:  # An embedded interpreter has no sys.executable.
                 logger.warning("cannot start the encoder processes: error=%r", error)
 
@@ -167,7 +166,7 @@ class EncoderPool:
         except IndexError:
             return None
 
-    def _spawn_processes(self, process_count: int) -> None:
+    def _spawn_processes(self, process_count: int, staging_size: int) -> None:
         environment = {k: v for k, v in os.environ.items() if not k.startswith("WEIGHTCAST_")}
         import_paths = [path for path in sys.path if isinstance(path, str)]  # As `import` does.
         environment |= {"PYTHONPATH": os.pathsep.join(import_paths), **_CHILD_ENVIRONMENT}
@@ -175,7 +174,8 @@ class EncoderPool:
             processes = []
             descriptors: list[int] = []
             for _ in range(process_count):
-                processes.append(process := cleanup.enter_context(contextlib.closing(_Process())))
+                processes.append(process := _Process(staging_size))
+                cleanup.callback(process.close)
                 child_ends.enter_context(process.child_socket)
                 descriptors += (process.child_socket.fileno(), process.staging_file.fileno())
             parent_process = subprocess.Popen(

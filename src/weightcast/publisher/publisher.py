@@ -14,6 +14,7 @@ from weightcast.errors import ConfigurationError, WeightcastError
 from weightcast.format.control_group import get_core_count
 from weightcast.format.manifest import Manifest
 from weightcast.format.parallel import MAX_CODING_THREAD_COUNT
+from weightcast.publisher.planning import get_sparse_chunk_size
 from weightcast.publisher.publish_future import PublishFuture
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishedVersion, PublishRequest
@@ -249,7 +250,8 @@ class Publisher:
             process_count = min(get_core_count(), size // _BYTES_PER_ENCODER_PROCESS)
             if snapshot.is_spooled:  # The caller is short of memory.
                 process_count = min(process_count, MAX_CODING_THREAD_COUNT)
-            self._session.encoders.start_processes(process_count)
+            staging_size = get_sparse_chunk_size(snapshot.data.manifest)
+            self._session.encoders.start_processes(process_count, staging_size)
 
     def _keep_second_copy(self, manifest: Manifest) -> None:
         pool = self._snapshots.memory_pool
