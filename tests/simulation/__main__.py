@@ -2,6 +2,7 @@
 
 python -m tests.simulation --seed-count 1000        Random faults, on every core.
 python -m tests.simulation --seed 17 --verbose      One run again, with every process's log.
+python -m tests.simulation transfer_campaign        Faults during transfers, without requests.
 """
 
 import argparse

@@ -3,6 +3,7 @@
 import random
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
+from dataclasses import replace
 from functools import partial
 
 from tests.faults.workload import LoadProfile
@@ -41,6 +42,13 @@ def draw_shape(seed: int) -> ClusterShape:
     )
 
 
+def draw_transfer_shape(seed: int) -> ClusterShape:
+    """For `TransferCampaign`."""
+    model_bytes = random.Random(f"size-{seed}").choice([600, 2200, 4400]) * KIB
+    shape = replace(draw_shape(seed), workers_per_host=1, gateway_count=0, load_seconds=0.0)
+    return replace(shape, model_bytes=model_bytes, archive_limit_bytes=None)
+
+
 class Campaign:
     """Stays within the fault model: until every origin is healthy, one minority loses disks."""
 
@@ -67,6 +75,10 @@ class Campaign:
             )
         )
         world.repeat_function(self._attempt_publish, generator.choice([0.5, 1.0, 2.0]))
+        self._run_rounds(round_count)
+
+    def _run_rounds(self, round_count: int) -> None:
+        world, generator = self._world, self._generator
         world.repeat_function(self._read_archive, 3.0)
         for index in range(round_count):
             if index == 0 or generator.random() < 0.2:
@@ -275,3 +287,31 @@ class Campaign:
         with self._injector.record_fault("burst"):
             self._world.run_function(lambda: all(self._attempt_publish() for _ in range(6)))
             yield
+
+
+class TransferCampaign(Campaign):
+    """It has no requests. Its faults are short, and each starts during a transfer."""
+
+    def run(self, round_count: int) -> None:
+        self._run_rounds(round_count)
+
+    def _run_round(self) -> None:
+        generator, cluster = self._generator, self._cluster
+        agents = generator.sample(cluster.agents, min(len(cluster.agents), 2))
+        candidates = [
+            *map(self._list_host_faults, agents),
+            *map(self._list_origin_faults, generator.sample(cluster.origins, 2)),
+            self._list_learner_faults(),
+        ]
+        chosen = generator.sample(candidates, generator.randint(1, 3))
+        publishes = self._world.run_function(
+            lambda: all(self._attempt_publish() for _ in range(generator.randint(1, 3)))
+        )
+        with ExitStack() as stack:
+            for factories in chosen:
+                kernel.sleep(generator.expovariate(30))
+                stack.enter_context(generator.choice(factories)())
+            kernel.sleep(generator.choice([0.02, 0.1, 0.5, 2.5]))
+        publishes.result()
+        if generator.random() < 0.5:  # A later version would end a stall before its timeout.
+            self._world.wait_until_admitted(self._world.training.head_version)

@@ -207,6 +207,7 @@ class Injector:
 
     def save_disk(self, server: Server) -> None:
         """Take a snapshot: no other thread runs during the copy."""
+        server.data_directory.mkdir(0o700, exist_ok=True)  # The server may be starting without one.
         shutil.rmtree(_get_snapshot_directory(server), ignore_errors=True)
         shutil.copytree(
             server.data_directory, _get_snapshot_directory(server), copy_function=_copy_file

@@ -10,7 +10,7 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from tests.faults.history import Completion, Publish, Restore, get_time
-from tests.simulation.campaign import Campaign, draw_shape
+from tests.simulation.campaign import Campaign, TransferCampaign, draw_shape, draw_transfer_shape
 from tests.simulation.cluster import ClusterShape, Server
 from tests.simulation.kernel import kernel
 from tests.simulation.processor import DETECTION_SECONDS, WINDOW_SECONDS
@@ -35,6 +35,11 @@ class Scenario(NamedTuple):
 SCENARIOS = {
     "campaign": Scenario(
         lambda world: Campaign(world).run(6), draw_shape, ACTIVATION_TIMEOUT_SECONDS
+    ),
+    "transfer_campaign": Scenario(
+        lambda world: TransferCampaign(world).run(10),
+        draw_transfer_shape,
+        ACTIVATION_TIMEOUT_SECONDS,
     ),
     "short_campaign": Scenario(
         lambda world: Campaign(world).run(2), draw_shape, ACTIVATION_TIMEOUT_SECONDS
