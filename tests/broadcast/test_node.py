@@ -280,6 +280,23 @@ async def test_paused_receiver_reads_and_rebuilds_nothing_and_is_not_stalled(swa
     await assert_downloaded(upload, download)
 
 
+async def test_paused_source_sends_nothing_and_then_reports_what_it_has_sent(swarm, monkeypatch):
+    monkeypatch.setattr(schedule, "RESUBSCRIBE_SECONDS", 3600.0)
+    upload, source, is_released = swarm.create_upload(1), await swarm.add_peer(), threading.Event()
+    swarm.callback(is_released.set)
+    source.node.pacer.wait_for_budget = lambda: is_released.wait(120)
+    transfer = source.serve_upload(upload, is_complete=False)
+    transfer.add_chunks(1, is_verified=True)
+    receiver = await swarm.add_peer(parents=[source])
+    download, offers = receiver.start_download(upload), []
+    handle_offer = download.handle_offer
+    download.handle_offer = lambda link, offer: (offers.append(offer), handle_offer(link, offer))
+    await wait_until_async(lambda: offers and transfer.subscriptions[0].is_queried)
+    assert (offers[-1].sent, receiver.node.downloaded_bytes) == (b"", 0)
+    is_released.set()
+    await wait_until_async(lambda: offers[-1].sent == b"\x01")
+
+
 async def test_withdrawn_download_fails_its_waiter(swarm):
     peer, upload = await swarm.add_peer(), swarm.create_upload(1)
     download = peer.start_download(upload)

@@ -38,8 +38,8 @@ class Receiver:
         self.pending = dict.fromkeys(assignments, 0)
         self.first_changes = self.run_tick()
 
-    def offer(self, key, mask=ALL, rank=SourceRank.RELAY, is_declined=False):
-        self.schedule.handle_offer(key, mask, rank, is_declined)
+    def offer(self, key, mask=ALL, rank=SourceRank.RELAY, is_declined=False, sent=0):
+        self.schedule.handle_offer(key, mask, rank, is_declined, sent)
 
     def run_tick(self, **arrivals):
         """A source with the mask 0 has sent a part of a chunk."""
@@ -101,12 +101,14 @@ def test_window_doubles_each_time_that_its_chunks_have_arrived():
     assert receiver.received == ALL
 
 
-def test_chunks_that_a_slow_parent_is_sending_stay_there():
+@pytest.mark.parametrize("sent_count", [0, 10])
+def test_chunks_that_a_slow_parent_is_sending_stay_there(sent_count):
     receiver = Receiver(even=EVEN, odd=ODD)
+    receiver.offer("odd", sent=create_stripe(2 * sent_count, 1, 2))
     receiver.offer("even")
     for _ in range(40):
         receiver.run_tick(even=receiver.pending["even"], odd=0)
-    expected = create_stripe(2 * IN_TRANSIT_CHUNK_COUNT, 1, 2)
+    expected = create_stripe(2 * (sent_count + IN_TRANSIT_CHUNK_COUNT), 1, 2)
     assert receiver.pending["odd"] == ALL & ~receiver.received == expected
     receiver.run_ticks(2 * LATE_TICK_COUNT, "even")
     assert receiver.received == ALL

@@ -66,7 +66,7 @@ class Node:
         for link in links:
             if link.is_queried and offer != link.last_offer:
                 link.is_queried, link.last_offer = False, offer
-                link.receiver.schedule.handle_offer(self, offer, self.rank, False)
+                link.receiver.schedule.handle_offer(self, offer, self.rank, False, 0)
         rate = {"slow": 0.05, "mute": 0.0}.get(fault, 1.0)
         self.credit = self.credit % 1 + rate * CHUNKS_PER_TICK
         generator.shuffle(links)

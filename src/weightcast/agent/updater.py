@@ -28,7 +28,7 @@ from weightcast.transport.persistent import OriginConnections
 
 logger = logging.getLogger(__name__)
 
-POLL_SECONDS = 0.1
+POLL_SECONDS = 0.2
 RETRY_SECONDS = 1.0
 ORIGIN_TIMEOUT_SECONDS = 10.0
 # The notice of the next upload can overtake the commit notice of the one being staged.

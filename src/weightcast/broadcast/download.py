@@ -19,7 +19,12 @@ from weightcast.broadcast.messages import (
     UnsubscribeChunks,
 )
 from weightcast.broadcast.pacing import Pacer
-from weightcast.broadcast.schedule import RESUBSCRIBE_SECONDS, TICK_SECONDS, Schedule
+from weightcast.broadcast.schedule import (
+    PACED_TICK_SECONDS,
+    RESUBSCRIBE_SECONDS,
+    TICK_SECONDS,
+    Schedule,
+)
 from weightcast.broadcast.transfer import Transfer
 from weightcast.errors import ChecksumMismatchError, ConnectionFailedError, VersionUnavailableError
 from weightcast.format.chunk_table import ChunkTable
@@ -71,6 +76,10 @@ class Download:
     def verified_share(self) -> float:
         return self.transfer.verified.bit_count() / max(self.transfer.layout.chunk_count, 1)
 
+    @property
+    def _is_paced(self) -> bool:
+        return self._pacer.pause_end_seconds > self._start_seconds
+
     def raise_if_failed(self) -> None:
         if self._error is not None:
             raise self._error
@@ -111,8 +120,8 @@ class Download:
                 call_on_loop(self._loop, self._handle_failure, link, 1 << index)
 
     def handle_offer(self, link: SourceLink, offer: OfferChunks) -> None:
-        mask = unpack_mask(offer.mask)
-        self._schedule.handle_offer(link, mask, offer.rank, offer.is_assignment_declined)
+        mask, sent = unpack_mask(offer.mask), unpack_mask(offer.sent)
+        self._schedule.handle_offer(link, mask, offer.rank, offer.is_assignment_declined, sent)
 
     def handle_refusal(self, link: SourceLink, refusal: RefuseChunk) -> None:
         if self.ended.is_set() or not 0 <= refusal.index < self.transfer.layout.chunk_count:
@@ -172,7 +181,7 @@ class Download:
                 self._received_bytes,
                 self._moved_count,
                 self._writer.duplicate_count,
-                self._pacer.pause_end_seconds > self._start_seconds,
+                self._is_paced,
             )
             self.stop(None)
 
@@ -185,7 +194,8 @@ class Download:
             link.connection.send(RejectChunk(self.update_id, get_lowest_index(mask)))
 
     def _handle_tick(self) -> None:
-        self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
+        tick_seconds = PACED_TICK_SECONDS if self._is_paced else TICK_SECONDS
+        self._timer = self._loop.call_later(tick_seconds, self._handle_tick)
         self._send_subscriptions()
 
     def _send_subscriptions(self) -> None:
@@ -200,9 +210,8 @@ class Download:
         if (active_links or is_rebuilding) and not self._has_new_failure:
             self.progress_seconds = now_seconds
         self._has_new_failure = False
-        is_paced = self._pacer.pause_end_seconds > self._start_seconds
         for link, change in self._schedule.plan_subscriptions(
-            now_seconds, transfer.received, active_links, is_paced
+            now_seconds, transfer.received, active_links, self._is_paced
         ).items():
             self._moved_count += change.requested.bit_count()
             assigned, requested, raw, cancelled = map(pack_mask, change[:4])

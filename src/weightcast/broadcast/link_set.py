@@ -160,7 +160,9 @@ class LinkSet:
             NodeKind.ORIGIN: SourceRank.FALLBACK,
             NodeKind.PUBLISHER: SourceRank.PUBLISHER,
         }[self._kind]
-        link = ReceiverLink(connection, purpose, rank, self._listener.find_transfer)
+        link = ReceiverLink(
+            connection, purpose, rank, self._listener.find_transfer, self._listener.pacer
+        )
         self.receivers[connection] = link
 
         def remove_receiver() -> None:

@@ -48,11 +48,12 @@ class ReceiverLink:
         purpose: LinkPurpose,
         rank: SourceRank,
         find_transfer: Callable[[str], Transfer | None],
+        pacer: Pacer,
     ) -> None:
         self.purpose = purpose
         self.subscriptions: dict[str, Subscription] = {}
         self.stream = SendingStream(
-            connection.close, lambda *fields: connection.send(RefuseChunk(*fields))
+            connection.close, lambda *fields: connection.send(RefuseChunk(*fields)), pacer
         )
         self._connection = connection
         self._rank = rank
@@ -95,6 +96,7 @@ class ReceiverLink:
             pack_mask(subscription.get_available_chunks()),
             max(self._rank, SourceRank.FALLBACK) if lacks_deltas else self._rank,
             lacks_deltas,
+            pack_mask(subscription.sent),
         )
         has_content = offer.mask or lacks_deltas or subscription.last_offer
         if has_content and offer != subscription.last_offer:

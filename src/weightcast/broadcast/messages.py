@@ -60,6 +60,7 @@ class OfferChunks(LinkMessage, frozen=True):
     mask: bytes
     rank: SourceRank
     is_assignment_declined: bool  # I lack the deltas, so I send only what you request.
+    sent: bytes  # Too late to cancel: these have arrived, or are in the sockets' buffers.
 
 
 class RefuseChunk(LinkMessage, frozen=True):

@@ -18,6 +18,7 @@ from weightcast.broadcast.messages import SourceRank
 SourceT = TypeVar("SourceT", bound=Hashable)
 
 TICK_SECONDS = 0.04
+PACED_TICK_SECONDS = 0.25  # On a saturated core, each wake-up costs as much as a chunk.
 LATE_SECONDS = 0.1
 PACED_LATE_SECONDS = 1.0  # A paced host's parents are usually paced too, and pause at other times.
 RESUBSCRIBE_SECONDS = 2.0  # After this long without a byte, every subscription is repeated.
@@ -25,11 +26,11 @@ RESUBSCRIBE_SECONDS = 2.0  # After this long without a byte, every subscription 
 # ago. The typical parent is the slowest of those that deliver the fastest 40% of the chunks.
 LATE_MULTIPLE = 1.125
 TYPICAL_QUANTILE = 0.4
-# A source ranks last while it has owed offered chunks for this long without sending a byte, or once
-# it has sent this many damaged chunks.
-HUNG_SECONDS = 0.5
+# A source ranks last while it has owed offered chunks for this many ticks without sending a byte,
+# or once it has sent this many damaged chunks. Paced ticks add up to more than a source's pause.
+HUNG_TICK_COUNT = 12
 MAX_DAMAGED_COUNT = 3
-IN_TRANSIT_CHUNK_COUNT = 2  # Moving these from a parent that is sending would duplicate them.
+IN_TRANSIT_CHUNK_COUNT = 2  # That an active parent may have sent since its last offer.
 
 
 class SubscriptionChange(NamedTuple):
@@ -49,18 +50,19 @@ class _Source:
     moved: int = 0  # Taken from their parents and requested from this source.
     subscribed: int = 0  # As the source was last told.
     offered: int = 0
+    sent: int = 0  # As of its last offer. Socket buffers can hold dozens of chunks.
     refused: int = 0  # It cannot read these.
     failed: int = 0  # It sent these damaged, or too late; any other source is preferred.
     rank: SourceRank = SourceRank.RELAY
     is_assignment_declined: bool = False
     is_queried: bool = False
     window: int = 1  # Limits `moved`, and doubles each time that all of those have arrived.
-    owed_seconds: float = 0.0
+    silent_tick_count: int = 0
     damaged_count: int = 0
 
     @property
     def is_faulty(self) -> bool:
-        return self.owed_seconds > HUNG_SECONDS or self.damaged_count >= MAX_DAMAGED_COUNT
+        return self.silent_tick_count > HUNG_TICK_COUNT or self.damaged_count >= MAX_DAMAGED_COUNT
 
 
 class Schedule(Generic[SourceT]):
@@ -80,10 +82,13 @@ class Schedule(Generic[SourceT]):
         for key, mask in assignments.items():
             self._sources[key].assigned = mask
 
-    def handle_offer(self, key: SourceT, mask: int, rank: SourceRank, is_declined: bool) -> None:
+    def handle_offer(
+        self, key: SourceT, mask: int, rank: SourceRank, is_declined: bool, sent: int
+    ) -> None:
         if (source := self._sources.get(key)) is not None:
             source.offered, source.rank, source.is_assignment_declined = mask, rank, is_declined
             source.moved &= mask
+            source.sent = sent
             if is_declined:  # It sends an assigned chunk only after a request.
                 source.subscribed &= source.moved
             source.is_queried = False
@@ -115,15 +120,15 @@ class Schedule(Generic[SourceT]):
     def plan_subscriptions(
         self, now_seconds: float, received: int, active_keys: Collection[SourceT], is_paced: bool
     ) -> dict[SourceT, SubscriptionChange]:
-        """Call it every TICK_SECONDS. `active_keys` have sent bytes since the previous call."""
+        """Call it on each tick. `active_keys` have sent bytes since the previous call."""
         self._missing = self._all_chunks & ~received
         late_start_seconds = now_seconds - (PACED_LATE_SECONDS if is_paced else LATE_SECONDS)
         for key, source in self._sources.items():
             if key in active_keys:
                 self._activity_seconds = source.activity_seconds = now_seconds
-                source.owed_seconds = 0.0
+                source.silent_tick_count = 0
             elif source.subscribed & source.offered & self._missing:
-                source.owed_seconds += min(now_seconds - self._typical_shares[-1][0], TICK_SECONDS)
+                source.silent_tick_count += 1
         if now_seconds - max(self._activity_seconds, self._resubscription_seconds) > (
             RESUBSCRIBE_SECONDS
         ):
@@ -191,7 +196,7 @@ class Schedule(Generic[SourceT]):
             mask = accepted & unmoved
             late_count = mask.bit_count() - math.ceil(allowed_share * accepted.bit_count())
             if late_count > 0 and source.activity_seconds >= late_start_seconds:
-                # A parent sends its lowest chunks first, so those are in transit.
+                mask &= ~source.sent  # Of the others, it sends the lowest first.
                 mask = take_highest(mask, mask.bit_count() - IN_TRANSIT_CHUNK_COUNT)
             if mask and late_count > 0:
                 groups.append((mask, late_count))

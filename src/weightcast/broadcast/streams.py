@@ -44,8 +44,9 @@ def _compute_crc(header: bytes | memoryview) -> bytes:
 class Stream(ABC):
     """Created on the event loop, where `on_closed` runs after the thread has ended."""
 
-    def __init__(self, on_closed: Callable[[], object]) -> None:
+    def __init__(self, on_closed: Callable[[], object], pacer: Pacer) -> None:
         self.byte_count = 0
+        self._pacer = pacer
         self._loop = asyncio.get_running_loop()
         self._on_closed = on_closed
         self._socket: socket.socket | None = None
@@ -96,9 +97,12 @@ class SendingStream(Stream):
     """
 
     def __init__(
-        self, on_closed: Callable[[], object], on_unreadable: Callable[[str, int, str], object]
+        self,
+        on_closed: Callable[[], object],
+        on_unreadable: Callable[[str, int, str], object],
+        pacer: Pacer,
     ) -> None:
-        super().__init__(on_closed)
+        super().__init__(on_closed, pacer)
         self.ready: queue.SimpleQueue[Subscription | None] = queue.SimpleQueue()
         self._on_unreadable = on_unreadable
 
@@ -114,6 +118,7 @@ class SendingStream(Stream):
         """Its locals end with each chunk, so an idle stream keeps no payload or mapping alive."""
         if (subscription := self.ready.get()) is None:
             return False
+        self._pacer.wait_for_budget()
         if (chunk := subscription.take_chunk()) is None:
             return True
         transfer, index, is_raw = chunk
@@ -174,10 +179,9 @@ class ReceivingStream(Stream):
     def __init__(
         self, on_closed: Callable[[], object], on_payload: PayloadHandler, pacer: Pacer
     ) -> None:
-        super().__init__(on_closed)
+        super().__init__(on_closed, pacer)
         self.is_busy = False  # With a payload that has arrived, so its source is not at fault.
         self._on_payload = on_payload
-        self._pacer = pacer
 
     def _transfer_chunks(self, bulk_socket: socket.socket) -> None:
         fields = memoryview(bytearray(_HEADER.size + _CRC_SIZE))

@@ -83,7 +83,7 @@ class Subscription:
         self.last_offer: object = None
         self._queue = queue
         self._on_news = on_news
-        self.pending = 0
+        self.pending = self.sent = 0
         self._assigned = self._raw = 0  # Parts of `pending`. Of other chunks they say nothing.
         self._is_queued = False
         self._lock = threading.Lock()
@@ -117,6 +117,7 @@ class Subscription:
             self.pending = self.pending & ~cancelled | assigned | requested
             self._assigned = self._assigned & kept | assigned
             self._raw = self._raw & kept | raw
+            self.sent &= kept
             self._enqueue_if_sendable()
 
     def handle_chunks(self) -> None:
@@ -134,9 +135,13 @@ class Subscription:
                 return None
             index = get_lowest_index(sendable)
             self.pending ^= 1 << index
+            self.sent |= 1 << index
             if sendable != 1 << index:
                 self._enqueue_if_sendable()
-            return self.transfer, index, bool(self._raw >> index & 1)
+            chunk = self.transfer, index, bool(self._raw >> index & 1)
+        if self.is_queried:
+            self.handle_chunks()
+        return chunk
 
     def _get_sendable_chunks(self) -> int:
         if self.transfer is None:
