@@ -6,6 +6,7 @@ import random
 import shutil
 import tempfile
 import tracemalloc
+from unittest.mock import Mock
 
 import pytest
 
@@ -113,6 +114,12 @@ async def test_chain_with_a_layout_change_in_every_other_version_is_rebuilt(stor
     output = memoryview(bytearray(3 * MIB))
     PackSource.open_pack(store, base.update_id).read_range(ChunkRange(0, 77, 3 * MIB), output)
     assert output == base.files[0].view[77:][: 3 * MIB]
+    oldest = store.get_chain(base.update_id)[0].summary
+    os.truncate(store.directory / f"{oldest.update_id}.pack", 100)
+    store.open_payload = Mock(wraps=store.open_payload)
+    with pytest.raises(ChecksumMismatchError, match=oldest.update_id):
+        read_payload(PackSource.open_pack(store, base.update_id), 0)
+    assert store.open_payload.call_count < 100  # A retry in each layout would take thousands.
 
 
 async def test_chain_longer_than_the_recursion_limit_is_rebuilt(store, monkeypatch):

@@ -8,6 +8,7 @@ import contextlib
 import os
 from collections.abc import Callable, Iterator
 from functools import cached_property, partial
+from typing import TypeVar
 
 import numpy
 
@@ -17,12 +18,13 @@ from weightcast.archive.store import ArchiveStore
 from weightcast.codec.base_ranges import copy_base_range
 from weightcast.codec.chunk_decoder import decode_payload
 from weightcast.errors import ChecksumMismatchError, WeightcastError
-from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
 from weightcast.store.deltas import HeldPayload, join_deltas
 from weightcast.store.interface import FileRange, PayloadHeader
+
+ResultT = TypeVar("ResultT")
 
 
 class PackSource:
@@ -61,8 +63,7 @@ class PackSource:
         os.close(payload.descriptor)
         if base_update_id is not None and (chain := self._join_deltas(index, base_update_id)):
             return chain
-        with self._store.rebuild_permits:
-            chunk = RebuiltChunk(self._rebuild_chunk(index), self._store.get_scratch_directory())
+        chunk = self._run_rebuild(partial(self._rebuild_and_hold_chunk, index))
         return PayloadHeader(Encoding.RAW, header.row.digest, header.row), chunk.open_payload()
 
     def check_chunk(self, index: int) -> None:
@@ -80,14 +81,12 @@ class PackSource:
         header, payload = self._read_verified_payload(index, None)
         if header.encoding is not Encoding.DELTA:
             return header, payload
-        with self._store.rebuild_permits:
-            content = self._rebuild_chunk(index)
+        content = self._run_rebuild(partial(self._rebuild_chunk, index))
         return PayloadHeader(Encoding.RAW, header.row.digest, header.row), content
 
     def read_range(self, byte_range: ChunkRange, output: memoryview) -> None:
         """Fill `output` with verified content."""
-        with self._store.rebuild_permits:
-            self._copy_range(byte_range, output)
+        self._run_rebuild(partial(self._copy_range, byte_range, output))
 
     @cached_property
     def _base(self) -> "PackSource":
@@ -144,7 +143,17 @@ class PackSource:
             start = offset - byte_range.offset
             yield index, max(-start, 0), output[max(start, 0) : start + length]
 
-    def _copy_range(self, byte_range: ChunkRange, output: memoryview) -> None:
+    def _run_rebuild(self, rebuild: Callable[..., ResultT]) -> ResultT:
+        """After a failure, verify the result of each pack, to find the one at fault.
+
+        That attempt succeeds if a full copy has replaced the chain meanwhile.
+        """
+        with self._store.rebuild_permits:
+            with contextlib.suppress(WeightcastError):
+                return rebuild(verify_each=False)
+            return rebuild(verify_each=True)
+
+    def _copy_range(self, byte_range: ChunkRange, output: memoryview, *, verify_each: bool) -> None:
         """The last chunk is kept, because a later pack's ranges mostly ascend in smaller steps."""
         file_index, offset, length = byte_range
         files = self.manifest.files
@@ -152,55 +161,41 @@ class PackSource:
             raise ChecksumMismatchError(f"update_id={self.manifest.update_id} has no {byte_range}")
         for index, chunk_offset, part in self._split_range(byte_range, output):
             if (last := self._last_chunk) is None or last[0] != index:
-                directory = self._store.get_scratch_directory()
-                last = self._last_chunk = index, RebuiltChunk(self._rebuild_chunk(index), directory)
+                chunk = self._rebuild_and_hold_chunk(index, verify_each=verify_each)
+                last = self._last_chunk = index, chunk
             last[1].copy_range(chunk_offset, part)
 
-    def _rebuild_chunk(self, index: int) -> memoryview:
+    def _rebuild_and_hold_chunk(self, index: int, *, verify_each: bool) -> RebuiltChunk:
+        content = self._rebuild_chunk(index, verify_each=verify_each)
+        return RebuiltChunk(content, self._store.get_scratch_directory())
+
+    def _rebuild_chunk(self, index: int, *, verify_each: bool) -> memoryview:
         """Return verified content. It reads no other chunk of this pack, which may be partial."""
         byte_range = self._layout.locate_chunk(index)
         content = numpy.empty(byte_range.length, numpy.uint8).data
-        with contextlib.suppress(WeightcastError):
-            for source in self._prepare_chain(byte_range, content):
-                row = source._apply_payloads(byte_range, content, is_checked=False)
-            if row.matches_content(content):
-                return content
-        # This pass finds the pack at fault, or succeeds if a full copy replaced the chain.
-        for source in self._prepare_chain(byte_range, content):
-            source._apply_payloads(byte_range, content, is_checked=True)
-        return content
-
-    def _prepare_chain(self, byte_range: ChunkRange, content: memoryview) -> list["PackSource"]:
-        """Return the packs to apply to `content`, oldest first, after writing their base to it.
-
-        In each of them, `byte_range` consists of whole chunks.
-        """
-        chain = [source := self]
+        chain = [source := self]  # In each of these, `byte_range` consists of whole chunks.
         while source._has_deltas(byte_range):
             base = source._base
             has_larger_chunks = base.manifest.chunk_size > self.manifest.chunk_size
             if has_larger_chunks or not source._has_layout_of_base:
-                copy_base_range(source.manifest, byte_range, base._copy_range, content)
+                read_base = partial(base._copy_range, verify_each=verify_each)
+                copy_base_range(source.manifest, byte_range, read_base, content)
                 break
             chain.append(source := base)
-        return chain[::-1]
-
-    def _apply_payloads(
-        self, byte_range: ChunkRange, output: memoryview, *, is_checked: bool
-    ) -> ChunkRow:
-        """Return the last chunk's row. `is_checked` compares each result with its own row."""
-        for index, _, content in self._split_range(byte_range, output):
-            header, payload = self._read_verified_payload(index, content)
-            try:
-                if header.encoding is not Encoding.RAW:
-                    decode_payload(EncodedChunk(header.encoding, payload), content)
-                if is_checked and not header.row.matches_content(content):
-                    raise ChecksumMismatchError(f"chunk {index=} differs from its row")
-            except ChecksumMismatchError as error:
-                if not is_checked:
-                    raise
-                raise self._store.mark_invalid(self.manifest.update_id, index) from error
-        return header.row
+        for source in reversed(chain):
+            for chunk_index, _, part in source._split_range(byte_range, content):
+                header, payload = source._read_verified_payload(chunk_index, part)
+                try:
+                    if header.encoding is not Encoding.RAW:
+                        decode_payload(EncodedChunk(header.encoding, payload), part)
+                    if (verify_each or source is self) and not header.row.matches_content(part):
+                        raise ChecksumMismatchError(f"{chunk_index=} differs from its row")
+                except ChecksumMismatchError as error:
+                    if not verify_each:
+                        raise
+                    update_id = source.manifest.update_id
+                    raise self._store.mark_invalid(update_id, chunk_index) from error
+        return content
 
 
 class PackSink(PackSource):
