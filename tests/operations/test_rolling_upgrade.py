@@ -1,7 +1,8 @@
 """The procedures of docs/deployment.md, under load and with continuous publishing.
 
 With PREVIOUS_RELEASE_SOURCE set to the `src` directory of another checkout, the servers start on
-that release and are upgraded to this one.
+that release and are upgraded to this one. Both must have the same protocol versions;
+test_upgrade.py covers the upgrade with a stop of the cluster.
 """
 
 import asyncio

@@ -1,16 +1,20 @@
-"""A changed message must come with a new protocol version, or a rolling upgrade stalls."""
+"""A changed message must come with a new protocol version, or a rolling upgrade stalls.
+
+`python -m tests.operations.test_wire_format` prints the fingerprint of the present messages.
+"""
 
 import hashlib
 import importlib
 from pathlib import Path
 
 import msgspec
-from weightcast.broadcast.pipes import _HEADER
 
 import weightcast
+from weightcast.broadcast import streams
+from weightcast.transport import framing
 from weightcast.transport.handshake import PROTOCOL_VERSION
 
-FINGERPRINTS = {2: "de015e5023091be7"}  # By protocol version.
+FINGERPRINTS = {2: "de015e5023091be7", 3: "2c4c616d4981b326"}  # By protocol version.
 OTHER_MODULES = ("format.manifest", "log.entry", "versions.state", "transport.bulk")
 
 
@@ -24,10 +28,18 @@ def describe_messages():
                 yield f"{value.__name__} {value.__struct_config__.array_like} {fields}"
 
 
+def compute_fingerprint():
+    lines = [streams._HEADER.format, framing._HEADER.format, *sorted(describe_messages())]
+    return hashlib.sha256("\n".join(lines).encode()).hexdigest()[:16]
+
+
 def test_the_messages_are_those_of_the_protocol_version():
-    description = "\n".join([_HEADER.format, *sorted(describe_messages())])
-    fingerprint = hashlib.sha256(description.encode()).hexdigest()[:16]
+    fingerprint = compute_fingerprint()
     assert fingerprint == FINGERPRINTS.get(PROTOCOL_VERSION), (
         "the wire format changed: unless the last release can still exchange every message with "
         f"this one, raise handshake.PROTOCOL_VERSION. Then record {fingerprint=} in FINGERPRINTS"
     )
+
+
+if __name__ == "__main__":
+    print(compute_fingerprint())
