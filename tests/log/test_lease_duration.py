@@ -19,7 +19,9 @@ from weightcast.versions.layout import ADMISSION_FILE
 SETTINGS = ClusterSettings("cluster", 60.0, 900.0)
 
 
-def compute_duration(intervals, pause_seconds=0.0, lag=0, host_count=1, settings=SETTINGS):
+def compute_duration(
+    intervals, pause_seconds=0.0, lag=0, host_count=1, renewal_seconds=0.0, settings=SETTINGS
+):
     """The host starts on an empty log, and sees one version after each of `intervals`."""
     now_seconds = 0.0
     policy = LeaseDurationPolicy(settings, 0, lambda: now_seconds)
@@ -27,6 +29,7 @@ def compute_duration(intervals, pause_seconds=0.0, lag=0, host_count=1, settings
         now_seconds += interval_seconds
         policy.observe_head(version)
     now_seconds += pause_seconds
+    policy.renewal_seconds = renewal_seconds
     return policy.compute_duration_seconds(len(intervals) - lag, host_count)
 
 
@@ -45,6 +48,7 @@ def compute_duration(intervals, pause_seconds=0.0, lag=0, host_count=1, settings
         pytest.param({"intervals": [10] * 9, "lag": 1}, 20, id="lagging host"),
         pytest.param({"intervals": [10] * 9, "lag": 3}, 10, id="host at the lag limit"),
         pytest.param({"intervals": [3] * 9, "host_count": 10_000}, 40, id="large fleet"),
+        pytest.param({"intervals": [3] * 9, "renewal_seconds": 2}, 32, id="overload"),
         pytest.param({"intervals": [3], "settings": ClusterSettings("c", 2, 9)}, 2, id="low bound"),
     ],
 )

@@ -125,6 +125,7 @@ class LogFollower:
             seconds = durations.compute_duration_seconds(holder.serving_version, holder.host_count)
             delay_seconds = interval_seconds = seconds / RENEWALS_PER_LEASE
             if not exceeds_lag(holder.serving_version, get_version(self.head)):
+                start_seconds = get_boot_seconds()
                 try:
                     is_renewed = await run_operation(
                         self._origins,
@@ -136,6 +137,7 @@ class LogFollower:
                 except WeightcastError as error:
                     is_renewed = False
                     logger.warning("lease renewal failed: error=%r", str(error))
+                durations.renewal_seconds = get_boot_seconds() - start_seconds
                 if not is_renewed:
                     delay_seconds = min(MAX_RETRY_SECONDS, interval_seconds / 4)
             await wait_for_event(self._renewal_requested, delay_seconds * random.uniform(0.5, 1))

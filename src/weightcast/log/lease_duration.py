@@ -13,6 +13,8 @@ from weightcast.log.entry import ClusterSettings
 INTERVAL_SAMPLE_COUNT = 7  # Their median ignores 3 pauses, or a burst of 3 short intervals.
 # A fleet's leases last 1 s per this many hosts, which bounds an origin's rate of renewals.
 HOST_COUNT_PER_LEASE_SECOND = 250
+# A lease lasts this many times as long as the last renewal took, so overload slows renewals down.
+RENEWAL_LATENCY_FACTOR = 16
 
 
 class LeaseDurationPolicy:
@@ -24,6 +26,7 @@ class LeaseDurationPolicy:
         self._first_version = self._head_version = head_version
         self._head_seconds = clock()
         self._intervals_seconds: deque[float] = deque(maxlen=INTERVAL_SAMPLE_COUNT)
+        self.renewal_seconds = 0.0  # How long the last renewal took, granted or not.
 
     def observe_head(self, version: int) -> None:
         if version <= self._head_version:
@@ -41,6 +44,7 @@ class LeaseDurationPolicy:
             interval_count * statistics.median_low(self._intervals_seconds or [0.0]),
             self._clock() - self._head_seconds,  # The lease grows while publishing pauses.
             host_count / HOST_COUNT_PER_LEASE_SECOND,
+            RENEWAL_LATENCY_FACTOR * self.renewal_seconds,
             self._settings.min_lease_seconds,
         )
         return min(duration_seconds, self._settings.lease_seconds)
