@@ -17,10 +17,15 @@ from tests.support.packs import (
 )
 from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
 from weightcast.archive.fetch import fetch_version
+from weightcast.archive.reader import ArchiveReader
 from weightcast.errors import (
+    ConnectionFailedError,
     VersionUnavailableError,
 )
+from weightcast.format.manifest import ChunkRange
 from weightcast.format.version_data import VersionData
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
 
 PARTS = ["payload", "record", "row"]
 
@@ -135,6 +140,20 @@ def test_delta_that_does_not_rebuild_is_reported_and_replaced(
     archive.wait_for_hosts(3)
     archive.assert_fetchable(3)
     wait_until(lambda: {item["state"] for item in read_origin_statuses(archive)[:2]} == {"ready"})
+
+
+def test_read_of_a_range_that_does_not_rebuild_does_not_wait_for_a_dead_origin(start_archive):
+    async def read_range() -> None:
+        async with OriginConnections(archive.cluster.config, Role.FLEET) as origins:
+            reader = ArchiveReader(origins, timeout_seconds=3600)
+            await asyncio.wait_for(reader.read_range(second.update_id, ChunkRange(0, 0, 8)), 60)
+
+    archive = start_archive()
+    second = publish_invalid_delta(archive)
+    archive.origins[2].kill()
+
+    with pytest.raises(ConnectionFailedError, match="does not rebuild"):
+        asyncio.run(read_range())
 
 
 def test_host_that_holds_the_base_finds_an_invalid_delta_and_the_next_one_repairs_it(start_archive):

@@ -9,6 +9,7 @@ import msgspec
 from weightcast.archive.messages import PackChain, PackSummary, ReadChain
 from weightcast.errors import (
     AuthenticationError,
+    ChecksumMismatchError,
     ConnectionFailedError,
     VersionUnavailableError,
     WeightcastError,
@@ -44,17 +45,17 @@ class ArchiveClient:
         waiting = sorted(origins, key=lambda origin: origin.connection is None)
         calls: dict[asyncio.Task[ReplyT], PersistentConnection] = {}
         errors: dict[str, WeightcastError] = {}
-        unavailable_count = len(excluded_addresses)
+        unavailable_count, damaged_count = len(excluded_addresses), 0
         try:
             while waiting or calls:
                 if waiting:
                     origin = waiting.pop(0)
                     call = origin.call(message, reply_type, timeout_seconds=timeout_seconds)
                     calls[asyncio.create_task(call)] = origin
-                elif unavailable_count >= self._config.majority_count and all(
+                elif unavailable_count + damaged_count >= self._config.majority_count and all(
                     origin.last_error for origin in calls.values()
                 ):
-                    break
+                    break  # The remaining origins are down.
                 done, _ = await asyncio.wait(
                     calls, timeout=HEDGE_DELAY_SECONDS, return_when=asyncio.FIRST_COMPLETED
                 )
@@ -65,6 +66,7 @@ class ArchiveClient:
                     except WeightcastError as error:
                         errors[origin.address] = error
                         unavailable_count += isinstance(error, VersionUnavailableError)
+                        damaged_count += isinstance(error, ChecksumMismatchError)
                     else:
                         self._origins.remove(origin)
                         self._origins.insert(0, origin)
