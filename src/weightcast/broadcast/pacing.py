@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 
-CPU_SHARE = 0.06
+CPU_SHARE = 0.07  # It includes the 1-2% that an agent needs between updates.
 # Of the cores that others leave idle. Below 1, so that the rate falls back when inference returns.
 IDLE_SHARE = 0.8
 BURST_SECONDS = 0.01  # Per core. With CPU_SHARE, this bounds the loss in a window of 1 s.
@@ -21,6 +21,7 @@ class Pacer:
 
     def __init__(self) -> None:
         self.is_urgent: Callable[[], bool] = lambda: False  # Then activation outranks throughput.
+        self.is_saturated = False  # Other processes leave no core idle.
         self.pause_end_seconds = 0.0  # Of the latest pause.
         self._rate = self._burst_seconds = self._balance_seconds = 0.0
         self._sample_seconds = self._sample_cpu_seconds = 0.0
@@ -29,6 +30,7 @@ class Pacer:
     def set_load(self, core_count: float, available_core_count: float) -> None:
         """`available_core_count` is the recent idle time plus this process's own CPU time."""
         self._rate = max(CPU_SHARE * core_count, IDLE_SHARE * available_core_count)
+        self.is_saturated = self._rate == CPU_SHARE * core_count
         self._burst_seconds = BURST_SECONDS * core_count
 
     def compute_delay(self, now_seconds: float, cpu_seconds: float) -> float:

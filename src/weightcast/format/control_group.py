@@ -43,24 +43,28 @@ def get_core_count() -> int:
 def read_cpu_quotas() -> Iterator[tuple[float, float]]:
     """Yield, for each group with a CPU quota, the quota in cores and the CPU seconds used."""
     for core_count, directory in _find_cpu_quotas():
-        with contextlib.suppress(OSError):  # Version 2, then version 1.
-            fields = dict(map(str.split, (directory / "cpu.stat").read_text().splitlines()))
-            if "usage_usec" in fields:
-                yield core_count, int(fields["usage_usec"]) / 1e6
-            else:
+        with contextlib.suppress(OSError, KeyError):
+            if (directory / "cpuacct.usage").exists():  # Version 1.
                 yield core_count, int((directory / "cpuacct.usage").read_text()) / 1e9
+            else:
+                fields = dict(map(str.split, (directory / "cpu.stat").read_text().splitlines()))
+                yield core_count, int(fields["usage_usec"]) / 1e6
 
 
 @cache
 def _find_cpu_quotas() -> list[tuple[float, Path]]:
+    """Return each quota in cores, with the directory that has its group's usage."""
     quotas = []
-    for directory in _find_directories("cpu"):
+    accounting = list(_find_directories("cpuacct"))  # Version 1 may mount it apart.
+    directories = list(_find_directories("cpu"))
+    usage_directories = accounting if len(accounting) == len(directories) else directories
+    for directory, usage_directory in zip(directories, usage_directories, strict=True):
         for names in _QUOTA_FILE_NAMES:
             with contextlib.suppress(OSError, ValueError):  # A file is missing, or says "max".
                 text = " ".join((directory / name).read_text() for name in names)
                 quota, period = map(int, text.split())
                 if quota > 0:
-                    quotas.append((quota / period, directory))
+                    quotas.append((quota / period, usage_directory))
     return quotas
 
 
