@@ -57,8 +57,8 @@ class ClientServer:
     async def open_client(self, _: web.Application) -> AsyncIterator[None]:
         async with self._client:
             yield
-            for block in self._session_blocks.values():
-                block.pop_all()  # Other gateways may still use the session.
+        # Other gateways may still use the open sessions, and finalizing a block deletes its own.
+        os._exit(0)
 
     async def generate_completion(self, request: web.Request) -> web.StreamResponse:
         arguments = await request.json() | {"session": request.headers.get(SESSION_HEADER)}

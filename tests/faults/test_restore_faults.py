@@ -1,9 +1,12 @@
 """Every origin is restored from a backup while all other processes keep running."""
 
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from tests.faults.branches import REVOCATION_SECONDS
 from tests.faults.harness import StartScenario
+from tests.faults.recorder import wait_until
 from tests.faults.timeline import FAULT_MARGIN_SECONDS, ORIGIN_RECOVERY_SECONDS
 
 
@@ -33,3 +36,27 @@ def test_hosts_follow_the_restored_log(start_scenario: StartScenario):
     lost_turn = harness.run_request(gateway, session=lost_session)
     harness.assert_promises_kept()
     assert lost_turn.status == 410, lost_turn
+
+
+def test_restore_between_an_upload_and_its_commit(start_scenario: StartScenario):
+    harness = start_scenario(seed=72, agent_count=2)
+    recorder, learner = harness.recorder, harness.recorder.training.learner
+    harness.back_up_origins()
+    harness.advance_fleet()
+    update = recorder.training.draw_update(is_dense=True)
+
+    def resume_learner() -> bool:
+        learner.process.send_signal(signal.SIGCONT)  # It stops before each attempt to commit.
+        return future.done()
+
+    with ThreadPoolExecutor(1) as executor:
+        with harness.injector.record_fault("pause"):
+            future = executor.submit(
+                learner.publish_content, *update, timeout_seconds=15, pauses_before_commit=True
+            )
+            wait_until(learner.is_paused, "the upload was durable")
+            harness.restore_origins()
+        wait_until(resume_learner, "the publish ended")
+    for entry in wait_until(lambda: recorder.read_log().entries, "the log was read"):
+        assert recorder.fetch_version(entry.version).weights_sha256 is not None, entry
+    harness.assert_promises_kept()
