@@ -155,7 +155,7 @@ class FaultCluster(LocalCluster):
             mode_arguments += ["--reload-stagger-seconds=0.5", "--reload-drain-seconds=1"]
         else:
             command = self._build_server_command(
-                "{directory}", "--port={port}", "--served-model-name={name}"
+                "{directory}", "--uds={socket}", "--served-model-name={name}"
             )
             search_path = f"PYTHONPATH={build_search_path(os.environ)}"
             mode_arguments = ["--server-command", shlex.join(["env", search_path, *command])]
