@@ -289,10 +289,93 @@ the payloads that an origin received, not those that it sends, and a delta that 
 raw. With 65 MiB of a later version's deltas in the cache, a `Supply` pushed 48 raw chunks to one mock
 host, where the limit was 6. The effect on throughput was not measured.
 
+## Seventh check: other engines, ranks and restores
+
+The campaigns had used only the stand-in engine, one publisher, a seed in every request and a minority of
+old disks, so they missed wrong results elsewhere. A model that wrote none of the fixes extended the harness.
+
+| Mode | Design | Alternatives |
+|---|---|---|
+| `--engine transformers` | A two-layer Llama in float64 numpy recomputes the logprob of every token to 1e-3, and the argmax of greedy ones. Sampled outputs that were interrupted are repeated with their seed and must agree | Running transformers in the checker would share its loader with the product. Copying the sampler's random draws would check an implementation, not a promise |
+| `--engine process`, `reload` | The mock's function gives tokens and logprobs. A reloading server starts, and restarts, on weights that no version has. A server's fault excuses lag, but never a broken connection to its worker | |
+| `--rank-count` | One record per rank. A definite failure on any rank contradicts a version on another, or in the log | One record per call would hide exactly that |
+| `--restore-origins` | The history is split into one branch per restore, and the existing checks run on each. A request belongs to the branch that has its (version, digest) | A restore case inside every rule would have changed the rules for runs without one |
+| `--omit-seeds` | Tokens are recomputed from the reported seed, which a resumption must keep. No seed may occur three times | Requiring distinct seeds fails by chance: 100,000 seeds of 31 bits have about two collisions |
+| `--unloadable-versions` | The version lacks one tensor. A refusal by a healthy worker at most 3 behind is a violation, and `status` must give the cause within 30 s | |
+
+The stand-in's sparse update flips the lowest bits, which float32 logprobs would not show. The other models
+multiply each element by an odd constant first, so the same update redraws 1% of their values.
+
+Three rules differ by design. A server that reloads in place has no slot for an old version, so P8 accepts its
+abort unless a healthy worker still ran that version afterward. It also admits nothing during a failed reload,
+for which it gets 10 s. After a restore, P4's 30 s start one lease later.
+
+Agents now notice ordinary writes to a slot. The tests that model damaged memory therefore write through a
+hard link and keep the modification time; otherwise they would no longer reach the checksums.
+
+### The checker detects each fault
+
+| Run | Result |
+|---|---|
+| The restore scenario at `bffed30` | 5,831 violations of P2 and 2 of P4; a campaign had 452 of P2 |
+| `--omit-seeds` before random seeds | 580 violations |
+| The unloadable scenarios before their fix | No cause in `status` on any engine; 661 and 669 needless refusals in process and reload mode |
+| The engine and rank scenarios, every run | Each output of 8 tokens or more is given the previous version's label, and must violate P1 |
+
+### Faults found
+
+| Fault | Cause |
+|---|---|
+| After a restore, gateway requests on a lost version stayed open until `max_pin_seconds` | The first rules bounded only tokens, so the scenario passed, in 127 s. A rule now bounds the request's end too |
+| In reload mode, good versions took 24.6 and 13.4 s, instead of 1.5 s, after a restore removed unloadable ones with their numbers | Load failures were remembered by number |
+
+The first campaign with ranks drew no fault of a rank in 46 faults, so each cycle now has four.
+
+Both were fixed. With the second fix, those versions took 0.9 and 1.1 s.
+
+One violation came from the harness. On SIGTERM, the process that serves `weightcast.Client` dropped its open
+session blocks, whose finalizers sometimes deleted the sessions without a record: in 1 of 8 stops, and in none
+of 40 once it exits without finalizing them. No rule was changed. Seed 17 was then run again.
+
+### Results
+
+Measured on a shared 32-core machine, at a load average of up to about 55, with 3 to 6 hosts. Every campaign is
+listed, except two clean trials of the mock modes and the two on unfixed code above. None had a traceback or an
+exit. Seed 4 preceded the rule on a request's end, and had four requests that hung until `pin_timeout`.
+
+| Seed | Commit | Modes | Faults | Versions | Finished outputs | Violations |
+|---|---|---|---|---|---|---|
+| 2 | `e6726f7` | standin, 3 ranks | 46 | 86 | 4,777 | None |
+| 3 | `e6726f7` | transformers | 41 | 37 | 2,622 | None |
+| 4 | `693bd22` | standin, restores, no seeds | 82 | 345 | 12,620 | None |
+| 5 | `6e0edc7` | process, unloadable, no seeds | 64 | 124 | 11,385 | None |
+| 6 | `6e0edc7` | reload, unloadable, no seeds | 71 | 121 | 10,224 | None |
+| 7 | `6e0edc7` | transformers, unloadable, no seeds | 64 | 181 | 9,457 | None |
+| 8 | `6e0edc7` | standin, 3 ranks | 43 | 125 | 18,110 | None |
+| 9 | `7e9a69b` | process, restores, no seeds | 38 | 39 | 2,893 | None |
+| 10 | `7e9a69b` | reload, restores, no seeds | 42 | 75 | 3,119 | None |
+| 11 | `7e9a69b` | standin, restores, no seeds | 63 | 341 | 18,370 | None |
+| 12 | `7e9a69b` | transformers, restores, no seeds | 42 | 90 | 4,776 | None |
+| 13 | `d427d9a` | standin, no seeds, TLS, archive limit | 99 | 133 | 19,060 | None |
+| 14 | `d427d9a` | standin, 3 ranks, restores | 46 | 260 | 11,735 | None |
+| 15 | `d427d9a` | standin, restores, no seeds, 5 origins | 93 | 298 | 26,184 | None |
+| 16 | `d427d9a` | reload, restores, unloadable, no seeds | 71 | 93 | 8,085 | None |
+| 17 | `d427d9a` | process, restores, unloadable, no seeds | 64 | 112 | 6,992 | **One of P8, from the harness** |
+| 18 | `d427d9a` | transformers, restores, unloadable, no seeds | 60 | 139 | 10,212 | None |
+| 19 | `d427d9a` | standin, 3 ranks, restores, no seeds | 47 | 192 | 13,532 | None |
+| 20 | `d427d9a` | reload, restores, unloadable, no seeds | 59 | 152 | 5,816 | None |
+| 17 | `d427d9a` | process, restores, unloadable, no seeds | 64 | 107 | 6,413 | None |
+| 21 | `d427d9a` | standin, restores, no seeds | 81 | 296 | 15,411 | None |
+| 22 | `0c440b4` | process, restores, unloadable, no seeds | 47 | 62 | 4,509 | None |
+| 23 | `0c440b4` | reload, restores, unloadable, no seeds | 40 | 54 | 3,699 | None |
+| 24 | `0c440b4` | transformers, restores, unloadable, no seeds | 42 | 98 | 6,173 | None |
+| 25 | `0c440b4` | standin, 3 ranks, restores, no seeds | 27 | 147 | 5,680 | None |
 ## Not covered
 
 - Power loss and clock steps need separate machines, so no automated test has real ones.
-- The harness does not cover engines other than the stand-in, or `DistributedPublisher`.
+- The harness has no real inference server, no SGLang mock, no adapter mode and no holders. Its ranks share a machine.
+- A backup is taken while no publish runs, and no scenario restores between the two phases of a commit.
+- A worker that never served the last loadable version may refuse while the head cannot load.
 - With an archive limit, the checker accepts every `InsufficientSpaceError`.
 - Only seeds 44, 52 and 62 had more than 8 hosts in a zone. In the other campaigns every host was a seed host.
 - In campaigns the P8 rule is lenient: a publish every 0.7 s often pins more versions than the fleet
