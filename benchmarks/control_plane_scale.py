@@ -40,7 +40,7 @@ from weightcast.runtime import get_boot_seconds
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
-HOSTS_PER_DRIVER = 1250
+HOSTS_PER_DRIVER = 400  # With 8 s leases, 1,250 agents saturate one core and their leases lapse.
 PINS_PER_HOST = 20
 PIN_SURVIVAL_SHARE = 0.4  # Of a version's requests, from one activation to the next.
 MAX_PIN_SPAN = 8
