@@ -89,3 +89,36 @@ async def test_forged_chunk_of_an_abandoned_download_enters_no_later_version(age
     await wait_until_async(lambda: agent.peer.node.rejected_chunk_count)
     agent.commit_upload(3, upload := agent.create_upload(base))
     await agent.assert_activated(3, upload)
+
+
+async def test_chunk_that_no_relay_has_comes_from_the_origins_while_others_arrive(agent):
+    upload = agent.create_upload()
+    agent.origin.serve_upload(upload)
+    agent.commit_upload(1, upload)
+    agent.peer.node.set_parents([agent.parent.address, agent.peer.address])  # No second link.
+    agent.parent.node.find_transfer(upload.manifest.update_id).remove_chunks(1 << 1)
+    (link,) = agent.peer.node._links.sources.values()
+
+    def count_byte_and_get_version():
+        link.stream.byte_count += 1
+        return agent.host.current_version
+
+    await wait_until_async(count_byte_and_get_version)
+    await agent.assert_activated(1, upload)
+
+
+async def test_revoked_version_is_downloaded_again_before_it_is_activated(agent, monkeypatch):
+    agent.commit_upload(1, upload := agent.create_upload())
+    await agent.assert_activated(1, upload)
+    await asyncio.sleep(0.1)  # The updater waits for a change.
+    corrupt_data, activations, activate = agent.host.get_data(1), [], agent.host.activate
+
+    def record_activation(version):
+        activations.append(agent.host.get_data(version))
+        activate(version)
+
+    monkeypatch.setattr(agent.host, "activate", record_activation)
+    corrupt_data.get_chunk(INDEX)[0] ^= 1
+    agent.host.revoke_corrupt_version(corrupt_data, "a bit has changed")
+    await agent.assert_activated(1, upload)
+    assert corrupt_data not in activations

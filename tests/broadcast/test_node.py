@@ -248,6 +248,17 @@ async def test_download_continues_when_its_base_is_withdrawn(swarm, early_count)
     await assert_downloaded(upload, *downloads)
 
 
+async def test_delta_in_transit_when_the_base_was_withdrawn_is_no_fault_of_its_source(swarm):
+    upload = swarm.create_upload(1, swarm.create_upload(0))
+    source = await swarm.add_peer()
+    receiver = await swarm.add_peer(parents=[source])
+    download, (link,) = receiver.start_download(upload), receiver.node._links.sources.values()
+    download.handle_payload(link, 3, *upload.read_payload(3, upload.base_update_id))
+    source.serve_upload(upload)
+    await assert_downloaded(upload, download)
+    assert receiver.node.rejected_chunk_count == 0
+
+
 async def test_rebuild_queue_is_bounded_and_deltas_are_relayed_before_it(swarm, monkeypatch):
     monkeypatch.setattr(chunk_writer, "MAX_QUEUED_BYTES", CHUNK_SIZE // 16)
     source, (base, upload) = await relay_uploads(swarm, 2)

@@ -231,3 +231,12 @@ def test_source_whose_raw_chunk_does_not_rebuild_does_not_block_a_higher_rank():
             receiver.schedule.handle_failure(None, 1, is_raw_required=True)
         receiver.run_tick()
     assert receiver.pending["origin"] == 1
+
+
+@pytest.mark.parametrize("has_other_source", [False, True])
+def test_download_is_unsupplied_while_no_source_offers_its_late_chunks(has_other_source):
+    receiver = Receiver(even=EVEN, slow=0)  # The parent of the odd chunks is gone.
+    receiver.offer("slow", ALL if has_other_source else 0)
+    for index in range(0, CHUNK_COUNT, 2):
+        receiver.run_tick(even=1 << index, slow=0)
+    assert receiver.schedule.supplied_seconds == (receiver.now_seconds if has_other_source else 0)

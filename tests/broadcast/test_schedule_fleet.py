@@ -4,12 +4,14 @@ Time advances in ticks, and a control message takes one. A failure prints its sc
 """
 
 import random
+from collections import deque
 
 import pytest
 
 from weightcast.agent.updater import FALLBACK_IDLE_SECONDS
+from weightcast.broadcast.link_set import MAX_LINK_COUNTS
 from weightcast.broadcast.masks import create_stripe, get_lowest_index
-from weightcast.broadcast.messages import SourceRank
+from weightcast.broadcast.messages import LinkPurpose, SourceRank
 from weightcast.broadcast.schedule import TICK_SECONDS, Schedule
 from weightcast.broadcast.topology import ORIGINS, STRIPE_COUNT, Topology
 
@@ -17,15 +19,26 @@ HOST_COUNT = 40
 CHUNK_COUNT = 256
 ALL = create_stripe(CHUNK_COUNT)
 CHUNKS_PER_TICK = 8  # That one node can upload.
+BUFFERED_CHUNK_COUNT = 8  # In the sockets of one link.
 IDEAL_SECONDS = CHUNK_COUNT / CHUNKS_PER_TICK * TICK_SECONDS
+MAX_FALLBACK_COUNT = MAX_LINK_COUNTS[LinkPurpose.ORIGIN_FALLBACK]
 TIMEOUT_SECONDS = 30.0
 
 
 class Link:
     def __init__(self, source, receiver):
         self.source, self.receiver = source, receiver
-        self.pending = self.last_offer = 0
+        self.pending = self.sent = 0
+        self.last_offer = 0, 0
         self.is_queried = False
+        self.buffer = deque()
+        self.speed = 1.0  # The probability that it uses its turn.
+
+    def fill_buffer(self):
+        while len(self.buffer) < BUFFERED_CHUNK_COUNT and self.pending & self.source.received:
+            self.buffer.append(bit := 1 << get_lowest_index(self.pending & self.source.received))
+            self.pending ^= bit
+            self.sent |= bit
 
 
 class Node:
@@ -40,6 +53,7 @@ class Node:
         self.fault, self.fault_seconds = "", 0.0
         self.schedule = Schedule(CHUNK_COUNT, 0.0, generator)
         self.assignments, self.sources, self.receivers, self.active_keys = {}, {}, [], set()
+        self.fallback_hosts = []
         self.credit = self.progress_seconds = 0.0
         self.upload_count = self.download_count = self.rejected_count = self.message_count = 0
 
@@ -64,18 +78,18 @@ class Node:
         ]
         offer = ALL if fault == "mute" else self.received
         for link in links:
-            if link.is_queried and offer != link.last_offer:
-                link.is_queried, link.last_offer = False, offer
-                link.receiver.schedule.handle_offer(self, offer, self.rank, False, 0)
+            link.fill_buffer()
+            if link.is_queried and (offer, link.sent) != link.last_offer:
+                link.is_queried, link.last_offer = False, (offer, link.sent)
+                link.receiver.schedule.handle_offer(self, offer, self.rank, False, link.sent)
         rate = {"slow": 0.05, "mute": 0.0}.get(fault, 1.0)
         self.credit = self.credit % 1 + rate * CHUNKS_PER_TICK
         generator.shuffle(links)
         while self.credit >= 1 and links:
             link = links.pop(0)
-            if sendable := link.pending & self.received:
-                bit = 1 << get_lowest_index(sendable)
-                link.pending ^= bit
-                link.receiver.receive_chunk(self, bit, fault, now_seconds)
+            if link.buffer and generator.random() < link.speed:
+                link.receiver.receive_chunk(self, link.buffer.popleft(), fault, now_seconds)
+                link.fill_buffer()
                 self.credit -= 1
                 self.upload_count += 1
                 links.append(link)
@@ -93,9 +107,13 @@ class Node:
             self.progress_seconds = now_seconds
 
     def send_subscriptions(self, now_seconds, origins):
-        if now_seconds - self.progress_seconds > FALLBACK_IDLE_SECONDS and self not in origins:
+        supplied_seconds = min(self.progress_seconds, self.schedule.supplied_seconds)
+        if now_seconds - supplied_seconds > FALLBACK_IDLE_SECONDS and self not in origins:
             for origin in origins:
-                self.add_source(origin, 0)
+                origin.fallback_hosts = [h for h in origin.fallback_hosts if h.received != ALL]
+                if origin not in self.sources and len(origin.fallback_hosts) < MAX_FALLBACK_COUNT:
+                    origin.fallback_hosts.append(self)
+                    self.add_source(origin, 0)
         assignments = {
             source: mask
             for source, mask in self.assignments.items()
@@ -107,6 +125,7 @@ class Node:
         for source, change in changes.items():
             link = self.sources[source]
             link.pending = link.pending & ~change.cancelled | change.assigned | change.requested
+            link.sent &= ~(change.assigned | change.requested)
             link.is_queried |= change.is_query
             self.message_count += 1
 
@@ -166,6 +185,16 @@ def test_every_process_transfers_about_one_copy_without_faults(seed):
     assert fleet.publisher.upload_count <= 1.1 * CHUNK_COUNT
     assert max(node.upload_count for node in fleet.origins + fleet.hosts) <= 1.25 * CHUNK_COUNT
     assert sum(host.message_count for host in fleet.hosts) < HOST_COUNT * CHUNK_COUNT / 4
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_uneven_links_cause_few_duplicates(seed):
+    fleet = Fleet(seed)
+    for host in fleet.hosts:
+        for link in host.sources.values():
+            link.speed = fleet.generator.uniform(0.4, 1.0)
+    assert fleet.run_update() < 2.5 * IDEAL_SECONDS
+    assert sum(host.download_count for host in fleet.hosts) <= 1.035 * HOST_COUNT * CHUNK_COUNT
 
 
 FAULTS = ["slow", "dead", "hung", "mute", "damaging", "forging"]

@@ -35,7 +35,7 @@ ORIGIN_TIMEOUT_SECONDS = 10.0
 SUPERSEDED_GRACE_SECONDS = 0.3
 STAGED_IDLE_SECONDS = 30.0  # Then a staged version that neither progresses nor commits is dropped.
 OUTDATED_IDLE_SECONDS = 1.0  # Then a stalled download yields to a newer version.
-FALLBACK_IDLE_SECONDS = 2.0  # Then a stalled download also asks the origins.
+FALLBACK_IDLE_SECONDS = 2.0  # Then a download with chunks that no relay has asks the origins.
 # After this many downloads in a row have yielded, the next does not: the origins keep its version
 # however fast others are published.
 MAX_ABANDONED_DOWNLOAD_COUNT = 2
@@ -120,16 +120,22 @@ class Updater:
         self._changed.clear()
         head, staged = self._head, self._staged.expected
         if head is not None and head.version > self._host.current_version:
-            if self._host.get_data(head.version) is not None:
-                self._activate(head)
-            else:
+            if self._host.get_data(head.version) is None:
                 await self._download_version(await self._acquire_committed_slot(head))
+            elif self._is_evicting(head.version):  # It has just been revoked.
+                await self._host.evict(head.version, 0.0)
+            else:
+                self._activate(head)
         elif staged is not None and self._is_committed(staged.update_id):
             self._staged.dismiss(staged.update_id)
         elif staged is not None and (data := await self._acquire_staging_slot(staged)) is not None:
             await self._download_version(data)
         else:
             await wait_for_event(self._changed, RETRY_SECONDS)
+
+    def _is_evicting(self, version: int) -> bool:
+        residents = self._host.get_state().versions
+        return any(item.version == version and item.is_evicting for item in residents)
 
     def _is_committed(self, update_id: str) -> bool:
         """A lagging origin may announce a version that this agent adopted and never saw as head."""
@@ -210,7 +216,8 @@ class Updater:
                 if entry is not self._head and idle_seconds > outdated_seconds:
                     self._abandoned_download_count += 1
                     return None
-                if idle_seconds > FALLBACK_IDLE_SECONDS or not may_yield:
+                unsupplied_seconds = now_seconds - max(download.supplied_seconds, commit_seconds)
+                if unsupplied_seconds > FALLBACK_IDLE_SECONDS or not may_yield:
                     self._node.set_origin_fallback(True)
             await wait_for_event(self._changed, POLL_SECONDS)
 

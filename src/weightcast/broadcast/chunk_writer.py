@@ -63,6 +63,8 @@ class ChunkWriter:
 
     def write_payload(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
         """Raises ChecksumMismatchError if the sender or the network is at fault."""
+        if header.encoding is Encoding.DELTA and self._sink.base_update_id is None:
+            return  # Sent before the sink lost its base. The new subscription includes the chunk.
         if self._trusted_table is not None:
             header = header._replace(row=self._trusted_table.get_row(index))
         self._verify_payload(index, header, payload)
@@ -79,12 +81,9 @@ class ChunkWriter:
     def _verify_payload(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
         if hash_chunk(payload) != header.digest:
             raise ChecksumMismatchError(f"chunk {index=} differs from digest={header.digest.hex()}")
-        content_length = self._transfer.layout.locate_chunk(index).length
-        if header.encoding is Encoding.RAW:
-            if (header.digest, len(payload)) != (header.row.digest, content_length):
-                raise ChecksumMismatchError(f"chunk {index=} is not the content of its row")
-        elif header.encoding is Encoding.DELTA and self._sink.base_update_id is None:
-            raise ChecksumMismatchError(f"chunk {index=} is a delta, but there is no base")
+        content_key = header.row.digest, self._transfer.layout.locate_chunk(index).length
+        if header.encoding is Encoding.RAW and (header.digest, len(payload)) != content_key:
+            raise ChecksumMismatchError(f"chunk {index=} is not the content of its row")
 
     def _store_payload(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
         self._sink.table.set_row(index, header.row)

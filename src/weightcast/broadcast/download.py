@@ -77,6 +77,11 @@ class Download:
         return self.transfer.verified.bit_count() / max(self.transfer.layout.chunk_count, 1)
 
     @property
+    def supplied_seconds(self) -> float:
+        """When the present sources last sufficed. Other chunks may have arrived since."""
+        return min(self.progress_seconds, self._schedule.supplied_seconds)
+
+    @property
     def _is_paced(self) -> bool:
         return self._pacer.pause_end_seconds > self._start_seconds
 

@@ -68,6 +68,7 @@ class _Source:
 class Schedule(Generic[SourceT]):
     def __init__(self, chunk_count: int, now_seconds: float, generator: random.Random) -> None:
         self._all_chunks = self._missing = create_stripe(chunk_count)
+        self.supplied_seconds = now_seconds  # When every late chunk last had a source.
         self._generator = generator
         self._sources: dict[SourceT, _Source] = {}
         self._raw_required = 0
@@ -138,8 +139,14 @@ class Schedule(Generic[SourceT]):
                 source.is_queried = False
         unmoved = self._missing & ~self._update_moved_chunks(late_start_seconds)
         late_groups = self._find_late_chunks(now_seconds, late_start_seconds, unmoved)
+        unoffered = 0
         for mask, count in late_groups:
+            unoffered |= mask
             unmoved &= ~self._move_chunks(now_seconds, mask, count)
+        for source in self._sources.values():
+            unoffered &= -1 if source.is_faulty else source.failed | ~source.offered
+        if not unoffered:
+            self.supplied_seconds = now_seconds
         changes = {}
         for key, source in self._sources.items():
             assigned = self._get_accepted_chunks(source) & unmoved

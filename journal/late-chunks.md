@@ -1,0 +1,42 @@
+# Late chunks: faulty sources, duplicates and the fallback to the origins
+
+Simulated figures come from `tests/broadcast/test_schedule_fleet.py`: 40 hosts with the production
+schedule and topology, 256 chunks, and 1.4 s for an update without faults.
+
+## A source that offers chunks and sends none
+
+A late chunk went to the lowest rank that offered it, and the late parent's own offer counted. A
+hung origin thus kept its chunks from the publisher, and a relay whose raw chunks did not rebuild
+kept them from the origins. Neither fleet finished within 30 s.
+
+A source now ranks last after 12 silent ticks in which it owed offered chunks, or after 3 damaged
+chunks. The two fleets then took about 2.5 s and 4.5 s, and one with a slow origin 2.3 s instead
+of 5.0 s.
+
+## Duplicates
+
+The schedule left a late parent two chunks, but the sockets' buffers hold many more. Simulated with
+8 chunks in each link's buffers, means of 6 seeds:
+
+| A parent keeps | Uneven links | A fifth of the hosts slow |
+|---|---|---|
+| Its two lowest chunks | 4.3% duplicates, 2.3 s | 2.8 s |
+| Also those that its offer lists as sent, while it is active (chosen) | 2.7%, 2.3 s | 2.8 s |
+| Those too while it is silent, until it ranks last | 0.4%, 2.5 s | 4.0 s |
+
+Most remaining duplicates come from links that are silent for `LATE_SECONDS` and then resume. The
+last row avoids them, but waits for slow hosts, which costs more than the bytes do.
+
+## The fallback to the origins
+
+A host dialed the origins only after 2 s without any byte. With six of a zone's eight roots lost or
+lying and two slow, a chunk arrived often enough to prevent that, and the update took 23-38 s. The
+host now dials them when some late chunk has had no source for 2 s: 4.1-5.4 s. With eight slow roots
+it is 5.4-10.2 s instead of 9.9-15.1 s.
+
+A host's only parent can still delay it by sending useless bytes, which count as activity.
+
+## XXH3 on bytes that a peer has written
+
+A frozen chunk was kept if the slot's bytes had its XXH3. A peer can put bytes with any XXH3 there
+first (`tests/support/forgery.py` computes them), so the shortcut was removed.
