@@ -72,7 +72,7 @@ def measure_loads(tmp_path, monkeypatch):
     return measure
 
 
-@pytest.mark.parametrize("affinity", [{2}, {1, 2}, {0, 1, 2, 3}])
+@pytest.mark.parametrize("affinity", [{0}, {1, 2}, {0, 1, 2, 3}])
 async def test_available_time_is_the_idle_time_of_its_cores_and_its_own(measure_loads, affinity):
     available_core_count = sum(IDLE_SHARES[index] for index in affinity) + OWN_CORE_COUNT
     expected = pytest.approx((len(affinity), available_core_count))
@@ -86,8 +86,9 @@ async def test_quota_applies_on_a_machine_with_idle_cores(measure_loads, group, 
     assert await measure_loads([{0, 3}] * 2, group, has_stat_file) == [expected]
 
 
-async def test_busy_cores_apply_within_an_unused_quota(measure_loads):
-    assert await measure_loads([{2}] * 2, "version 2") == [pytest.approx((1, OWN_CORE_COUNT))]
+@pytest.mark.parametrize("group", ["none", "version 2"])
+async def test_own_time_is_not_available_on_a_core_without_idle_time(measure_loads, group):
+    assert await measure_loads([{2}] * 2, group) == [(1, 0.0)]
 
 
 async def test_sample_across_a_change_of_the_core_count_is_skipped(measure_loads):

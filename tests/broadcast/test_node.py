@@ -211,6 +211,24 @@ async def test_relay_without_the_base_leaves_its_stripe_to_a_source_with_the_del
     assert receiver.node.downloaded_bytes < upload.data.size / 4  # The relay's stripe is half.
 
 
+@pytest.mark.parametrize("is_saturated", [False, True])
+async def test_saturated_relay_sends_compressed_chunks_raw_and_deltas_as_they_are(
+    swarm, is_saturated
+):
+    source = await swarm.add_peer()
+    relay = await swarm.add_peer(parents=[source])
+    child = await swarm.add_peer(parents=[relay])
+    relay.node.pacer.is_saturated = is_saturated
+    base = swarm.create_upload(0, compress=True)
+    source.serve_upload(base)
+    await assert_downloaded(base, child.start_download(base), relay.start_download(base))
+    assert relay.node.downloaded_bytes < 0.75 * base.data.size
+    assert ((previous_bytes := child.node.downloaded_bytes) >= base.data.size) == is_saturated
+    source.serve_upload(upload := swarm.create_upload(1, base))
+    await assert_downloaded(upload, *[p.start_download(upload, base.data) for p in (relay, child)])
+    assert child.node.downloaded_bytes - previous_bytes < base.data.size / 10
+
+
 async def test_wrong_base_content_falls_back_to_raw_chunks(swarm):
     source, (base, upload) = await relay_uploads(swarm, 2)
     base.data.get_chunk(3)[0] ^= 1

@@ -59,6 +59,7 @@ def test_process_on_an_idle_host_never_pauses():
     process = Process(core_count=8, available_core_count=8)
     process.run_work(2, thread_count=int(IDLE_SHARE * 8))
     assert process.pacer.pause_end_seconds == 0
+    assert Process().pacer.is_saturated and not process.pacer.is_saturated
 
 
 def test_process_takes_the_idle_cores_and_yields_when_inference_returns():

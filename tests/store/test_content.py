@@ -77,6 +77,17 @@ def test_compressed_payload_is_relayed_until_it_is_freed(versions):
     assert copy_chunks(relay, create_sink(versions, upload)) is Encoding.RAW
 
 
+def test_compressed_payload_that_is_not_relayed_is_verified_when_it_is_written(versions):
+    upload = versions.create_upload(1, size=SIZE, compress=True)
+    relay = create_sink(versions, upload)
+    relay.relays_compressed_chunks = False
+    header, other_payload = read_chunk(upload, INDEX, None)[0], read_chunk(upload, 1, None)[1]
+    with pytest.raises(ChecksumMismatchError):
+        relay.write_payload(INDEX, header._replace(digest=hash_chunk(other_payload)), other_payload)
+    assert copy_chunks(upload, relay) is Encoding.COMPRESSED
+    assert copy_chunks(relay, create_sink(versions, upload)) is Encoding.RAW
+
+
 def test_deltas_of_successive_versions_form_a_chain(versions, base):
     cache, upload, relay = PayloadCache(), base, base
     for seed in range(1, 4):

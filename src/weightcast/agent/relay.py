@@ -46,6 +46,7 @@ class Relay:
 
     def start_download(self, data: VersionData, base: VersionData | None) -> Download:
         store = self._create_store(data, base)
+        store.relays_compressed_chunks = not self.node.pacer.is_saturated
         download = self._downloads[store] = self.node.start_download(store)
         return download
 

@@ -41,6 +41,8 @@ class ContentStore:
         # The owner clears it before it reuses the base's files.
         self.base = base if base is not None and _is_usable_base(data, base) else None
         self.base_update_id = self.base.update_id if self.base else None
+        # A host that is short of CPU time clears it, so that its subtree need not decompress.
+        self.relays_compressed_chunks = True
         self._cache = cache
         self._on_corruption = on_corruption
 
@@ -75,6 +77,9 @@ class ContentStore:
             copy_bytes(self.data.get_chunk(index), payload)
             if self._cache:  # A delta that failed here must not be relayed any more.
                 self._cache.remove_payload(self.manifest.update_id, index)
+            return True
+        if header.encoding is Encoding.COMPRESSED and not self.relays_compressed_chunks:
+            self.rebuild_chunk(index, header, payload)
             return True
         self.cache_payload(index, header, payload)
         return False
