@@ -27,12 +27,17 @@ The schedule left a late parent two chunks, but the sockets' buffers hold many m
 Most remaining duplicates come from links that are silent for `LATE_SECONDS` and then resume. The
 last row avoids them, but waits for slow hosts, which costs more than the bytes do.
 
+Measured with `benchmarks/update_cost.py --agent-count 10 --link-mbit 1000 --model-mib 128 --update
+incompressible` on a shared 32-core machine at load 23-26, in three alternating runs of 50 downloads:
+47, 43 and 59 duplicates (0.35-0.47% of the bytes) with the first row, and 21, 35 and 20 (0.17-0.29%)
+with the second. The last host took 1.22-1.25 s with both. One of the 300 downloads was paced.
+
 ## The fallback to the origins
 
 A host dialed the origins only after 2 s without any byte. With six of a zone's eight roots lost or
 lying and two slow, a chunk arrived often enough to prevent that, and the update took 23-38 s. The
 host now dials them when some late chunk has had no source for 2 s: 4.1-5.4 s. With eight slow roots
-it is 5.4-10.2 s instead of 9.9-15.1 s.
+it is 5.4-10.2 s instead of 9.9-15.1 s. Only the later runs modelled the limit on fallback links.
 
 A host's only parent can still delay it by sending useless bytes, which count as activity.
 
