@@ -12,23 +12,18 @@ from collections.abc import Collection
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import msgspec
 import torch
 import transformers
 from transformers.core_model_loading import revert_weight_conversion
 
 from weightcast.errors import InvalidWeightsError
+from weightcast.format.model_files import decode_configuration, format_names, is_legacy_buffer
 from weightcast.format.safetensors import SAFETENSORS_SUFFIX
 from weightcast.versions.tensors import map_tensors
 
 _COMPUTE_DTYPES = (torch.bfloat16, torch.float16, torch.float32)
 _LOCAL_OPTIONS: dict[str, Any] = {"local_files_only": True, "trust_remote_code": False}
-_IGNORABLE_PATTERNS = (
-    # Old checkpoints store these buffers, which a model now computes from its configuration.
-    r"\.(rotary_emb\.inv_freq|position_ids|(attn|attention)\.(masked_)?bias)$",
-    r"^(vision_model|multi_modal_projector)\.",  # Requests with images are refused.
-)
-_MAX_REPORTED_NAME_COUNT = 4
+_VISION_PATTERN = r"^(vision_model|multi_modal_projector)\."  # Requests with images are refused.
 
 Tensors = dict[str, torch.Tensor]
 
@@ -145,15 +140,15 @@ def _create_network(directory: Path, published: Tensors, dtype: torch.dtype) -> 
     )
     if (path := directory / "generation_config.json").exists():
         # Its sampling defaults must not apply: a request means the same on every version.
-        end_ids = msgspec.json.decode(path.read_bytes()).get("eos_token_id")
+        end_ids = decode_configuration(path.read_bytes(), path.name).get("eos_token_id")
         network.generation_config.eos_token_id = end_ids
     return network, report
 
 
 def _is_ignorable(network: Any, name: str) -> bool:
     """Return whether the architecture declares that `name` has no part in generating text."""
-    patterns = [*_IGNORABLE_PATTERNS, *(network._keys_to_ignore_on_load_unexpected or ())]
-    return any(re.search(pattern, name) for pattern in patterns)
+    patterns = [_VISION_PATTERN, *(network._keys_to_ignore_on_load_unexpected or ())]
+    return is_legacy_buffer(name) or any(re.search(pattern, name) for pattern in patterns)
 
 
 def _compare_tensors(network: Any, published: Tensors) -> dict[str, Collection[str]]:
@@ -206,7 +201,7 @@ def _is_equal(loaded: torch.Tensor, published: torch.Tensor) -> bool:
 
 def _raise_for_names(network: Any, names_by_kind: dict[str, Collection[str]]) -> None:
     differences = [
-        f"{len(names)} {kind}: {sorted(names)[:_MAX_REPORTED_NAME_COUNT]}"
+        f"{len(names)} {kind}: {format_names(names)}"
         for kind, names in names_by_kind.items()
         if names
     ]

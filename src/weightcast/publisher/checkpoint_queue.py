@@ -14,11 +14,12 @@ from blake3 import blake3
 
 from weightcast.config import KIB, MAX_VERSION_LAG
 from weightcast.errors import ConfigurationError, InvalidWeightsError, WeightcastError
+from weightcast.format.model_files import CONFIGURATION_NAME
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.file_selection import is_weight_file
 from weightcast.publisher.input_files import InputFiles
 from weightcast.publisher.source import Source
-from weightcast.publisher.validation import CONFIGURATION_NAME, check_model_layout
+from weightcast.publisher.validation import check_model_layout
 
 logger = logging.getLogger(__name__)
 

@@ -7,9 +7,10 @@ import re
 from collections.abc import Mapping
 from functools import lru_cache
 
+from weightcast.format.model_files import INDEX_SUFFIX, format_names
 from weightcast.format.safetensors import Header, get_name_prefix
 from weightcast.publisher.source import SourceFile
-from weightcast.publisher.validation import INDEX_SUFFIX, format_names, read_shard_index
+from weightcast.publisher.validation import read_shard_index
 
 logger = logging.getLogger(__name__)
 

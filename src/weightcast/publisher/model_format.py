@@ -4,12 +4,18 @@ Without these files, tensor names have no meaning and are published as they are.
 """
 
 import json
-import re
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Self
 
+from weightcast.format.model_files import (
+    ADAPTER_CONFIGURATION_NAME,
+    ADAPTER_STEM,
+    CAUSAL_MASK_NAME,
+    COMPUTED_BUFFER_NAME,
+    CONFIGURATION_NAME,
+)
 from weightcast.format.safetensors import Schema
 from weightcast.publisher.checkpoint_layout import (
     CheckpointLayout,
@@ -25,18 +31,7 @@ from weightcast.publisher.tensor_files import (
 )
 from weightcast.publisher.tensors import FlatTensor
 from weightcast.publisher.tied_tensors import is_embedding_name, is_output_head_name
-from weightcast.publisher.validation import (
-    ADAPTER_CONFIGURATION_NAME,
-    ADAPTER_PREFIX,
-    ADAPTER_STEM,
-    CONFIGURATION_NAME,
-    WRAPPER_NAME,
-    read_configuration,
-)
-
-# Older checkpoints store these constants. Loaders compute them, and a `state_dict` omits them.
-_COMPUTED_BUFFER_NAME = re.compile(r"\.(masked_bias|rotary_emb\.inv_freq|position_ids)$")
-_CAUSAL_MASK_NAME = re.compile(r"\.(attn|attention)\.(bias|causal_mask)$")
+from weightcast.publisher.validation import ADAPTER_PREFIX, WRAPPER_NAME, read_configuration
 
 
 @dataclass(frozen=True)
@@ -52,7 +47,6 @@ class ModelFormat:
         if CONFIGURATION_NAME not in local_files:
             return cls(None, has_adapter_configuration)
         fields = read_configuration(local_files[CONFIGURATION_NAME])
-        fields = fields if isinstance(fields, dict) else {}
         is_tied = fields.get("tie_word_embeddings")
         is_tied = is_tied if isinstance(is_tied, bool) else None
         return cls(json.dumps(fields), has_adapter_configuration, is_tied)
@@ -124,8 +118,8 @@ class ModelFormat:
         return {
             view.name: (dtype, view.shape)
             for name, (dtype, shape) in schema.items()
-            if not _COMPUTED_BUFFER_NAME.search(name)
-            and not (len(shape) == 4 and _CAUSAL_MASK_NAME.search(name))
+            if not COMPUTED_BUFFER_NAME.search(name)
+            and not (len(shape) == 4 and CAUSAL_MASK_NAME.search(name))
             for view in self.find_conversion(name, shape).views
         }
 

@@ -7,11 +7,11 @@ from typing import NamedTuple
 from weightcast.archive.reader import ArchiveReader
 from weightcast.errors import SchemaChangeError
 from weightcast.format.manifest import Manifest
+from weightcast.format.model_files import format_names
 from weightcast.format.safetensors import Schema
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.model_format import ModelFormat
 from weightcast.publisher.snapshot import Snapshot
-from weightcast.publisher.validation import format_names
 
 # What an engine needs beside the weights. The files of one entry are alternatives, because
 # releases of transformers save a tokenizer in different forms.

@@ -7,6 +7,7 @@ from typing import Any
 
 from weightcast.format.file_pool import FilePool
 from weightcast.format.manifest import Manifest
+from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, ADAPTER_STEM
 from weightcast.format.safetensors import Header
 from weightcast.publisher.draft import Draft
 from weightcast.publisher.input_files import InputFiles
@@ -16,11 +17,7 @@ from weightcast.publisher.source import Source, SourceFile
 from weightcast.publisher.spool import Spool
 from weightcast.publisher.tensor_files import MAX_SHARD_SIZE, collect_tensors
 from weightcast.publisher.tensor_layout import TensorLayoutCache
-from weightcast.publisher.validation import (
-    ADAPTER_CONFIGURATION_NAME,
-    ADAPTER_STEM,
-    check_model_layout,
-)
+from weightcast.publisher.validation import check_model_layout
 
 
 class SnapshotFactory:

@@ -13,6 +13,7 @@ import msgspec
 
 from weightcast.config import GIB
 from weightcast.errors import InvalidWeightsError, LimitExceededError
+from weightcast.format.model_files import INDEX_SUFFIX
 from weightcast.format.safetensors import (
     DTYPE_BITS,
     MAX_HEADER_SIZE,
@@ -28,7 +29,6 @@ from weightcast.publisher.tied_tensors import (
     are_tied_by_convention,
     select_stored_names,
 )
-from weightcast.publisher.validation import INDEX_SUFFIX
 
 MAX_SHARD_SIZE = 4 * GIB
 

@@ -1,20 +1,21 @@
 """Checks that stop a version which an engine would load wrongly, or only in part."""
 
-import json
 import re
-from collections.abc import Iterable
 from typing import Any
 
-import msgspec
-
 from weightcast.errors import InvalidWeightsError
+from weightcast.format.model_files import (
+    ADAPTER_CONFIGURATION_NAME,
+    ADAPTER_STEM,
+    CONFIGURATION_NAME,
+    INDEX_SUFFIX,
+    decode_configuration,
+    decode_shard_index,
+    format_names,
+)
 from weightcast.format.safetensors import MAX_HEADER_SIZE, build_schema, get_name_prefix
 from weightcast.publisher.source import Source, SourceFile, read_segment
 
-INDEX_SUFFIX = ".safetensors.index.json"
-CONFIGURATION_NAME = "config.json"
-ADAPTER_CONFIGURATION_NAME = "adapter_config.json"
-ADAPTER_STEM = "adapter_model"
 ADAPTER_PREFIX = "base_model.model."  # PEFT puts it before every name.
 # What torch.compile, activation checkpointing and FSDP add at any depth, and DDP at the start.
 WRAPPER_NAME = re.compile(
@@ -23,19 +24,6 @@ WRAPPER_NAME = re.compile(
 _UNMERGED_NAME = re.compile(r"^base_model\.model\.|\b_flat_param$")
 _NAMED_ADAPTER_NAME = re.compile(r"\.base_layer\.|\.lora_[AB]\.\w+\.weight$")
 _SHARD_NAME = re.compile(r"(.*)-(\d{5})-of-(\d{5})\.safetensors")
-_MAX_LISTED_COUNT = 8
-
-
-class _ShardIndex(msgspec.Struct):
-    weight_map: dict[str, str]
-
-
-def format_names(names: Iterable[str]) -> str:
-    """Return the first few names in ascending order, and the number of the others."""
-    sorted_names = sorted(names)
-    listed = ", ".join(sorted_names[:_MAX_LISTED_COUNT])
-    hidden_count = len(sorted_names) - _MAX_LISTED_COUNT
-    return f"{listed} and {hidden_count} more" if hidden_count > 0 else listed
 
 
 def check_model_layout(source: Source) -> None:
@@ -62,12 +50,8 @@ def check_model_layout(source: Source) -> None:
             )
 
 
-def read_configuration(file: SourceFile) -> Any:
-    """Parse JSON as transformers does: UTF-8 without a byte order mark; Infinity is allowed."""
-    try:
-        return json.loads(read_segment(file, MAX_HEADER_SIZE).decode())
-    except (ValueError, RecursionError) as error:
-        raise InvalidWeightsError(f"{file.name} is not valid JSON: {error}") from error
+def read_configuration(file: SourceFile) -> dict[str, Any]:
+    return decode_configuration(read_segment(file, MAX_HEADER_SIZE), file.name)
 
 
 def _check_last_character(file: SourceFile) -> None:
@@ -104,12 +88,9 @@ def _check_tensor_names(source: Source) -> None:
 
 def read_shard_index(file: SourceFile) -> dict[str, set[str]]:
     """Return the tensor names that an index assigns to each file of the version."""
-    try:
-        index = msgspec.json.decode(read_segment(file, MAX_HEADER_SIZE), type=_ShardIndex)
-    except (ValueError, RecursionError, msgspec.DecodeError) as error:
-        raise InvalidWeightsError(f"{file.name} is not a valid shard index: {error}") from error
+    file_names = decode_shard_index(read_segment(file, MAX_HEADER_SIZE), file.name)
     names_by_shard: dict[str, set[str]] = {}
-    for tensor_name, shard_name in index.weight_map.items():
+    for tensor_name, shard_name in file_names.items():
         names_by_shard.setdefault(get_name_prefix(file.name) + shard_name, set()).add(tensor_name)
     return names_by_shard
 

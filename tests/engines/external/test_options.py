@@ -33,6 +33,7 @@ URL = "http://127.0.0.1:1"  # Never dialed.
         ({"command": "sh {directory} {port}"}, "{name}"),
         ({"command": "sh '{directory} {name} {port}"}, "cannot parse"),
         ({"command": "/missing {directory} {name} {port}"}, "no such program"),
+        ({"command": "sh {directory} {name} {port}"}, "use --uds {socket}"),
         ({"url": "unix:relative.sock"}, "unix:/PATH"),
     ],
 )

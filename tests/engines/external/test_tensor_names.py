@@ -24,6 +24,7 @@ def check_layer(directory, file_names: str, server_names: str) -> None:
     [
         (f"{QKV} attn.rotary_emb.inv_freq", "attn.qkv_proj.weight"),
         ("attn.qkv_proj.weight", "attn.qkv_proj.weight attn.attn.k_scale"),
+        ("attention.dense.weight attention.bias attention.masked_bias", "attention.dense.weight"),
         (EXPERTS, FUSED_EXPERTS),
         ("mlp.experts.gate_up_proj mlp.experts.down_proj", FUSED_EXPERTS),
         (

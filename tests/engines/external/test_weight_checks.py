@@ -109,9 +109,7 @@ async def test_tied_server_takes_only_an_output_head_that_is_a_copy(host, open_e
 @with_tied_model
 async def test_embedding_that_is_only_an_alias_is_named(check_refused):
     content = encode_tensors(remove_tensor(WEIGHTS, EMBEDDING_NAME), {EMBEDDING_NAME: HEAD_NAME})
-    await check_refused(
-        {"model.safetensors": content}, f"server's 1 tensors, such as ['{EMBEDDING_NAME}"
-    )
+    await check_refused({"model.safetensors": content}, f"server's {EMBEDDING_NAME}")
 
 
 @on_vllm

@@ -3,9 +3,6 @@
 import re
 from collections.abc import Collection, Sequence
 from pathlib import Path
-from typing import Any
-
-import msgspec
 
 from weightcast.engines.external.server_api import ReloadableServerApi
 from weightcast.engines.external.tensor_names import (
@@ -14,11 +11,15 @@ from weightcast.engines.external.tensor_names import (
     refuse_unused_weights,
 )
 from weightcast.errors import InvalidWeightsError
+from weightcast.format.model_files import (
+    ADAPTER_CONFIGURATION_NAME,
+    ADAPTER_STEM,
+    decode_configuration,
+)
 from weightcast.format.safetensors import decode_header
 from weightcast.versions.tensors import map_safetensors_files
 
-_CONFIGURATION_NAME = "adapter_config.json"
-_WEIGHTS_NAME = "adapter_model.safetensors"
+_WEIGHTS_NAME = f"{ADAPTER_STEM}.safetensors"
 _FACTOR_NAME = re.compile(r"(?:base_model\.model\.)?(.+)\.lora_(?:[AB]\.weight|embedding_[AB])")
 # The settings of PEFT that change what an adapter computes, and are off by default.
 _OPTIONAL_SETTINGS = (
@@ -37,19 +38,18 @@ def read_adapter_modules(
 ) -> set[str]:
     """Return the base model's modules that the adapter in `directory` changes. This blocks."""
     files = map_safetensors_files(directory, is_writable=False)
-    for name in (_CONFIGURATION_NAME, _WEIGHTS_NAME):
+    for name in (ADAPTER_CONFIGURATION_NAME, _WEIGHTS_NAME):
         if not (directory / name).is_file():
             raise InvalidWeightsError(
                 f"the version is not a LoRA adapter: it has no {name} "
                 f"(its safetensors files are {list(files)[:5]})"
             )
-    try:
-        content = (directory / _CONFIGURATION_NAME).read_bytes()
-        settings = msgspec.json.decode(content, type=dict[str, Any])
-    except msgspec.DecodeError as error:
-        raise InvalidWeightsError(f"{_CONFIGURATION_NAME} is malformed: {error}") from error
+    path = directory / ADAPTER_CONFIGURATION_NAME
+    settings = decode_configuration(path.read_bytes(), path.name)
     if names := [n for n in _OPTIONAL_SETTINGS if settings.get(n) and n not in api.lora_settings]:
-        raise InvalidWeightsError(f"the server does not apply {names} of {_CONFIGURATION_NAME}")
+        raise InvalidWeightsError(
+            f"the server does not apply {names} of {ADAPTER_CONFIGURATION_NAME}"
+        )
     view = files.pop(_WEIGHTS_NAME)
     factors: dict[str, list[str]] = {}
     unused_names = list(files)

@@ -8,10 +8,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from weightcast.engines.external.client import ServerError
 from weightcast.errors import InvalidWeightsError
+from weightcast.format.model_files import decode_configuration, format_names
 
 _IRRELEVANT_SETTING = re.compile(
     r"(^|\.)_|dtype|version|drop|use_cache|initializer|pad_token|auto_map|router_(aux|logits)"
@@ -19,13 +18,12 @@ _IRRELEVANT_SETTING = re.compile(
 _ROPE_CONTAINERS = ("rope_parameters", "rope_scaling")  # Older releases have rope_theta beside it.
 # Any other setting that one side omits is taken to have the model's default on both.
 _REQUIRED_SETTINGS = ("chat template", "config.json", "vocabulary")
-_LISTED_SETTING_COUNT = 5
 
 
 def _read_object(path: Path) -> dict[str, Any]:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=dict[str, Any]) if path.exists() else {}
-    except (msgspec.DecodeError, OSError) as error:
+        return decode_configuration(path.read_bytes(), str(path)) if path.exists() else {}
+    except OSError as error:
         raise InvalidWeightsError(f"cannot read {str(path)!r}: {error}") from error
 
 
@@ -75,6 +73,6 @@ def check_initial_checkpoint(checkpoint: str, version_directory: Path) -> None:
     ]:
         raise InvalidWeightsError(
             f"the version differs from the server's {checkpoint=} in "
-            f"{names[:_LISTED_SETTING_COUNT]}, which a reload cannot apply: "
+            f"{format_names(names)}, which a reload cannot apply: "
             "restart the server on a copy of this version"
         )

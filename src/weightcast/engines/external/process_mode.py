@@ -88,6 +88,11 @@ class ProcessEngine(Engine):
         self.api_class = api_class
         self.options = options
         self.command_template = parse_command_template(options.command)
+        if api_class.has_unprotected_routes and "{port}" in options.command:
+            raise ConfigurationError(
+                f"every local user could replace the weights of {api_class.server_name} on a TCP "
+                "port: in --server-command, use --uds {socket} instead of {port}"
+            )
         self.verified_loader_input: object = None  # A server has loaded all of such a version.
 
     def open_model(self, pin: VersionPin) -> Model:

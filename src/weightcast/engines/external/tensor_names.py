@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 
 from weightcast.errors import InvalidWeightsError
+from weightcast.format.model_files import format_names, is_legacy_buffer
 
 # Modules that only contain the model, or a layer's original weights.
 WRAPPER_MODULES = frozenset(
@@ -30,14 +31,8 @@ _EXPERT_INDEX = re.compile(r"\.experts\.\d+\.")
 _FUSED_EXPERTS = re.compile(r"experts\.(w13|w2|gate_up_proj|down_proj)(?:_(\w+))?$")
 # A quantized weight is several tensors, and each format and kernel has other names for them.
 _WEIGHT_PARAMETER = re.compile(r"weight|scale|zero|_zp|g_idx|blocks")
-# Constants that old checkpoints store, and draft heads, which do not change the distribution.
-_INERT_TENSOR = re.compile(r"rotary_emb\.|\.attn\.(masked_)?bias$|(^|\.)mtp\.|\.[kv]_scale$")
-_LISTED_NAME_COUNT = 5
-
-
-def format_names(names: Iterable[str]) -> str:
-    sorted_names = sorted(names)
-    return f"{len(sorted_names)} tensors, such as {sorted_names[:_LISTED_NAME_COUNT]}"
+# Constants and draft heads, which do not change the distribution.
+_INERT_TENSOR = re.compile(r"rotary_emb\.|(^|\.)mtp\.|\.[kv]_scale$")
 
 
 def is_ignored(name: str, ignored_patterns: Iterable[str]) -> bool:
@@ -46,10 +41,10 @@ def is_ignored(name: str, ignored_patterns: Iterable[str]) -> bool:
 
 def refuse_unused_weights(names: Iterable[str], ignored_patterns: Sequence[str]) -> None:
     """Raise InvalidWeightsError for published tensors or files that the server would not use."""
-    if unused_names := sorted(name for name in names if not is_ignored(name, ignored_patterns)):
+    if unused_names := [name for name in names if not is_ignored(name, ignored_patterns)]:
         raise InvalidWeightsError(
-            f"the server does not use {len(unused_names)} of the version's tensors or files, "
-            f"such as {unused_names[:_LISTED_NAME_COUNT]}: publish the version without them, "
+            f"the server does not use the version's tensors or files {format_names(unused_names)}: "
+            "publish the version without them, "
             "or name them in --ignore-weights if they do not affect generation"
         )
 
@@ -63,7 +58,7 @@ def remove_wrappers(name: str) -> str:
 
 
 def is_inert(name: str) -> bool:
-    return _INERT_TENSOR.search(name) is not None
+    return is_legacy_buffer(name) or _INERT_TENSOR.search(name) is not None
 
 
 def split_name(name: str) -> tuple[list[str], str]:

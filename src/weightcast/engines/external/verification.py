@@ -6,7 +6,6 @@ import re
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
-import msgspec
 import numpy as np
 
 from weightcast.engines.external.client import ServerError
@@ -16,7 +15,6 @@ from weightcast.engines.external.tensor_names import (
     exclude_renamed,
     find_incomplete_experts,
     find_unmatched_names,
-    format_names,
     is_ignored,
     is_inert,
     refuse_unused_weights,
@@ -24,6 +22,7 @@ from weightcast.engines.external.tensor_names import (
     split_name,
 )
 from weightcast.errors import InvalidWeightsError
+from weightcast.format.model_files import INDEX_SUFFIX, decode_shard_index, format_names
 from weightcast.format.safetensors import decode_header
 from weightcast.versions.tensors import TensorView, map_safetensors_files
 
@@ -47,13 +46,8 @@ _ONLY_CAST_SUFFIXES = (
     "model.norm.weight",
 )
 _SHARED_KEY_VALUE_SETTING = re.compile(rb'"attention_k_eq_v":\s*true')
-_INDEX_NAME = "model.safetensors.index.json"
 _BLOCK_BYTES = 1 << 16
 _ZERO_BLOCK = bytes(_BLOCK_BYTES)
-
-
-class _ShardIndex(msgspec.Struct):
-    weight_map: dict[str, str]
 
 
 def _split_blocks(data: memoryview) -> Iterable[memoryview]:
@@ -99,13 +93,9 @@ def _hash_configuration(directory: Path, tensors: Mapping[str, TensorView]) -> s
 
 
 def _list_indexed_files(directory: Path) -> set[str] | None:
-    try:
-        content = (directory / _INDEX_NAME).read_bytes()
-        return set(msgspec.json.decode(content, type=_ShardIndex).weight_map.values())
-    except FileNotFoundError:
+    if not (path := directory / f"model{INDEX_SUFFIX}").exists():
         return None
-    except msgspec.DecodeError as error:
-        raise InvalidWeightsError(f"{_INDEX_NAME} is malformed: {error}") from error
+    return set(decode_shard_index(path.read_bytes(), path.name).values())
 
 
 def _map_stored_tensors(directory: Path) -> dict[str, TensorView]:

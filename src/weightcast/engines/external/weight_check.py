@@ -6,12 +6,13 @@ from collections.abc import AsyncIterator
 
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.server_api import Checksums, ReloadableServerApi
-from weightcast.engines.external.tensor_names import find_unmatched_names, format_names
+from weightcast.engines.external.tensor_names import find_unmatched_names
 from weightcast.engines.external.verification import (
     EMPTY_DIGEST,
     ExpectedWeights,
     select_norm_names,
 )
+from weightcast.format.model_files import format_names
 
 _RESUME_TIMEOUT_SECONDS = 5.0
 
