@@ -165,7 +165,7 @@ async def test_fields_are_applied_as_on_other_servers_or_refused(tmp_path, host,
 async def test_weight_file_that_the_server_does_not_load_is_refused(tmp_path, host, executor):
     content = (write_tiny_gguf(tmp_path / "1", 1) / "model.gguf").read_bytes()
     await install_version(host, 1, {"model.gguf": content, "adapter.gguf": content})
-    await wait_for_engine_error(executor, "['adapter.gguf']")
+    await wait_for_engine_error(executor, "files adapter.gguf:")
 
 
 async def test_tokens_that_the_stream_omits_are_recovered(tmp_path, host, executor):

@@ -112,8 +112,8 @@ async def test_b4_a_b_a_reproduces_a_and_equal_weights_reload(host, open_executo
     ("fault", "cause"),
     [
         ("nothing", "loaded nothing"),
-        ("partial", "did not load 2 tensors"),
-        ("uninitialized", "other values in 1 tensors"),
+        ("partial", "did not load tensors lm_head.weight, model.layers.0.mlp.up.weight:"),
+        ("uninitialized", "other values in tensors model.layers.0.input_layernorm.weight"),
     ],
 )
 async def test_b4_acknowledged_reload_is_verified(host, server, open_executor, fault, cause):

@@ -109,7 +109,7 @@ async def test_tied_server_takes_only_an_output_head_that_is_a_copy(host, open_e
 @with_tied_model
 async def test_embedding_that_is_only_an_alias_is_named(check_refused):
     content = encode_tensors(remove_tensor(WEIGHTS, EMBEDDING_NAME), {EMBEDDING_NAME: HEAD_NAME})
-    await check_refused({"model.safetensors": content}, f"server's {EMBEDDING_NAME}")
+    await check_refused({"model.safetensors": content}, f"server's tensors {EMBEDDING_NAME}")
 
 
 @on_vllm
@@ -187,11 +187,11 @@ def encode_configuration(**settings) -> dict[str, bytes]:
 @pytest.mark.parametrize(
     ("files", "cause"),
     [
-        (encode_configuration(rope_parameters={"rope_theta": 1e6}), "['rope_theta']"),
-        (encode_configuration(rope_parameters={"rope_type": "yarn"}), "['rope_type']"),
-        ({"generation_config.json": b'{"eos_token_id": [2, 3]}'}, "['eos_token_id']"),
-        ({"chat_template.jinja": b"{{ messages }}"}, "['chat template']"),
-        ({"tokenizer.json": b'{"model": {"vocab": {"a": 0}}}'}, "['vocabulary']"),
+        (encode_configuration(rope_parameters={"rope_theta": 1e6}), " in rope_theta,"),
+        (encode_configuration(rope_parameters={"rope_type": "yarn"}), " in rope_type,"),
+        ({"generation_config.json": b'{"eos_token_id": [2, 3]}'}, " in eos_token_id,"),
+        ({"chat_template.jinja": b"{{ messages }}"}, " in chat template,"),
+        ({"tokenizer.json": b'{"model": {"vocab": {"a": 0}}}'}, " in vocabulary,"),
     ],
 )
 async def test_first_version_is_compared_with_the_initial_checkpoint(
@@ -240,8 +240,8 @@ def encode_adapter(*names: str) -> dict[str, bytes]:
 @pytest.mark.parametrize(
     ("files", "cause"),
     [
-        (encode_files(WEIGHTS), "['model.safetensors']"),
-        ({"adapter_config.json": b"["}, "adapter_config.json is malformed"),
+        (encode_files(WEIGHTS), "files model.safetensors:"),
+        ({"adapter_config.json": b"["}, "adapter_config.json is not valid JSON"),
         ({"adapter_config.json": b'{"use_dora": true}'}, "use_dora"),
         (encode_adapter(*ADAPTER_TENSOR_NAMES[:3]), ADAPTER_TENSOR_NAMES[2]),
         (encode_adapter(*ADAPTER_TENSOR_NAMES, "a.lora_A.default.weight"), "lora_A.default"),

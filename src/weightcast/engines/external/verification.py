@@ -179,8 +179,13 @@ class ExpectedWeights:
         missing_names -= targets - exclude_renamed(targets, sources)
         if missing_names := missing_names | find_incomplete_experts(self.names):
             raise InvalidWeightsError(
-                f"the version lacks all or part of the server's {format_names(missing_names)}"
-                + (f", and has unknown {format_names(unused_names)}" if unused_names else "")
+                "the version lacks all or part of the server's tensors "
+                + format_names(missing_names)
+                + (
+                    f", and has unknown tensors {format_names(unused_names)}"
+                    if unused_names
+                    else ""
+                )
             )
         refuse_unused_weights(unused_names - renamed_sources, ())
         if renamed_sources:
@@ -210,7 +215,9 @@ class ExpectedWeights:
             for name, is_equal in comparisons
             if not is_equal and (name.endswith(_ONLY_CAST_SUFFIXES) or not has_match)
         }:
-            raise ServerError(f"the server has other values in {format_names(different_names)}")
+            raise ServerError(
+                f"the server has other values in tensors {format_names(different_names)}"
+            )
         if not has_match:
             raise ServerError(
                 "the server reports no normalization weight to compare with the files"

@@ -76,12 +76,14 @@ class WeightCheck:
             names &= {name for (_, name), digest in digests.items() if digest != EMPTY_DIGEST}
         if names:
             raise ServerError(
-                f"the server did not load {format_names(names)}: publish them under the names "
-                "that save_pretrained writes"
+                f"the server did not load tensors {format_names(names)}: publish them under "
+                "the names that save_pretrained writes"
             )
         await self.check_content(checksums)
         if first_checksums is not None and (
             differences := checksums.items() - first_checksums.items()
         ):
             names = {name for (_, name), _ in differences}
-            raise UnrepeatableLoadError(f"the server loads only part of {format_names(names)}")
+            raise UnrepeatableLoadError(
+                f"the server loads only part of tensors {format_names(names)}"
+            )
