@@ -6,12 +6,13 @@ from collections.abc import AsyncIterator
 
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.server_api import Checksums, ReloadableServerApi
-from weightcast.engines.external.tensor_names import find_unmatched_names, format_names
+from weightcast.engines.external.tensor_names import find_unmatched_names
 from weightcast.engines.external.verification import (
     EMPTY_DIGEST,
     ExpectedWeights,
     select_norm_names,
 )
+from weightcast.format.model_files import format_names
 
 _RESUME_TIMEOUT_SECONDS = 5.0
 
@@ -75,12 +76,14 @@ class WeightCheck:
             names &= {name for (_, name), digest in digests.items() if digest != EMPTY_DIGEST}
         if names:
             raise ServerError(
-                f"the server did not load {format_names(names)}: publish them under the names "
-                "that save_pretrained writes"
+                f"the server did not load tensors {format_names(names)}: publish them under "
+                "the names that save_pretrained writes"
             )
         await self.check_content(checksums)
         if first_checksums is not None and (
             differences := checksums.items() - first_checksums.items()
         ):
             names = {name for (_, name), _ in differences}
-            raise UnrepeatableLoadError(f"the server loads only part of {format_names(names)}")
+            raise UnrepeatableLoadError(
+                f"the server loads only part of tensors {format_names(names)}"
+            )
