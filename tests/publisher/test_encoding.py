@@ -13,7 +13,7 @@ from weightcast import OperationTimeoutError, Publisher, SchemaChangeError, Vers
 from weightcast.archive.reader import ArchiveReader
 from weightcast.config import MIB
 from weightcast.log.client import LogClient
-from weightcast.publisher.origin_upload import OriginUpload
+from weightcast.publisher.upload_buffer import UploadBuffer
 
 
 def make_model():
@@ -90,7 +90,7 @@ def test_changed_shapes_cost_only_their_tensors(publish_model):
 
 @pytest.mark.parametrize("is_link_slow", [True, False])
 def test_dense_update_is_compressed_only_on_a_slow_link(publish_model, monkeypatch, is_link_slow):
-    monkeypatch.setattr(OriginUpload, "is_limited_by_link", lambda _: is_link_slow)
+    monkeypatch.setattr(UploadBuffer, "is_limited_by_link", lambda _: is_link_slow)
     for seed in range(2):
         model = {"weight": generate_bf16_words(4 * MIB, seed)}
         assert (publish_model(model) < 0.8 * get_size(model)) == is_link_slow

@@ -23,7 +23,6 @@ from typing import TypeVar
 import msgspec
 import numpy
 
-from weightcast.format.huge_pages import allocate_huge_pages
 from weightcast.format.manifest import MAX_CHUNK_SIZE
 from weightcast.format.mapped_file import NO_DESCRIPTOR, MappedFile
 from weightcast.format.parallel import MAX_CODING_THREAD_COUNT, run_in_parallel
@@ -49,7 +48,7 @@ Stager = Callable[[memoryview], object]  # Fills the staging buffer with what th
 class _Process:
     """The connection to one process and its staging file, for one thread at a time."""
 
-    def __init__(self, staging_size: int) -> None:
+    def __init__(self) -> None:
         self.pid: int | None = None  # Known after the first job.
         self._socket, self.child_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
         for end in (self._socket, self.child_socket):
@@ -60,7 +59,6 @@ class _Process:
         self.staging_file = os.fdopen(os.memfd_create("weightcast-staging"), "rb")
         os.ftruncate(self.staging_file.fileno(), MAX_CHUNK_SIZE)
         self._staging = memoryview(mmap.mmap(self.staging_file.fileno(), 0))
-        self._staging_size = staging_size
 
     @property
     def is_closed(self) -> bool:
@@ -70,8 +68,6 @@ class _Process:
         self, job: WindowJob, stage: Stager, files: list[MappedFile]
     ) -> list[ChunkResult] | None:
         """Return None if the process fails. Afterward it no longer accesses the files."""
-        if self.pid is None:  # A longer window gets small pages as it touches them.
-            allocate_huge_pages(self.staging_file.fileno(), 0, self._staging_size)
         stage(self._staging[: job.length])
         descriptors = array.array("i", [file.descriptor for file in files])
         try:
@@ -174,12 +170,13 @@ class EncoderPool:
             processes = []
             descriptors: list[int] = []
             for _ in range(process_count):
-                processes.append(process := _Process(staging_size))
+                processes.append(process := _Process())
                 cleanup.callback(process.close)
                 child_ends.enter_context(process.child_socket)
                 descriptors += (process.child_socket.fileno(), process.staging_file.fileno())
+            arguments = map(str, [staging_size, *descriptors])
             parent_process = subprocess.Popen(
-                [sys.executable, "-P", "-m", encoder_process.__name__, *map(str, descriptors)],
+                [sys.executable, "-P", "-m", encoder_process.__name__, *arguments],
                 pass_fds=descriptors,  # A process exits when the other end of its socket closes.
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,

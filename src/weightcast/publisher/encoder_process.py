@@ -1,7 +1,7 @@
 """The program of the encoder processes. They map each window for one job, and keep no state.
 
-Its arguments are the descriptors of a socket and a staging file for each process. It forks the
-processes after its imports, so that they share the memory of those.
+Its arguments are the expected window size, then the descriptors of a socket and a staging file for
+each process. It forks the processes after its imports, so that they share the memory of those.
 """
 
 import contextlib
@@ -16,6 +16,7 @@ import msgspec
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.encoding import Encoding
 from weightcast.format.heap import trim_heap
+from weightcast.format.huge_pages import allocate_huge_pages
 from weightcast.publisher.window_encoder import WindowJob, encode_window
 
 MAX_MESSAGE_SIZE = 1 << 15
@@ -39,9 +40,10 @@ def _run_job(job: WindowJob, staging: memoryview, descriptors: list[int]) -> Rep
     return [(item.row, item.encoding, len(item.payload), item.is_rejected) for item in results]
 
 
-def _serve_jobs(socket_descriptor: int, staging_descriptor: int) -> None:
+def _serve_jobs(staging_size: int, socket_descriptor: int, staging_descriptor: int) -> None:
     """Return when the other end of the socket closes."""
     connection = socket.socket(fileno=socket_descriptor)
+    allocate_huge_pages(staging_descriptor, 0, staging_size)  # A longer window adds small pages.
     staging = memoryview(mmap.mmap(staging_descriptor, 0))
     poller = select.poll()
     poller.register(connection, select.POLLIN)
@@ -58,7 +60,7 @@ def _serve_jobs(socket_descriptor: int, staging_descriptor: int) -> None:
         connection.send(msgspec.msgpack.encode(reply))
 
 
-def run_processes(descriptors: list[int]) -> None:
+def run_processes(staging_size: int, descriptors: list[int]) -> None:
     """Serve each pair of descriptors in a child process, and wait for all to exit."""
     process_count = len(descriptors) // 2
     while descriptors:
@@ -68,11 +70,11 @@ def run_processes(descriptors: list[int]) -> None:
             os.close(descriptor)
         if is_child:
             with contextlib.suppress(ConnectionError):  # The caller has exited.
-                _serve_jobs(*own_descriptors)  # Another error prints its traceback.
+                _serve_jobs(staging_size, *own_descriptors)  # Another error prints its traceback.
             os._exit(0)
     for _ in range(process_count):
         os.wait()
 
 
 if __name__ == "__main__":
-    run_processes([int(argument) for argument in sys.argv[1:]])
+    run_processes(int(sys.argv[1]), [int(argument) for argument in sys.argv[2:]])

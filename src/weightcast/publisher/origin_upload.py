@@ -14,7 +14,6 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.format.chunk_table import UploadDigests
-from weightcast.publisher.link_speed import LinkSpeed
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.upload_buffer import UploadBuffer
 from weightcast.publisher.window_encoder import ChunkResult
@@ -42,7 +41,6 @@ class OriginUpload:
         self._node = node
         self.buffer = buffer
         self._manifest = buffer.manifest
-        self._link_speed = LinkSpeed(node.list_sending_sockets)
         self._transfer = node.serve_version(buffer, is_complete=False)
         self._failure: WeightcastError | None = None  # Set once a majority is impossible.
         self._digests = UploadDigests("", "")
@@ -65,10 +63,6 @@ class OriginUpload:
         """Callable from any thread."""
         self.buffer.add_chunks(indexes, results, reserved_length)
         self._transfer.add_chunks((1 << indexes.stop) - (1 << indexes.start), is_verified=True)
-
-    def is_limited_by_link(self) -> bool:
-        """Whether chunks are waiting for a slow link. Callable from any thread."""
-        return self.buffer.has_unsent_chunks and self._link_speed.is_slow()
 
     def set_digests(self, digests: UploadDigests) -> None:
         self._digests = digests

@@ -15,6 +15,7 @@ from weightcast.log.entry import LogEntry
 from weightcast.publisher.base import Base
 from weightcast.publisher.base_download import BaseDownload
 from weightcast.publisher.encoder_pool import EncoderPool
+from weightcast.publisher.link_speed import LinkSpeed
 from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_digest
 from weightcast.publisher.loop_thread import LoopThread
 from weightcast.publisher.origin_upload import OriginUpload
@@ -101,6 +102,7 @@ class PublishSession:
         self._archive = ArchiveReader(self._origins)
         self._node = BroadcastNode(config, NodeKind.PUBLISHER)
         self._node.set_upload_addresses(config.origins)
+        self._link_speed = LinkSpeed(self._node.list_sending_sockets)
 
     async def _prepare_publish(self, snapshot: Snapshot, request: PublishRequest) -> LogState:
         state = await self._log.prepare(request, snapshot)
@@ -215,7 +217,8 @@ class PublishSession:
     def _begin_upload(
         self, snapshot: Snapshot, request: PublishRequest, epoch: int
     ) -> OriginUpload:
-        buffer = UploadBuffer(snapshot.data, is_spooled=snapshot.is_spooled)
+        self._link_speed.start_upload()
+        buffer = UploadBuffer(snapshot.data, self._link_speed, is_spooled=snapshot.is_spooled)
         self._upload = OriginUpload(self._origins, self._node, buffer)
         self._upload.begin(epoch, request)
         return self._upload

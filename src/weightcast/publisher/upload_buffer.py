@@ -7,12 +7,13 @@ from weightcast.config import MIB
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.version_data import VersionData
+from weightcast.publisher.link_speed import LinkSpeed
 from weightcast.publisher.window_encoder import ChunkResult
 from weightcast.store.content import ContentStore
 from weightcast.store.interface import FileRange, PayloadHeader
 
-# The backlog may grow to the bytes sent so far, so that few chunks are encoded before the link's
-# speed is known. The same number of bytes of payloads that were sent are kept for other origins.
+# The backlog may grow with the bytes sent, so that few chunks are encoded before the link's speed
+# is known. As many bytes of payloads as its maximum are kept after sending, for other origins.
 INITIAL_BACKLOG_SIZE = 2 * MIB
 MAX_BACKLOG_SIZES = (32 * MIB, 512 * MIB)  # For a small and for a large version.
 _BACKLOG_DIVISOR = 16
@@ -24,13 +25,14 @@ class UploadBuffer:
     Thread-safe. A chunk whose payload has been evicted is sent raw.
     """
 
-    def __init__(self, data: VersionData, *, is_spooled: bool) -> None:
+    def __init__(self, data: VersionData, link_speed: LinkSpeed, *, is_spooled: bool) -> None:
         self.manifest = data.manifest
         self.base_update_id = data.manifest.base_update_id
         self.encoded_bytes = 0
         self.sent_count = 0
         self.payloads: dict[int, EncodedChunk] = {}
         self._data = data
+        self._link_speed = link_speed
         self._spooled_chunks = ContentStore(data) if is_spooled else None
         lower_size, upper_size = MAX_BACKLOG_SIZES
         share = data.manifest.total_size // _BACKLOG_DIVISOR
@@ -40,9 +42,9 @@ class UploadBuffer:
         self._backlog_size = self._sent_bytes = self._kept_bytes = 0
         self._condition = threading.Condition(threading.Lock())
 
-    @property
-    def has_unsent_chunks(self) -> bool:
-        return bool(self._unsent_lengths)
+    def is_limited_by_link(self) -> bool:
+        """Return whether chunks are waiting for a slow link."""
+        return bool(self._unsent_lengths) and self._link_speed.is_slow
 
     def reserve(self, length: int, timeout_seconds: float) -> bool:
         """Wait until the backlog is below its limit, then add `length`. False after a timeout."""
@@ -70,6 +72,7 @@ class UploadBuffer:
         self, index: int, base_update_id: str | None
     ) -> tuple[PayloadHeader, bytes | memoryview | FileRange]:
         row, chunk = self._data.table.get_row(index), self.payloads.get(index)
+        self._link_speed.take_sample()
         self._record_sending(index)
         if chunk and (
             chunk.encoding is not Encoding.DELTA or base_update_id == self.base_update_id
@@ -102,7 +105,7 @@ class UploadBuffer:
                 self._kept_bytes -= oldest_length
 
     def _has_room(self) -> bool:
-        limit = min(max(INITIAL_BACKLOG_SIZE, self._sent_bytes), self._max_backlog_size)
+        limit = min(max(INITIAL_BACKLOG_SIZE, self._sent_bytes // 4), self._max_backlog_size)
         return self._backlog_size < limit
 
     def _wake_waiter(self) -> None:
