@@ -9,7 +9,7 @@ from weightcast.broadcast.pacing import Pacer
 from weightcast.broadcast.transfer import Transfer
 from weightcast.codec.chunk_decoder import get_decoder_count
 from weightcast.config import MIB
-from weightcast.errors import ChecksumMismatchError
+from weightcast.errors import ChecksumMismatchError, WeightcastError
 from weightcast.format.chunk_table import ChunkTable
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
@@ -135,6 +135,8 @@ class ChunkWriter:
             logger.warning("rejected delta: update_id=%s error=%r", update_id, str(error))
             self._release_chunks(1 << index)
             self._on_discard(1 << index)
+        except (RuntimeError, MemoryError) as error:  # No thread or memory is free just now.
+            self._on_end(WeightcastError(f"cannot write chunk {index=}: {error!r}"))
         except Exception as error:
             self._on_end(error)
 
