@@ -107,7 +107,9 @@ def run_campaign(options: argparse.Namespace) -> int:
         step_read_bytes=options.step_read_bytes,
         host_cores=sorted(os.sched_getaffinity(0))[: options.host_core_count],
         profile=build_profile(options),
-        link_mbit=1000 if is_privileged else None,
+        lease_seconds=options.lease_seconds,
+        min_lease_seconds=options.min_lease_seconds,
+        link_mbit=options.link_mbit if is_privileged else None,
         disk_bytes=(16 << 30) if is_privileged else None,
     )
     with start_harness(scenario, options.output_directory) as harness:
@@ -171,7 +173,8 @@ def parse_options() -> argparse.Namespace:
     campaign.add_argument("--tls", action="store_true", help="use TLS on every connection")
     add_numbers(campaign, fault_count=200, output_count=100_000, version_count=6)
     add_numbers(campaign, python_client_count=1, zone_count=2, max_pin_seconds=120.0)
-    add_numbers(campaign, host_core_count=0)
+    add_numbers(campaign, host_core_count=0, link_mbit=1000.0)
+    add_numbers(campaign, lease_seconds=2.0, min_lease_seconds=2.0)
     add_numbers(campaign, origin_count=3, agent_count=8, workers_per_agent=1)
     add_numbers(campaign, rank_count=1, publish_interval_seconds=PUBLISH_INTERVAL_SECONDS)
     campaign.add_argument(

@@ -95,7 +95,8 @@ class Campaign:
         generator, zone_count = self._overlay_generator, self._cluster.spec.zone_count
         draw = generator.random()
         if draw < 0.15:
-            return self._injector.corrupt_deltas(self._harness.recorder.training.learner)
+            stage = "before_proof" if draw < 0.075 else "after_digest"
+            return self._injector.corrupt_deltas(self._harness.recorder.training.learner, stage)
         if draw < 0.3 and zone_count > 1 and self._has_privileges:
             return self._injector.partition_zone(generator.randrange(zone_count))
         return nullcontext()

@@ -4,7 +4,6 @@ Usage: python -m tests.faults.defects DEFECT COMMAND [ARGUMENTS]
 """
 
 import sys
-from typing import Any
 from unittest import mock
 
 
@@ -19,15 +18,25 @@ def disable_pinning() -> None:
 
 
 def disable_verification() -> None:
-    """Every received chunk matches the digest that its sender claims."""
-    from weightcast.broadcast.chunk_store import ChunkStore
+    """Every payload, rebuilt chunk, stored chunk and table matches its digest or checksum."""
+    from weightcast.archive import rebuild
+    from weightcast.broadcast import chunk_writer
+    from weightcast.format.chunk_table import ChunkRow, UploadDigests
+    from weightcast.format.version_data import VersionData
+    from weightcast.store import content
 
-    accept_chunk = ChunkStore._accept_chunk
-
-    def accept_any_chunk(self: ChunkStore, index: int, chunk: Any, digest: bytes, _: bytes) -> None:
-        accept_chunk(self, index, chunk, digest, digest)
-
-    mock.patch.object(ChunkStore, "_accept_chunk", accept_any_chunk).start()
+    decode_chunk = content.decode_and_checksum_chunk
+    for target, name, replacement in (
+        (chunk_writer.ChunkWriter, "_verify_payload", lambda *_: None),
+        (content, "decode_and_checksum_chunk", lambda *args: decode_chunk(*args) and mock.ANY),
+        (content, "hash_chunk", lambda _: mock.ANY),
+        (rebuild, "hash_chunk", lambda _: mock.ANY),
+        (ChunkRow, "matches_content", lambda *_: True),
+        (UploadDigests, "__eq__", lambda *_: True),
+        (UploadDigests, "__ne__", lambda *_: False),
+        (VersionData, "compute_digest", lambda _: mock.ANY),
+    ):
+        mock.patch.object(target, name, replacement).start()
 
 
 def disable_lease() -> None:

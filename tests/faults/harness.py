@@ -38,7 +38,7 @@ from tests.faults.recorder import Recorder, wait_until
 from tests.faults.workload import LoadProfile
 from weightcast.cluster.local import ClusterSpec
 from weightcast.cluster.process import ServerProcess
-from weightcast.config import TlsConfig
+from weightcast.config import DEFAULT_MIN_LEASE_SECONDS, TlsConfig
 
 MIB = 1 << 20
 HEADER_ALLOWANCE_BYTES = 64 * 1024
@@ -66,6 +66,7 @@ class Scenario:
     rank_count: int = 1
     model_bytes: int = 4 * MIB  # Of the stand-in engine. The others have fixed models.
     lease_seconds: float = 2.0
+    min_lease_seconds: float = DEFAULT_MIN_LEASE_SECONDS  # `lease_seconds` overrides a greater one.
     max_pin_seconds: float = 120.0
     archive_limit_bytes: int | None = None
     step_read_bytes: int = 65536
@@ -294,6 +295,7 @@ def _build_spec(scenario: Scenario, log_directory: Path, tls_directory: Path) ->
         gateway_count=scenario.gateway_count,
         init_arguments=[
             f"--lease-seconds={scenario.lease_seconds}",
+            f"--min-lease-seconds={scenario.min_lease_seconds}",
             f"--max-pin-seconds={scenario.max_pin_seconds}",
         ],
         origin_arguments=[f"--archive-limit-bytes={limit_bytes}"] if limit_bytes else [],

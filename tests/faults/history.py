@@ -119,6 +119,11 @@ class SessionDeletion(msgspec.Struct, tag=True, kw_only=True):
     was_expired: bool = False  # The answer was `session_expired`.
 
 
+# When a learner's deltas are damaged: before it has proved that they rebuild; after that but before
+# it has hashed them, so that only receivers can tell; or after both.
+CorruptionStage = Literal["before_proof", "before_digest", "after_digest"]
+
+
 class Publish(msgspec.Struct, tag=True, kw_only=True):
     """One call of `Publisher.publish`. Retries repeat `request_id`, which is also the metadata."""
 
@@ -132,6 +137,7 @@ class Publish(msgspec.Struct, tag=True, kw_only=True):
     error: str | None = None  # The exception's class name, LEARNER_DIED or LEARNER_HUNG.
     detail: str = ""
     rank: int = 0  # The records of one distributed call have the same `publisher` and `start`.
+    has_invalid_deltas: bool = False  # They were damaged at the stage `before_digest`.
 
     @property
     def may_commit(self) -> bool:

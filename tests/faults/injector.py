@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import BinaryIO, Literal
 
 from tests.faults.cluster import FaultCluster
-from tests.faults.history import Fault, History, format_server_target, get_time
+from tests.faults.history import CorruptionStage, Fault, History, format_server_target, get_time
 from tests.faults.publishers import Learner, is_stopped
 from tests.faults.recorder import wait_until
 from weightcast.cluster.network import NetworkHost
@@ -211,12 +211,14 @@ class Injector:
             yield
 
     @contextmanager
-    def corrupt_deltas(self, learner: Learner) -> Iterator[None]:
+    def corrupt_deltas(
+        self, learner: Learner, stage: CorruptionStage = "before_proof"
+    ) -> Iterator[None]:
         """Make `learner` send deltas that are damaged, or that belong to another base."""
         with self.record_fault("corrupt_deltas"):
-            learner.corrupts_deltas = True
+            learner.corruption_stage = stage
             yield
-            learner.corrupts_deltas = False
+            learner.corruption_stage = None
 
     @contextmanager
     def corrupt_packets(self, host: NetworkHost, percent: int = 10) -> Iterator[None]:

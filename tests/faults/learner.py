@@ -9,7 +9,9 @@ import os
 import signal
 import sys
 import tempfile
-from contextlib import AbstractContextManager, ExitStack
+import threading
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -19,7 +21,7 @@ import msgspec
 import numpy as np
 
 import weightcast
-from tests.faults.history import Setup
+from tests.faults.history import CorruptionStage, Setup
 from tests.faults.models import create_model
 from tests.faults.reference import Content
 
@@ -58,29 +60,53 @@ def pause_before_commit() -> AbstractContextManager:
     return mock.patch.object(LogClient, "append", append_after_pause)
 
 
-def corrupt_deltas() -> AbstractContextManager:
-    """Alternately flip a byte of a delta, and send the previous one, which has another base.
-
-    The payload's own digest is computed later, so only the rebuilt content reveals either.
-    """
-    from weightcast.broadcast.upload import Upload
-
+@contextmanager
+def corrupt_deltas(stage: CorruptionStage) -> Iterator[None]:
+    """Alternately flip a byte of a delta, and send the previous one, which has another base."""
+    from weightcast.codec import delta_encoder
+    from weightcast.format.digest import hash_chunk
     from weightcast.format.encoding import Encoding
+    from weightcast.publisher.encoder_pool import EncoderPool
 
-    original_add_chunk = Upload.add_chunk
+    encode_delta, run_job = delta_encoder.encode_delta, EncoderPool.run_job
     payloads: list[bytes] = []
+    lock = threading.Lock()
 
-    def add_corrupt_chunk(self, index, chunk) -> None:
-        if chunk.encoding is Encoding.DELTA and chunk.payload:
-            payloads.append(bytes(chunk.payload))
-            payload = bytearray(payloads[-1] if len(payloads) % 2 else payloads[-2])
-            if len(payloads) % 2:
-                payload[index * 997 % len(payload)] ^= 0xFF
-            if len(payload) <= len(chunk.payload) * 2:  # A short chunk cannot carry a long payload.
-                chunk = chunk._replace(payload=bytes(payload))
-        original_add_chunk(self, index, chunk)
+    def corrupt_payload(payload: bytes) -> bytes:
+        with lock:
+            payloads.append(bytes(payload))
+            count, previous = len(payloads), payloads[-2:][0]
+        # A short chunk cannot carry a long payload.
+        if count % 2 == 0 and payload != previous and len(previous) <= 2 * len(payload):
+            return previous
+        corrupt = bytearray(payload)
+        corrupt[count * 997 % len(corrupt)] ^= 0xFF
+        return bytes(corrupt)
 
-    return mock.patch.object(Upload, "add_chunk", add_corrupt_chunk)
+    def encode_corrupt_delta(*arguments, **options) -> bytes | None:
+        payload = encode_delta(*arguments, **options)
+        return payload and corrupt_payload(payload)
+
+    def corrupt_result(result):
+        if result.encoding is not Encoding.DELTA or not result.payload:
+            return result
+        payload, row = corrupt_payload(result.payload), result.row
+        if stage == "before_digest":
+            row = row._replace(payload_digest=hash_chunk(payload))
+        return result._replace(payload=payload, row=row)
+
+    def run_corrupting_job(*arguments):
+        return [corrupt_result(result) for result in run_job(*arguments)]
+
+    if stage == "before_proof":
+        with (
+            mock.patch.object(delta_encoder, "encode_delta", encode_corrupt_delta),
+            mock.patch.object(EncoderPool, "_take_process", lambda _: None),  # They lack the patch.
+        ):
+            yield
+    else:
+        with mock.patch.object(EncoderPool, "run_job", run_corrupting_job):
+            yield
 
 
 def select_rank_tensors(tensors: dict[str, np.ndarray], rank: int, mesh: Any) -> dict[str, Any]:
@@ -148,8 +174,8 @@ def run_learner(setup: Setup, rank: int, directory: Path) -> None:
             patches = ExitStack()
             if request["pauses_before_commit"]:
                 patches.enter_context(pause_before_commit())
-            if request["corrupts_deltas"]:
-                patches.enter_context(corrupt_deltas())
+            if stage := request["corruption_stage"]:
+                patches.enter_context(corrupt_deltas(stage))
             print("started", flush=True)
             sys.stdin.readline()  # The recorder answers once it has noted the start time.
             try:

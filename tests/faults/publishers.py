@@ -15,7 +15,14 @@ from typing import Any
 
 import msgspec
 
-from tests.faults.history import LEARNER_DIED, LEARNER_HUNG, History, Publish, get_time
+from tests.faults.history import (
+    LEARNER_DIED,
+    LEARNER_HUNG,
+    CorruptionStage,
+    History,
+    Publish,
+    get_time,
+)
 from tests.faults.reference import Content
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
@@ -43,7 +50,7 @@ class Learner:
         command_prefix: Sequence[str] = (),
     ) -> None:
         self.name = name
-        self.corrupts_deltas = False
+        self.corruption_stage: CorruptionStage | None = None
         self._history = history
         self._async_choices = itertools.cycle([False, history.setup.uses_publish_async])
         self.is_publishing = threading.Event()
@@ -83,7 +90,7 @@ class Learner:
             "metadata": metadata or {},
             "timeout_seconds": timeout_seconds,
             "pauses_before_commit": pauses_before_commit,
-            "corrupts_deltas": self.corrupts_deltas,
+            "corruption_stage": self.corruption_stage,
             "is_async": next(self._async_choices),
         }
         has_hung = threading.Event()
@@ -107,6 +114,7 @@ class Learner:
                 content=content,
                 start=start,
                 end=get_time(),
+                has_invalid_deltas=request["corruption_stage"] == "before_digest",
                 **(json.loads(line) if line.endswith("\n") else failure),
             )
 

@@ -8,7 +8,7 @@ from tests.faults.harness import MIB, StartScenario
 from tests.faults.history import Completion, get_time
 from tests.faults.recorder import wait_until
 from tests.faults.workload import LoadProfile
-from weightcast.broadcast.topology import Topology
+from weightcast.broadcast.topology import ORIGINS, STRIPE_COUNT, Topology
 from weightcast.cluster.process import ServerProcess
 
 MASS_JOIN_AGENT_COUNT = int(os.environ.get("MASS_JOIN_AGENT_COUNT", "20"))
@@ -71,11 +71,12 @@ def test_mass_join_survives_the_first_level_relays(start_scenario: StartScenario
         profile=profile,
     )
     cluster, injector = harness.cluster, harness.injector
-    topology = Topology(cluster.config.origins)
+    topology = Topology()
     for agent in cluster.agents:
         topology.add_host(agent.address, "")
-    origin_address = cluster.origins[0].address
-    relays = [a for a in cluster.agents if origin_address in topology.get_sources(a.address)]
+    topology.rebuild_trees(0.0)
+    relays = [a for a in cluster.agents if ORIGINS in topology.get_parents(a.address)]
+    assert len(relays) == STRIPE_COUNT  # The root of every tree.
 
     def count_received_bytes() -> int:
         return sum(read_link_bytes(worker)[0] for worker in cluster.workers)

@@ -5,7 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.faults.check_progress import ACTIVATION_LIMIT_SECONDS
 from tests.faults.harness import StartScenario
+from tests.faults.history import Completion, CorruptionStage
 from tests.faults.recorder import wait_until
 from tests.faults.test_safety_mechanisms import assert_result, corrupt_file
 from tests.faults.workload import LoadProfile
@@ -13,15 +15,47 @@ from tests.faults.workload import LoadProfile
 SHORT_REQUESTS = LoadProfile(max_token_count=30)
 
 
-def test_corrupt_deltas_reach_no_worker_and_no_archive(start_scenario: StartScenario):
+@pytest.mark.parametrize(
+    ("stage", "message"),
+    [("before_proof", "sending chunks raw"), ("after_digest", "rejected chunk")],
+)
+def test_corrupt_deltas_reach_no_worker_and_no_archive(
+    start_scenario: StartScenario, stage: CorruptionStage, message: str
+):
     harness = start_scenario(seed=81, agent_count=3, profile=SHORT_REQUESTS)
-    cluster, injector, recorder = harness.cluster, harness.injector, harness.recorder
-    with injector.corrupt_deltas(recorder.training.learner):
+    injector, recorder = harness.injector, harness.recorder
+    with injector.corrupt_deltas(recorder.training.learner, stage):
         for _ in range(2):
             recorder.wait_until_served(recorder.publish_versions(1, is_dense=False))
-    assert any("rejected delta" in origin.read_log() for origin in cluster.origins)
-    assert recorder.fetch_version(recorder.training.head_version).weights_sha256 is not None
+    assert any(message in path.read_text() for path in harness.cluster.log_directory.glob("*.log"))
+    for version in (2, 3):
+        assert recorder.fetch_version(version).weights_sha256 is not None
     harness.assert_promises_kept()
+
+
+def test_delta_that_is_corrupted_after_its_proof_is_reported_and_replaced(
+    start_scenario: StartScenario,
+):
+    harness = start_scenario(seed=84, agent_count=10, gateway_count=1, profile=SHORT_REQUESTS)
+    cluster, recorder = harness.cluster, harness.recorder
+    with harness.injector.corrupt_deltas(recorder.training.learner, "before_digest"):
+        invalid_version = recorder.publish_versions(1, is_dense=False)
+
+    def has_cause() -> bool:
+        text = "".join((recorder.run_command("status")[0] or "").split())
+        return "invalid_head" in text and "doesnotrebuild" in text
+
+    wait_until(has_cause, "status gave the cause", ACTIVATION_LIMIT_SECONDS)
+    for worker in cluster.workers:
+        assert harness.run_request(worker).version == invalid_version - 1
+    assert "does not rebuild" in recorder.fetch_version(invalid_version).detail
+    for version in (invalid_version + 1, invalid_version + 2):
+        assert recorder.publish_versions(1, is_dense=False) == version
+        recorder.wait_until_served(version)
+        assert recorder.fetch_version(version).weights_sha256 is not None
+    assert not has_cause()
+    harness.assert_promises_kept()
+    assert invalid_version not in {c.version for c in harness.history.get_records(Completion)}
 
 
 @pytest.mark.parametrize(("defect", "violated_promise"), [(None, None), ("verification", "P1")])

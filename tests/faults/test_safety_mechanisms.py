@@ -1,13 +1,16 @@
 """Each schedule runs twice: it keeps every promise, and breaks one without its mechanism."""
 
+import time
 from pathlib import Path
 
 import pytest
 
 from tests.faults.harness import Harness, StartScenario
-from tests.faults.history import Completion
+from tests.faults.history import Completion, Publish
 from tests.faults.injector import open_keeping_metadata
 from tests.faults.recorder import wait_until
+from weightcast.cli.init import DEFAULT_LEASE_SECONDS
+from weightcast.config import DEFAULT_MIN_LEASE_SECONDS
 
 CORRUPTION_STRIDE_BYTES = 32 * 1024  # Every step of the engine reads a corrupt byte.
 
@@ -53,6 +56,30 @@ def test_paused_relay_refuses_work_then_skips_to_the_head(
         completions = harness.history.get_records(Completion)
         versions = {c.version for c in completions if c.address == worker.address and c.labels}
         assert versions == {1, head_version}
+    assert_result(harness, violated_promise)
+
+
+@pytest.mark.parametrize(
+    ("fault", "defect", "violated_promise"),
+    [("kill", None, None), ("pause", None, None), ("pause", "lease", "P5")],
+)
+def test_fast_learner_passes_a_dead_host_with_default_leases(
+    start_scenario: StartScenario, fault: str, defect: str | None, violated_promise: str | None
+):
+    harness = start_scenario(
+        seed=44, agent_count=3, lease_seconds=DEFAULT_LEASE_SECONDS, defect=defect
+    )
+    agent, worker = harness.cluster.agents[0], harness.cluster.workers[0]
+    training = harness.recorder.training
+    time.sleep(1.5 * DEFAULT_MIN_LEASE_SECONDS)  # Leases grow now, and must shrink again.
+    harness.recorder.start_publishing(0.1, timeout_seconds=DEFAULT_LEASE_SECONDS / 3)
+    wait_until(lambda: training.head_version > 10, "the learner had a cadence")
+    with getattr(harness.injector, fault)(agent):  # Its worker runs on.
+        last_version = training.head_version + 10
+        wait_until(lambda: training.head_version > last_version, "the learner passed the host")
+        probe = harness.run_request(worker)
+    assert not [publish for publish in harness.history.get_records(Publish) if publish.error]
+    assert (probe.status == 503) == (defect is None), probe
     assert_result(harness, violated_promise)
 
 
