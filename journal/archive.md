@@ -19,6 +19,9 @@ timings differed by up to 2x, so only large ratios mean much.
 
 ## Decisions
 
+The first design. [Storing and forwarding](#storing-and-forwarding) has since replaced O_DIRECT, the
+reader's rebuild, its bulk sockets and its thread counts.
+
 **One pack per upload, chunks as received.** Not built: a content-addressed chunk store, because an
 RL step leaves no chunk unchanged; and blobs in SQLite, because they would share a write lock with
 the log. A pack needs no re-encoding, and its index is written last. The rename after the fsync costs
@@ -89,9 +92,65 @@ resident memory grew by about 9 KB per version.
 - The first audit rejected a record with `NaN` in an unrelated field, which Python's `json` writes,
   and passed an empty file.
 
+## Storing and forwarding
+
+An origin held three copies of the model, rebuilt every version before its commit, and reloaded the
+head after a restart. Now it only writes and forwards payloads, and readers use the broadcast's
+protocol. Packs go through the page cache, because receivers read them while they are written.
+
+**The origin rebuilds.** An empty host needs whole chunks from someone, so the origins have to be able
+to rebuild, and then one path serves every reader. It is also faster than the reader's rebuild was,
+because three processes share the work. Measured with `benchmarks/archive.py`, old (`bffed30`) and new
+alternately, at a load average of 20 to 95. Seconds; each figure is the median of three repetitions,
+except the replacements.
+
+| | Old | New |
+|---|---|---|
+| `fetch`, 1 GiB, full copy | 1.56, 1.57 | 1.72, 1.44 |
+| `fetch`, 1 GiB, 4 deltas | 2.36, 2.34 | 1.50, 1.91 |
+| `fetch`, 1 GiB, 29 deltas | 6.39, 5.78 | 2.75, 2.99 |
+| `audit`, 1 GiB, 30 versions | 17.8, 12.3 | 8.6, 6.2 |
+| Empty host, 1 GiB, 29 deltas | 3.05, 1.30 | 3.29, 2.33 |
+| Replacing an origin, 1 GiB | 18.2, 10.8 | 9.0, 9.2 |
+| `fetch`, 16 MiB, 4 deltas | 0.51, 0.78, 0.56 | 0.57, 0.90, 0.60 |
+| `audit`, 16 MiB, 200 versions | 4.46, 5.85, 4.86 | 3.80, 6.40, 4.67 |
+| Replacing an origin, 202 packs of 16 MiB | 3.67, 5.75, 3.75 | 44.0 before the fix below, 6.16, 3.72 |
+
+The empty host is the price: the old origins sent the head from memory. A 16 MiB chunk behind 31 deltas
+takes 142 ms of CPU: 64 in `numpy.add.at`, 29 to decode the patches, 14 to read and hash the payloads,
+and 13 to write the temporary file.
+
+**One chunk at a time.** The first version rebuilt an aligned window as large as the largest chunk in the
+chain, and kept the last one for each receiver. It read chunks of an upload that had not arrived, and
+each receiver could hold 16 MiB. Now a chunk is rebuilt in place through every pack whose chunks are no
+larger. Where the layout changes or the chunks are larger, the base's own chunk is rebuilt and kept.
+
+**Rebuilt chunks wait in the page cache.** A permit that is held until the chunk is sent would bound the
+memory too, but two paused receivers would then stop all others. With two permits for rebuilding alone
+and a temporary file, nine readers of a 512 MiB version add 35 MiB to an idle origin's 32 MiB.
+
+**Blame.** The fast attempt checks only the final content. After a failure a second one checks each
+pack's result, which separates a corrupt payload, a corrupt row and a publisher's wrong delta, and
+names the right upload. Retrying inside each layout instead doubled the work with every layout change.
+
+What a review, the tests and the simulation found:
+
+- A replaced origin assigned a third of each pack's chunks to itself, and waited 0.2 s for them to be
+  late. It now reads from itself only to repair a corrupt pack.
+- One chunk of a sparse version spans many of its base. With another of those corrupt on each origin,
+  none could rebuild it. The reader now waits for the repair, and tries once more.
+- With another row corrupt on each origin, no table was readable. A vote on each byte recovers it.
+- An origin that finished an upload from its peers stored a corrupt row in a consistent pack. Every
+  pack is now compared with its log entry.
+- An upload whose base was found damaged could be retried for ever. It is now stored again in full.
+- With one origin down, a wrong delta stalled hosts without an error, and delayed the repairing
+  publish by 10 s (now 0.4 s).
+- A sealed dense pack has no base, so origins declined every receiver that had one.
+
 ## Headroom
 
 - `fetch` of a small version is almost all interpreter start-up and imports.
 - The audit does not read the next version while it recomputes the current one.
-- A replaced origin reads the head's chain twice, once into memory and once to disk.
-- A second outstanding write would probably close the gap to the buffered writer; it was not tried.
+- One receiver uses one thread of each origin, and receivers share no rebuilt chunks. Applying all
+  deltas to one cache-sized block at a time should shorten `numpy.add.at`; it was not tried.
+- An origin that lacks a version does not say so, and its share of a read moves only once it is late.

@@ -7,16 +7,20 @@ import pytest
 import safetensors.numpy
 
 from tests.support.archive import ELEMENT_COUNT, Archive
-from tests.support.cluster import wait_until
+from tests.support.cluster import wait_until, wait_until_async
 from tests.support.operations import send_request
 from tests.support.packs import (
     ManualUpload,
     create_successor,
+    encode_payloads,
     get_contents,
+    open_store,
     publish_manually,
+    store_payloads,
 )
 from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
 from weightcast.archive.fetch import fetch_version
+from weightcast.archive.pack import PackFile
 from weightcast.archive.reader import ArchiveReader
 from weightcast.errors import (
     ConnectionFailedError,
@@ -94,6 +98,27 @@ def test_chunk_that_is_corrupt_everywhere_is_never_returned(start_archive, tmp_p
     assert not (tmp_path / "fetched").exists()
     archive.publish_sparse()  # The origins take it in full, because its base is damaged.
     archive.assert_fetchable(3)
+
+
+async def test_consistent_pack_with_another_table_than_its_entry_is_replaced(start_cluster):
+    """It results if a peer sends a corrupt row after the publisher has left."""
+
+    def read_stored_digests():
+        with PackFile(origin.data_directory / f"archive/{data.update_id}.pack") as file:
+            return file.read_summary().digests
+
+    cluster, data = start_cluster(agent_count=0, gateway_count=0), create_model()
+    entry = await publish_manually(cluster.config, data)
+    origin = cluster.origins[0]
+    origin.kill()
+    store, payloads = open_store(origin.data_directory), encode_payloads(data)
+    data.table.set_row(0, data.table.get_row(0)._replace(checksum=b"x" * 16))
+    await store_payloads(store, data, payloads)
+    assert read_stored_digests() != entry.digests
+
+    origin.start()
+
+    await wait_until_async(lambda: read_stored_digests() == entry.digests)
 
 
 def create_model(seed: int = 0) -> VersionData:

@@ -84,13 +84,16 @@ def encode_payloads(
 async def store_version(
     store: ArchiveStore, data: VersionData, base: VersionData | None = None, **options
 ) -> VersionData:
-    payloads = encode_payloads(data, base, **options)
+    await store_payloads(store, data, encode_payloads(data, base, **options))
+    return data
+
+
+async def store_payloads(store: ArchiveStore, data: VersionData, payloads: list[Payload]) -> None:
     async with store.open_writer(data.manifest) as writer:
         writer.table = data.table
         for index, payload in enumerate(payloads):
             await asyncio.to_thread(writer.add_payload, index, *payload)
         await store.seal_pack(writer)
-    return data
 
 
 def read_payload(source, index: int, base_update_id: str | None = None) -> Payload:

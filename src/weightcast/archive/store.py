@@ -51,6 +51,7 @@ class StoredPack:
     is_corrupt: bool = False  # Its intact chunks stay readable until a repair replaces it.
     # Set if its deltas are as published, and wrong. Then it is no base for further deltas.
     rebuild_error: str = ""
+    is_compared_with_log: bool = False
     lacks_deltas: bool = False  # The publisher sent some. Only a hint, which a restart loses.
 
     @cached_property
@@ -222,7 +223,7 @@ class ArchiveStore:
             if isinstance(error, OSError) and error.errno in _RESOURCE_ERROR_NUMBERS:
                 raise NotReadyError(f"cannot read the pack of {update_id=}: {error}") from error
             if pack is not None:
-                self._mark_corrupt(pack, str(error))
+                self.mark_corrupt(pack, str(error))
             raise ChecksumMismatchError(f"the pack of {update_id=} is corrupt: {error}") from error
 
     def mark_invalid(self, update_id: str, index: int) -> ChecksumMismatchError:
@@ -234,7 +235,7 @@ class ArchiveStore:
             pack.rebuild_error = cause
         return ChecksumMismatchError(cause)
 
-    def _mark_corrupt(self, pack: StoredPack, cause: str) -> None:
+    def mark_corrupt(self, pack: StoredPack, cause: str) -> None:
         if not pack.is_corrupt:
             logger.error("corrupt pack: update_id=%s cause=%r", pack.summary.update_id, cause)
             pack.is_corrupt = True

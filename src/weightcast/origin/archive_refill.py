@@ -1,6 +1,7 @@
 """Copies the packs that this origin lacks, or holds corrupt, from the other origins."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Container, Iterator
 from typing import NamedTuple
@@ -99,12 +100,23 @@ class ArchiveRefill:
         while True:
             await wait_for_event(self.wakeup, SCAN_INTERVAL_SECONDS)
             self.wakeup.clear()
+            with contextlib.suppress(WeightcastError):  # The next scan retries.
+                await self._compare_packs_with_log()
             if self._find_due_entry() is None:
                 continue
             with self._reader.keep_links_open(excluded_address=self._address):
                 await self._read_peer_states()
                 while (entry := self._find_due_entry()) is not None:
                     await self._refill_or_postpone(entry)
+
+    async def _compare_packs_with_log(self) -> None:
+        """An upload that ends after its publisher has left has the rows that a peer sent."""
+        for update_id, pack in list(self._store.packs.items()):
+            if pack.is_compared_with_log or not (version := self._retention.get_version(update_id)):
+                continue
+            if (digests := (await self._log.read_entry(version)).digests) != pack.summary.digests:
+                self._store.mark_corrupt(pack, f"its log entry has {digests}")
+            pack.is_compared_with_log = True
 
     def _find_due_entry(self) -> _MissingEntry | None:
         now_seconds = get_boot_seconds()
