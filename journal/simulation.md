@@ -14,7 +14,7 @@ Only the last was built, so the others have no figures.
 | Option | Why not, or why |
 |---|---|
 | Drive the state machines from one scheduler, as the log's simulation does | Only the planner, the eviction rule and the log are free of I/O. `Host`, `Updater`, `Executor` and `Dispatcher` are coroutines, so the simulation would restate the code whose order is in question |
-| One asyncio loop with virtual time, inline executors and a fake broadcast | It removes the threads: pack writers, chunk pipes, the worker's link and the publisher. Cancelling tasks is not a crash, because `finally` blocks run. Every fake is a seam that a refactoring breaks |
+| One asyncio loop with virtual time, inline executors and a fake broadcast | It removes the threads: pack writers, streams, the worker's link and the publisher. Cancelling tasks is not a crash, because `finally` blocks run. Every fake is a seam that a refactoring breaks |
 | Replace the operating system under the unmodified processes | Chosen. It needs no seam, and it reuses the fault harness's clients, workload and checker as they are. The cost is speed |
 
 Each simulated thread is a real one that runs only while the kernel has selected it; greenlets would
@@ -44,6 +44,33 @@ other core. Over 250 campaigns, a simulated second cost 0.32 CPU-seconds and an 
 has no hot spot: the simulator is about a quarter, and asyncio and the production code are the rest.
 So CI gets two short campaigns, and the depth comes from forced schedules of about 0.5 CPU-seconds each.
 
+## CPU time and pacing
+
+Simulated code takes no time, so the pacer would never pause. `processor.py` charges an agent for its
+bytes, and the kernel blocks the thread for that long and subtracts it from the idle time in the machine's
+`/proc/stat`. The real `Pacer` and `monitor_cpu_load` read those. A saturated host has no idle time.
+
+| Work | ms per MiB | Rounded from, per 256 MiB |
+|---|---|---|
+| Receive, hash and copy; send | 1.2; 0.3 | 0.35-0.45 s for a minimal relay. The split is a guess |
+| Rebuild with the checksum | 0.2 | 40 ms |
+| Checksum alone | 0.04 | 11 ms |
+
+Campaigns multiply these by 4 or 8, so that a chunk of 256 KiB costs what a read of 1 or 2 MiB does. The
+invariant is P7's budget: at most 15% of a saturated host's cores in every window of 1 s. It exempts
+urgent updates, and the 1.1 s in which two samples notice a change. The model gives the agent priority over
+inference and omits the event loop and interrupts, so it checks the rule, not the real throughput.
+
+## Chunk sizes
+
+Shrinking the chunk constants would have been cheaper, but the digest's leaves depend on them, so the models
+grew to 6 MiB instead: 25 chunks when dense, 2 when sparse. A chain needs deltas in both sizes, so every
+third sparse update also rewrites 40% of the elements (`weights.py`). A token reads 2 KiB, which
+would miss most wrong bytes at that size, so every slot is compared with the learner's weights at its commit.
+
+Most faults of `campaign` meet an idle data path. `transfer_campaign` has no requests, and starts each
+fault during a publish. It also waits for the head in half of its rounds, because a later version hides a stall.
+
 ## What it found
 
 | Finding | Found by | Fix |
@@ -51,6 +78,16 @@ So CI gets two short campaigns, and the depth comes from forced schedules of abo
 | An origin with an old or empty disk answered session reads once its first copy attempt had ended, even if that failed. With the other holder down, a deleted session ran again | Suspected from the code, shown by `deleted_session` | It applies the log's recovery rule, and `/health` waits for it |
 | An origin could acknowledge a deletion, lose it and catch up before a second one stored it. The session ran again | Suspected from the code, shown by `overlapping_deletion` | The writer confirms on the same connections: one more round trip, no fsync |
 | A corrupt `Sec-WebSocket-Key` made a worker log a traceback | A random campaign | Status 400 |
+| A chunk that moved to the parent that had declined it was never requested, and waited 2 s for the resubscription | `agent_restart`, 10 of 10 seeds | A declined assignment no longer counts as subscribed |
+| An origin declined every receiver once it had sealed a dense update, because the pack had no deltas | The same trace | A pack lacks deltas only if the publisher sent some |
+| An origin rebuilt a whole window of an upload in progress, and read chunks that had not arrived | Reading the code | It rebuilds one chunk |
+| A finished upload kept scratch files until a garbage collection | The check for leaked descriptors, in 4 of 50 campaigns | The sink is closed |
+| The agent's own CPU time counted as idle, so it still took 44% of a core 1.1 to 2.1 s after inference had returned | Suspected from the code, shown by `inference_during_update` | It counts only up to 8 times the idle time |
+| An origin that finished an upload after the publisher had left kept a peer's corrupt row for good | Suspected from the code, shown by `corrupt_row` | Each pack is compared with its entry |
+
+Two alarms were the simulator's own. Agents shared one builder of expected weights, and NumPy's lock let
+the kernel switch threads inside it. And the simulated thread pool kept a failed future in its own
+traceback, which looked like a leaked descriptor.
 
 Left as it is: a worker reports its pins every 0.125 to 0.25 s. If the only requests on a version are
 younger than that when the next one is activated, every host takes the version for unused and evicts
@@ -58,8 +95,8 @@ it. They then wait for a reload. The `handoff` schedule showed this with publish
 
 ## Sensitivity
 
-Each of 31 injected defects is detected by one of 16 schedules. Random campaigns are much weaker. Ten
-of the defects ran for four seeds each:
+Each of 45 injected defects is detected by one of 28 schedules. Random campaigns are much weaker. Before
+the data path was rebuilt, ten of the defects ran for four seeds each:
 
 | Defect | Seeds that detected it |
 |---|---|
@@ -87,7 +124,10 @@ marked U are detected by a unit test, which CI runs with the defect.
 | Bytes before the entry | L: `entry_before_content`. `entry_is_accepted_without_its_bytes`, `bytes_of_an_undecided_entry_expire`, `origin_is_healthy_before_its_refill`, `unnamed_upload_never_expires` |
 | Fencing | L: `lower_epochs_propose`, `epoch_is_granted_twice`, `first_round_is_reused`. `fenced_publisher_takes_another_epoch` |
 | The archive keeps what may be pinned | `archive_drops_*` |
-| A slow host finishes some version; no herd; rebuilt bytes are verified | `outpaced_host_never_finishes`. U: `stalled_hosts_all_fall_back_to_an_origin`, `rebuilt_chunk_is_not_verified` |
+| A download finishes; no herd | `outpaced_host_never_finishes`, `late_chunks_are_never_moved`, `subscriptions_are_never_repeated`. U: `stalled_hosts_all_fall_back_to_an_origin` |
+| Every byte is verified | `*_is_not_compared*`, `recheck_does_not_revoke`. U: `rebuilt_chunk_is_not_verified` |
+| Deltas | `origin_stores_a_delta_without_its_base`, `chain_joins_deltas_of_different_chunk_sizes` |
+| Pacing | `streams_are_not_paced`, `pacing_ignores_*`, `own_cpu_time_counts_as_idle_time` |
 | Staging | `staging_evicts_a_version`, `staged_version_is_served`, `staged_version_is_kept_after_another_wins` |
 | Slots and the exclusive lock | `download_is_not_counted_as_a_slot`, `slot_is_refilled_without_the_exclusive_lock`. U: `two_agents_share_a_directory` |
 | A restarted agent; a paused worker | `restarted_agent_drops_pinned_versions`, `restarted_agent_trusts_its_slots`, `paused_worker_blocks_its_host`, `revocation_is_not_checked_before_a_token` |

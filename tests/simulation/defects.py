@@ -23,6 +23,7 @@ from weightcast.fleet.eviction import HandoffWindow
 from weightcast.fleet.planner import RetentionPlanner, _PlanningRound
 from weightcast.fleet.sessions import SessionClient
 from weightcast.gateway.worker_link import WorkerLink
+from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.content_service import ContentService
 from weightcast.origin.health import get_health
@@ -148,6 +149,11 @@ SIMULATED_DEFECTS = {
         "forging_relay",
         "P1",
         [Defect(Updater._download_version, "== entry.digests", "is not None")],
+    ),
+    "pack_is_not_compared_with_its_entry": SimulatedDefect(
+        "corrupt_row",
+        "P2",
+        [Defect(ArchiveRefill._compare_packs_with_log, "!= pack.summary.digests", "is None")],
     ),
     "rebuilt_checksum_is_not_compared": SimulatedDefect(
         "flipped_bit", "P1", [Defect(ContentStore.rebuild_chunk, "== row.checksum", "is not None")]

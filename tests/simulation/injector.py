@@ -188,8 +188,8 @@ class Injector:
         return lambda: process.is_alive and host.get_data(version) is data
 
     @contextmanager
-    def corrupt_pack(self, origin: Server, update_id: str) -> Iterator[None]:
-        """Flip a random bit. The repair flips it back, in a file that may be unlinked."""
+    def corrupt_pack(self, origin: Server, update_id: str, pattern: bytes = b"") -> Iterator[None]:
+        """Flip a bit where `pattern` last occurs, or a random one. The repair flips it back."""
         path = origin.data_directory / "archive" / f"{update_id}.pack"
         if not path.exists():
             yield
@@ -200,7 +200,7 @@ class Injector:
             path.open("r+b") as file,
             mmap.mmap(file.fileno(), 0) as content,
         ):
-            index = self._generator.randrange(len(content))
+            index = content.rfind(pattern) if pattern else self._generator.randrange(len(content))
             content[index] ^= 1
             yield
             content[index] ^= 1

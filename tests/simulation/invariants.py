@@ -14,6 +14,7 @@ from tests.faults.reference import hash_directory_weights
 from tests.simulation.cluster import Cluster, Server
 from tests.simulation.kernel import kernel
 from weightcast.agent.host import Host
+from weightcast.archive.pack import PackFile
 from weightcast.archive.store import ArchiveStore
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
@@ -82,6 +83,14 @@ class Invariants(logging.Handler):
         )
         if stored_count <= len(origins) // 2:
             kernel.fail("P2", f"{stored_count} origins store the bytes of {entry}")
+
+    def check_digests(self, entry: LogEntry) -> None:
+        """Call it once every origin is healthy."""
+        for origin in self._cluster.origins:
+            if (path := origin.data_directory / "archive" / f"{entry.update_id}.pack").exists():
+                with PackFile(path) as pack:
+                    if (digests := pack.read_summary().digests) != entry.digests:
+                        kernel.fail("P2", f"{origin.name} stores {digests} for {entry}")
 
     def _check_entry(self, learn_entry: Callable, replica: Replica, entry: LogEntry) -> None:
         if entry.version <= len(self.entries):

@@ -15,10 +15,12 @@ from tests.simulation.cluster import ClusterShape, Server
 from tests.simulation.kernel import kernel
 from tests.simulation.processor import DETECTION_SECONDS, WINDOW_SECONDS
 from tests.simulation.world import World
+from weightcast.archive.pack import PackFile
 from weightcast.config import KIB, MIB
 from weightcast.fleet.session_store import SessionStore
 from weightcast.log.client import LogClient
 from weightcast.log.proposer import Proposer
+from weightcast.origin.upload_receiver import UploadReceiver
 
 ACTIVATION_TIMEOUT_SECONDS = 30.0  # P4.
 SCHEDULE_TIMEOUT_SECONDS = 6.0
@@ -383,6 +385,22 @@ def publish_delta_of_corrupt_pack(world: World) -> None:
         world.wait_until_admitted(world.publish_versions(is_dense=False).version)
     with world.injector.kill(origin):
         pass
+
+
+@add_schedule("corrupt_row", origin_count=3)
+def finish_upload_from_corrupt_table(world: World) -> None:
+    """The learner has gone, so no FinishUpload shows the last origin that a row is wrong."""
+    injector, (first, second, last) = world.injector, world.cluster.origins
+    injector.set_breakpoint(last.process, UploadReceiver, "_store_upload")
+    world.publish_versions()
+    world.training.learner.close()
+    update_id = world.invariants.entries[-1].update_id
+    with PackFile(first.data_directory / "archive" / f"{update_id}.pack") as pack:
+        checksum = pack.read_table().get_row(0).checksum
+    with injector.kill(second), injector.corrupt_pack(first, update_id, checksum):
+        kernel.resume(last.process)
+        kernel.sleep(0.5)
+    kernel.sleep(2.0)
 
 
 @add_schedule("flipped_bit")

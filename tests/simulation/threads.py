@@ -132,6 +132,7 @@ class ThreadPool(Executor):
                 else:
                     future.set_result(result)
             del self._unfinished[future]
+            future = function = result = None  # A traceback keeps this frame, and so its locals.
         self._thread_counts[process] -= 1
 
 

@@ -230,6 +230,7 @@ class World:
         self.invariants.unreliable_origins.clear()
         for entry in self.invariants.list_protected_entries():
             self.invariants.check_bytes(entry)
+            self.invariants.check_digests(entry)
 
     def _call_coroutine(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
