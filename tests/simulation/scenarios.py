@@ -327,18 +327,34 @@ def publish_at_archive_limit(world: World) -> None:
         kernel.fail("retention", "the archive dropped no pack at its limit")
 
 
-@add_schedule("outpaced_host", lease_seconds=1.0, model_bytes=600 * KIB)
-def outpace_slow_host(world: World) -> None:
-    """Each chunk takes so long that the download looks stalled when the next version commits."""
+def outpace_host(
+    world: World, interval_seconds: float, bytes_per_second: float, timeout_seconds: float
+) -> None:
     (agent,) = world.cluster.agents
 
     def publish_until_activation() -> bool:
         world.publish_versions()
-        kernel.sleep(0.5)
+        kernel.sleep(interval_seconds)
         return world.invariants.counts["activation"] > 1
 
-    with world.injector.degrade_links("slow_link", agent.machine, bytes_per_second=200e3):
-        world.wait_until(publish_until_activation, "P4", "the host finishes a version", 15.0)
+    with world.injector.degrade_links(
+        "slow_link", agent.machine, bytes_per_second=bytes_per_second
+    ):
+        world.wait_until(
+            publish_until_activation, "P4", "the host finishes a version", timeout_seconds
+        )
+
+
+@add_schedule("outpaced_host", lease_seconds=1.0, model_bytes=600 * KIB)
+def outpace_slow_host(world: World) -> None:
+    """Each chunk takes so long that the download looks stalled when the next version commits."""
+    outpace_host(world, interval_seconds=0.5, bytes_per_second=200e3, timeout_seconds=15.0)
+
+
+@add_schedule("outpaced_host_at_short_intervals", lease_seconds=1.0, model_bytes=600 * KIB)
+def outpace_progressing_host(world: World) -> None:
+    """Many versions commit during one download, which keeps making progress."""
+    outpace_host(world, interval_seconds=0.25, bytes_per_second=300e3, timeout_seconds=10.0)
 
 
 @add_schedule("slow_relay", host_count=3, model_bytes=2200 * KIB)

@@ -13,7 +13,12 @@ from tests.simulation.defects import SIMULATED_DEFECTS, UNIT_TESTED_DEFECTS
 from tests.simulation.results import Result, Run
 
 COMMAND_TIMEOUT_SECONDS = 290
-SCHEDULES = sorted({defect.scenario for defect in SIMULATED_DEFECTS.values()})
+SCHEDULES = sorted(
+    {
+        "outpaced_host_at_short_intervals",
+        *(defect.scenario for defect in SIMULATED_DEFECTS.values()),
+    }
+)
 
 
 def run_python(*arguments: str, **variables: str) -> subprocess.CompletedProcess[str]:
