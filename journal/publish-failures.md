@@ -37,8 +37,18 @@ A restored log granted a surviving publisher's epoch again. Neither was fenced, 
 round 0 of that epoch for one version. A random ID in the ballot does not help, since round 0 has no
 prepare phase. Taking a new epoch on detecting the restore lets the older learner fence the newer.
 The chosen lower bound, the time in milliseconds, keeps both the order and format 1. An append also
-checks that a majority has its parent and its epoch. A restore between two accept rounds can still
-teach the origins one lost entry, because they learn parents from proposals.
+checks that a majority has its parent and its epoch.
+
+A restore between two rounds still gave the origins a lost entry without its weights: they learned
+the parent in `Prepare` and `Accept`, and the entry in `Commit`. The model check found it in 9 steps.
+
+| Option | Verdict |
+|---|---|
+| Check the tails before each round | A restore can still come between the check and the round |
+| Learn an entry whose upload is stored | The backup can have the upload but no vote. One origin could then learn it while the others choose another entry |
+| Learn only the accepted entry; fetch others from peers | Chosen. Recovery spreads an accepted entry to every restored origin, so no other can be chosen. An origin that missed the accept phase needs two more round trips to its peers |
+
+A proposer that sees a majority without its parent raises `HeadChangedError`, and the publisher reads the head again.
 
 ## Descriptors
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import shutil
 import sqlite3
 
 import msgspec
@@ -20,7 +21,7 @@ from weightcast.errors import (
     PublishOutcomeUnknownError,
     VersionUnavailableError,
 )
-from weightcast.log import messages
+from weightcast.log import driver, messages
 from weightcast.log.client import LogClient
 from weightcast.log.entry import MAX_METADATA_BYTES
 from weightcast.transport.connection import Empty
@@ -96,6 +97,48 @@ async def test_origins_complete_an_entry_whose_outcome_was_unknown(origins):
     origins.indexes_without_content = set()
     assert (await appender.client.read_head()).request_id == "a"
     assert (await appender.append("a")).version == 1
+
+
+@pytest.mark.parametrize("request_type", [messages.Prepare, messages.Accept, messages.Commit])
+async def test_append_during_a_restore_adds_no_lost_entry(origins, monkeypatch, request_type):
+    async def copy_directories(sources, destinations):
+        for index in range(3):
+            await origins.stop_origin(index)
+        for index, (source, destination) in enumerate(zip(sources, destinations, strict=True)):
+            shutil.rmtree(destination, ignore_errors=True)
+            shutil.copytree(source, destination)
+            await origins.start_origin(index)
+        await wait_until_async(lambda: all(s.is_active for s in origins.services.values()))
+
+    async def restore_before_round(execution, action):
+        if isinstance(action.request, request_type):
+            monkeypatch.undo()
+            origins.indexes_without_content = {0, 1, 2}
+            await copy_directories(backups, origins.directories)
+            await appender.client.read_head()  # It reconnects.
+        return await run_round(execution, action)
+
+    appender = await Appender(origins).take_over()
+    backups = [directory.with_suffix(".backup") for directory in origins.directories]
+    await copy_directories(origins.directories, backups)
+    if request_type is not messages.Commit:
+        await appender.append("parent")
+    if request_type is messages.Prepare:
+        appender.client = LogClient(origins.connect())  # It cannot use the epoch's first round.
+    run_round = driver._Execution.run_round
+    monkeypatch.setattr(driver._Execution, "run_round", restore_before_round)
+    if request_type is messages.Commit:
+        await appender.append("a")  # It was chosen before the restore.
+    else:
+        with pytest.raises(HeadChangedError, match="no longer have version 1"):
+            await appender.append("a", timeout_seconds=10)
+    assert await appender.client.read_entries() == []
+
+
+async def test_origin_that_refused_an_entry_learns_it_from_its_peers(origins):
+    origins.indexes_without_content = {2}
+    entry = await (await Appender(origins).take_over()).append("a")
+    await wait_until_async(lambda: origins.services[2].head == entry)
 
 
 async def test_append_without_a_majority_names_the_unreachable_origins(origins):

@@ -70,6 +70,9 @@ def test_eviction_changes_no_reply(seed):
                 load_count += 1
         assert reply == reference.handle_request(request), f"{request=}"
         assert replica.acceptor == reference.acceptor
+        if reference.is_behind:  # As catch-up would.
+            for learner in (reference, replica):
+                learner.learn_entry(log[learner.head_version])
     assert load_count > 500
     for entry in log[: replica.head_version]:
         assert replica.get_update_id(entry.version) == entry.update_id

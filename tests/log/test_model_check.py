@@ -25,6 +25,8 @@ DETECTING_SCENARIOS = {
     "unknown_outcome_is_a_failure": "failure_is_final",
     "head_is_highest_chosen": "read_after_append",
     "entry_before_content": "content_before_entry",
+    "commit_restores_lost_entry": "restore_during_append",
+    "parent_restores_lost_entry": "restore_during_append",
     "lower_epochs_propose": "fencing",
     "epoch_is_granted_twice": "epoch_uniqueness",
     "accept_ignores_leases": "lease_expiry",

@@ -86,6 +86,12 @@ DEFECTS = {
         reads.is_head_decided, "tail.accepted_version <= head_version", "True"
     ),
     "entry_before_content": Defect(Replica._check_entry, "if not has_content:", "if False:"),
+    "commit_restores_lost_entry": Defect(
+        Replica._handle_cluster_request, "_learn_from_proposer", "learn_entry"
+    ),
+    "parent_restores_lost_entry": Defect(
+        Replica._check_ballot, "_learn_from_proposer", "learn_entry"
+    ),
     "lower_epochs_propose": Defect(
         Replica._check_ballot, "ballot.epoch < self.acceptor.epoch or ", ""
     ),

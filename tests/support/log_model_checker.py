@@ -77,6 +77,8 @@ class Scenario:
     restart_count: int = 1
     disk_kinds: tuple[str, ...] = ("current", "initial", "empty")
     restarts_together: bool = False  # Whether a restart hits every replica at once.
+    # Whether it also gives each one the initial disk, which has the weights of no later entry.
+    restores_backup: bool = False
     tick_count: int = 0
     has_content: Callable[[int, LogEntry], bool] = lambda index, entry: True
 
@@ -347,7 +349,8 @@ class ModelChecker:
                     continue
                 successor = state._replace(lost_indexes=lost_indexes, restart_count=number)
                 for index in indexes if self.scenario.restarts_together else [chosen_index]:
-                    kind = disk_kind if index == chosen_index else "current"
+                    is_affected = index == chosen_index or self.scenario.restores_backup
+                    kind = disk_kind if is_affected else "current"
                     replica_id = self.restart_replica(index, state.replica_ids[index], kind, number)
                     replica_ids = replace_item(successor.replica_ids, index, replica_id)
                     process_id = self.resume_process(
@@ -360,15 +363,15 @@ class ModelChecker:
     def _create_replica(
         self, index: int, restart_number: int, acceptor: AcceptorState, entries: list[LogEntry]
     ) -> Replica:
-        replica = Replica(
+        is_restored = self.scenario.restores_backup and restart_number > 0
+        return Replica(
             self.origin_count,
             self.create_incarnation(index, restart_number),
             acceptor,
             entries,
             lambda: self.now_seconds,
-            lambda entry: self.scenario.has_content(index, entry),
+            lambda entry: not is_restored and self.scenario.has_content(index, entry),
         )
-        return replica
 
     def _create_initial(self, index: int) -> int:
         acceptor = AcceptorState(self.settings, self.scenario.initial_epoch)

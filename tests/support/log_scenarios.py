@@ -150,6 +150,12 @@ def check_content(facts: Facts, replicas: list[Replica], _: float) -> str | None
     return None
 
 
+def check_restored_content(_: Facts, replicas: list[Replica], __: float) -> str | None:
+    if any(replica.entries and replica.incarnation.endswith(".1") for replica in replicas):
+        return "a restored origin has an entry whose weights no origin stores"
+    return None
+
+
 def check_lag(facts: Facts, _: list[Replica], now_seconds: float) -> str | None:
     if now_seconds < facts[0].get("deadline_seconds", 0) and facts[1].get("chosen"):
         return "a host admits on version 1 while version 5 is chosen"
@@ -242,6 +248,17 @@ SCENARIOS = {
         lambda facts, *_: facts[1].get("chosen") is not None,
         restart_count=0,
         has_content=lambda index, entry: index == 0 or entry.request_id == "b",
+    ),
+    "restore_during_append": Scenario(
+        (
+            run_first_round("a"),
+            replace(run_first_round("b", create_entry(None, "a")), can_start=has_first_chosen),
+        ),
+        check_restored_content,
+        lambda facts, replicas, _: "chosen" in facts[1] and has_recovered(replicas),
+        disk_kinds=("initial",),
+        restarts_together=True,
+        restores_backup=True,
     ),
     "lease_and_restart": LEASE,
     "lease_and_cluster_restart": replace(

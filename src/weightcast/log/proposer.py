@@ -1,5 +1,6 @@
 """The Paxos proposer: publisher epochs, and the ballots that decide one version. No I/O."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from weightcast.errors import HeadChangedError, PublisherFencedError, PublishOutcomeUnknownError
@@ -65,28 +66,29 @@ class Proposer:
         self._proposer_id = proposer_id
         self._highest_round = 0
         self._highest_epoch = epoch
+        self._is_parent_lost = False  # Only origins restored from a backup lack a chosen entry.
         self.has_proposed = False  # Whether some origin may have accepted the candidate.
         self.chosen: LogEntry | None = None
 
     def append_entry(self, entry: LogEntry, may_skip_prepare: bool) -> Operation[LogEntry]:
         """Return the chosen entry with the request_id of `entry`.
 
-        PublisherFencedError and HeadChangedError mean that `entry` is never chosen.
+        PublisherFencedError and HeadChangedError mean that `entry` is never chosen, or that a
+        restore of the origins has lost it.
         """
         # One round trip without a disk write, after which fencing is a certain failure.
         tails = yield from read_majority_tails(self._quorum)
         log_epoch = max(tail.epoch for tail in tails)
         self._highest_epoch = max(self._epoch, log_epoch)
-        # Only origins restored from a backup lack a chosen entry or a granted epoch.
-        if all(tail.accepted_version < get_version(self._parent) for tail in tails):
-            return self.get_result(entry)
-        if may_skip_prepare and log_epoch == self._epoch:
+        self._observe_accepted_versions(tail.accepted_version for tail in tails)
+        # Restored origins may also lack the epoch.
+        if may_skip_prepare and log_epoch == self._epoch and not self._is_parent_lost:
             yield from self.propose_entry(Proposal(Ballot(self._epoch), entry))
-        while self.chosen is None and not self._is_fenced:
+        while self._is_open and not self._is_fenced:
             yield from self.run_ballot(entry)
-            if self.chosen is None and not self._is_fenced:
+            if self._is_open and not self._is_fenced:
                 yield Backoff(f"no ballot for version {entry.version} won", is_contended=True)
-        if self.chosen is None and self.has_proposed:
+        if self._is_open and self.has_proposed:
             yield from self._wait_for_decision(entry)
         return self.get_result(entry)
 
@@ -127,9 +129,13 @@ class Proposer:
                 # answer reads at once, without deciding this version again.
                 yield from self._quorum.request_votes(Commit(request.cluster_id, self.chosen))
                 return
-            if any(vote.outcome is Outcome.PREEMPTED for vote in votes.values()):
+            if self._is_parent_lost or any(v.outcome is Outcome.PREEMPTED for v in votes.values()):
                 return
             yield Backoff(describe_refusals(votes))
+
+    @property
+    def _is_open(self) -> bool:
+        return self.chosen is None and not self._is_parent_lost
 
     @property
     def _is_fenced(self) -> bool:
@@ -152,7 +158,7 @@ class Proposer:
         request = Prepare(self._quorum.cluster_id, Ballot(epoch=-1), self._parent)
         for _ in range(MAX_FENCED_POLL_COUNT):
             self._observe_votes((yield from self._quorum.request_votes(request)))
-            if self.chosen is not None:
+            if not self._is_open:
                 return
             yield Backoff(f"a newer publisher took over while version {entry.version} was open")
         raise PublishOutcomeUnknownError(
@@ -162,7 +168,12 @@ class Proposer:
 
     def _observe_votes(self, votes: dict[int, Vote]) -> None:
         self.chosen = self.chosen or find_chosen(votes)
+        self._observe_accepted_versions(vote.accepted_version for vote in votes.values())
         for vote in votes.values():
             self._highest_epoch = max(self._highest_epoch, vote.epoch)
             if vote.promised is not None:
                 self._highest_round = max(self._highest_round, vote.promised.round)
+
+    def _observe_accepted_versions(self, versions: Iterable[int]) -> None:
+        lacking_count = sum(version < get_version(self._parent) for version in versions)
+        self._is_parent_lost |= lacking_count >= self._quorum.majority_count

@@ -192,7 +192,7 @@ class Replica:
                     or self._accept_proposal(proposal)
                 )
             case messages.Commit(_, entry):
-                self.learn_entry(entry)
+                self._learn_from_proposer(entry)
                 return self._check_caught_up(entry.version) or self._create_vote(Outcome.GRANTED)
             case messages.ReadTail():
                 return messages.LogTail(self.acceptor.epoch, self.head, self.accepted_version)
@@ -203,6 +203,16 @@ class Replica:
                 return EntryPage(self.head_version, (found,) if found else ())
         raise AssertionError(f"unexpected {request=}")
 
+    def _learn_from_proposer(self, entry: LogEntry) -> None:
+        """Record a chosen entry only if it is the accepted one; catch-up fetches any other.
+
+        A proposer can outlive a restore of every origin, which loses `entry` and its weights.
+        """
+        accepted = self.acceptor.accepted
+        if entry.version <= self.head_version or (accepted and accepted.entry == entry):
+            self.learn_entry(entry)
+        self._highest_chosen_version = max(self._highest_chosen_version, entry.version)
+
     def _grant_epoch(self, epoch: int) -> Vote:
         if epoch <= self.acceptor.epoch:
             return self._create_vote(Outcome.PREEMPTED)
@@ -212,7 +222,7 @@ class Replica:
     def _check_ballot(self, ballot: Ballot, parent: LogEntry | None) -> Vote | None:
         """Return the refusal of `ballot` for the version after `parent`, if there is one."""
         if parent is not None:
-            self.learn_entry(parent)
+            self._learn_from_proposer(parent)
         parent_version = get_version(parent)
         if parent_version < self.head_version:
             return self._create_vote(Outcome.CHOSEN, chosen=self._get_entry(parent_version + 1))
