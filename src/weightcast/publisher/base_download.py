@@ -11,6 +11,7 @@ from weightcast.archive.reader import ArchiveReader
 from weightcast.errors import WeightcastError
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.manifest import ChunkRange
+from weightcast.format.mapped_file import close_files
 from weightcast.format.parallel import run_in_parallel
 from weightcast.format.safetensors import read_headers
 from weightcast.format.version_data import VersionData
@@ -71,7 +72,7 @@ class BaseDownload:
         try:
             self._read_local_files(base)
         except BaseException:
-            base.release()
+            close_files(data.files)  # Not for reuse: after Ctrl-C a stream may still write.
             raise
         return base
 

@@ -48,7 +48,10 @@ class UploadPipeline:
         windows = self._snapshot.list_ranges(
             max(MIN_WINDOW_SIZE, manifest.chunk_size, base_chunk_size)
         )
-        self._encoders.run_in_parallel(self._add_window, windows)
+        try:
+            self._encoders.run_in_parallel(self._add_window, windows)
+        finally:
+            self._is_stopped = True
         if self._rejected_indexes:
             logger.warning(
                 "sending chunks raw, because their base or payload failed its checksum: "
