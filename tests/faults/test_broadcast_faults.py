@@ -56,6 +56,21 @@ def test_sources_die_when_relays_have_half_a_version(start_scenario: StartScenar
     harness.assert_promises_kept()
 
 
+def test_publish_outlasts_a_restart_of_every_origin_in_mid_upload(start_scenario: StartScenario):
+    model_bytes = 48 * MIB  # The encoders then wait for the origins to take their chunks.
+    harness = start_scenario(seed=54, agent_count=1, model_bytes=model_bytes, link_mbit=1000)
+    cluster, injector, training = harness.cluster, harness.injector, harness.recorder.training
+    started_bytes = read_link_bytes(cluster.agents[0])[0] + 2 * MIB
+    with ThreadPoolExecutor(1) as executor:
+        with injector.slow_link(injector.learner_host, 10):
+            future = executor.submit(training.attempt_publish, is_dense=True)
+            wait_until(lambda: read_link_bytes(cluster.agents[0])[0] > started_bytes, "it began")
+            with injector.kill(*cluster.origins):
+                pass
+        assert future.result().version == 2, future.result()
+    harness.assert_promises_kept()
+
+
 def test_mass_join_survives_the_first_level_relays(start_scenario: StartScenario):
     model_bytes = 8 * MIB
     profile = LoadProfile(

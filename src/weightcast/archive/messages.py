@@ -20,6 +20,12 @@ class BeginUpload(Struct, frozen=True):
     publisher_epoch: int
 
 
+class CheckUpload(Struct, frozen=True):
+    """Publisher to origin: raise at once the error that FinishUpload would raise by now."""
+
+    update_id: str
+
+
 class FinishUpload(Struct, frozen=True):
     """Publisher to origin: reply once the upload has `digests` and is fsynced. Idempotent.
 

@@ -9,6 +9,7 @@ from functools import partial
 from weightcast.archive.messages import (
     AbortUpload,
     BeginUpload,
+    CheckUpload,
     FinishUpload,
     UploadAbandoned,
     UploadStaged,
@@ -76,6 +77,7 @@ class UploadReceiver:
         self._begin_lock = asyncio.Lock()
         log.add_head_callback(self.expire_uploads)
         router.add(BeginUpload, self._begin_upload, Role.PUBLISH)
+        router.add(CheckUpload, self._check_upload, Role.PUBLISH)
         router.add(FinishUpload, self._finish_upload, Role.PUBLISH)
         router.add(AbortUpload, self._abort_upload, Role.PUBLISH)
         router.add(WatchUploads, self._add_watcher)
@@ -189,6 +191,12 @@ class UploadReceiver:
             manifest.total_size,
             time.monotonic() - complete_seconds,
         )
+
+    def _check_upload(self, connection: Connection, message: CheckUpload) -> None:
+        if (upload := self.uploads.get(message.update_id)) is None:
+            self._store.get_pack(message.update_id)
+        elif upload.error is not None:
+            raise upload.error
 
     async def _finish_upload(self, connection: Connection, message: FinishUpload) -> None:
         async with self._begin_lock:  # The caller need not wait for the reply to BeginUpload.

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from weightcast.archive.messages import AbortUpload, BeginUpload, FinishUpload
+from weightcast.archive.messages import AbortUpload, BeginUpload, CheckUpload, FinishUpload
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.errors import (
     AuthenticationError,
@@ -23,6 +23,8 @@ from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 
 RETRY_DELAY_SECONDS = 0.1
+# The encoders wait for the origins, so a failed or forgotten upload never gets its digests.
+CHECK_INTERVAL_SECONDS = 0.5
 _TRANSIENT_ERRORS = (
     ConnectionFailedError,
     NotReadyError,
@@ -115,8 +117,9 @@ class OriginUpload:
         while request.remaining_seconds:
             try:
                 await origin.call(begin_message, Empty, timeout_seconds=request.remaining_seconds)
-                if not await wait_for_event(self._has_digest, request.remaining_seconds):
-                    return
+                while not await wait_for_event(self._has_digest, CHECK_INTERVAL_SECONDS):
+                    check = CheckUpload(self._manifest.update_id)
+                    await origin.call(check, Empty, timeout_seconds=request.remaining_seconds)
                 finish_message = FinishUpload(self._manifest.update_id, self._digests)
                 await origin.call(finish_message, Empty, timeout_seconds=request.remaining_seconds)
             except WeightcastError as error:
