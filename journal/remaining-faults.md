@@ -29,3 +29,7 @@ abandoned load counts as the last one, so the limit grows until one finishes. A 
 
 ## A test that timed out once
 The test of a writable mapping ran while the agent dropped a new pin client's first report. With the later fix removed it fails in 6 of 6 runs; with it, in 0 of 12.
+
+## The simulation's trace
+About one run in four of a seed had another trace hash. Wrong guesses: the slots' real modification times, and their monitor. Logging the stack of each system call showed
+`fetch` waiting for its reaper, a real process, in simulated sleeps. The simulation now replaces it.

@@ -18,9 +18,11 @@ import shutil
 import socket
 import sqlite3
 import sys
+import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
@@ -181,8 +183,15 @@ class _Token:
     __hash__ = _get_repeatable_hash
 
 
+@contextlib.contextmanager
+def _create_temporary_directory(parent: Path | None, prefix: str) -> Iterator[Path]:
+    """Starts no reaper: the wait for a real process would make the trace depend on its speed."""
+    with tempfile.TemporaryDirectory(prefix=prefix, dir=parent) as directory:
+        yield Path(directory)
+
+
 def _import_weightcast() -> None:
-    from weightcast import runtime
+    from weightcast import reaper, runtime
     from weightcast.format import available_memory
     from weightcast.versions.write_watcher import WriteWatcher
 
@@ -190,6 +199,7 @@ def _import_weightcast() -> None:
         return f"{kernel.process.machine.ip_address} {kernel.process.machine.boot_count}"
 
     runtime.read_boot_id = get_boot_id
+    reaper.create_temporary_directory = _create_temporary_directory
     WriteWatcher.add_files = lambda *arguments: None  # Other programs use up inotify's limits.
     available_memory.read_available_memory_bytes = lambda: DISK_BYTES
     importlib.import_module("tests.simulation.cluster")
