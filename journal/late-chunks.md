@@ -32,6 +32,23 @@ incompressible` on a shared 32-core machine at load 23-26, in three alternating 
 47, 43 and 59 duplicates (0.35-0.47% of the bytes) with the first row, and 21, 35 and 20 (0.17-0.29%)
 with the second. The last host took 1.22-1.25 s with both. One of the 300 downloads was paced.
 
+## Origins behind a slow link
+
+With 8 hosts in a zone, each is a root and has links to the origins. When the zone's link was the
+limit, every stream looked silent for `LATE_SECONDS`, so all hosts asked the origins for each other's
+chunks, and moved them from one origin to the next. Measured with `weightcast bench --zone-count 2`,
+32 MiB, three versions in one run each, at a load average of 25 to 55:
+
+| Copies that cross | 200 Mbit/s | 40 Mbit/s |
+|---|---|---|
+| An origin replaces any late parent | 1.12-1.79 | 1.79-1.86 |
+| Only after 3 times its own wait for a chunk, or a parent that is over 6 chunks behind it (chosen) | 1.04-1.12 | 1.03-1.19 |
+
+With 24 hosts in the zone at 100 Mbit/s it is 1.04-1.11. On a fast link the wait is one or two ticks,
+so little changes. With two of 8 relays slow, 64 MiB took 1.25-1.41 s before and 1.22-1.62 s after;
+with two failed, 0.77-2.48 s and 0.77-1.31 s (one run each, concurrently). The fastest origin's wait
+counts, so that one slow origin delays nothing.
+
 ## The fallback to the origins
 
 A host dialed the origins only after 2 s without any byte. With six of a zone's eight roots lost or

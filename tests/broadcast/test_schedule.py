@@ -10,6 +10,7 @@ from weightcast.broadcast.messages import SourceRank
 from weightcast.broadcast.schedule import (
     IN_TRANSIT_CHUNK_COUNT,
     LATE_SECONDS,
+    ORIGIN_TIMEOUT_MULTIPLE,
     PACED_LATE_SECONDS,
     RESUBSCRIBE_SECONDS,
     TICK_SECONDS,
@@ -240,3 +241,30 @@ def test_download_is_unsupplied_while_no_source_offers_its_late_chunks(has_other
     for index in range(0, CHUNK_COUNT, 2):
         receiver.run_tick(even=1 << index, slow=0)
     assert receiver.schedule.supplied_seconds == (receiver.now_seconds if has_other_source else 0)
+
+
+def start_behind_slow_origin(tick_count):
+    """The origin has taken `tick_count` ticks for its first chunks, and the relay is late."""
+    receiver = Receiver(origin=EVEN, relay=ODD)
+    receiver.schedule.set_sources({"origin": EVEN, "relay": ODD}, 0.0, ["origin"])
+    receiver.offer("origin", ALL, SourceRank.FALLBACK, sent=EVEN)
+    receiver.run_ticks(tick_count - 2)
+    receiver.run_tick(origin=create_stripe(10, 0, 2))
+    return receiver
+
+
+def test_slow_origin_replaces_a_silent_relay_only_after_its_own_time_per_chunk():
+    receiver = start_behind_slow_origin(20)
+    for _ in range((ORIGIN_TIMEOUT_MULTIPLE - 1) * 20 - 2):
+        receiver.run_tick(origin=0)
+    assert receiver.pending["relay"] == ODD
+    for _ in range(4):
+        receiver.run_tick(origin=0)
+    assert receiver.pending["origin"] & ODD == LAST
+
+
+def test_slow_origin_replaces_a_relay_that_is_far_behind_it():
+    receiver = start_behind_slow_origin(20)
+    receiver.run_tick(origin=EVEN, relay=2)
+    receiver.run_ticks(LATE_TICK_COUNT)
+    assert receiver.pending["origin"] & ODD == LAST

@@ -100,7 +100,11 @@ class Download:
     def update_sources(self) -> None:
         if not self.ended.is_set():
             assignments = self._assign_chunks(self.transfer.layout.chunk_count)
-            self._schedule.set_sources(assignments, time.monotonic())
+            is_upload = any(link.purpose is LinkPurpose.UPLOAD for link in assignments)
+            origins = [
+                link for link in assignments if link.connection.peer in self._origin_addresses
+            ]
+            self._schedule.set_sources(assignments, time.monotonic(), () if is_upload else origins)
             self._byte_counts = {
                 link: self._byte_counts.get(link, link.stream.byte_count) for link in assignments
             }

@@ -31,6 +31,12 @@ TYPICAL_QUANTILE = 0.4
 HUNG_TICK_COUNT = 12
 MAX_DAMAGED_COUNT = 3
 IN_TRANSIT_CHUNK_COUNT = 2  # That an active parent may have sent since its last offer.
+# The origins may be behind a slow link that the whole zone shares, where a duplicate delays every
+# host. So they replace a source only after this multiple of their own time per chunk, or a parent
+# that has this many more chunks left than they have.
+ORIGIN_TIMEOUT_MULTIPLE = 3
+MAX_ORIGIN_TIMEOUT_SECONDS = 5.0
+ORIGIN_LEAD_CHUNK_COUNT = 6
 
 
 class SubscriptionChange(NamedTuple):
@@ -59,6 +65,7 @@ class _Source:
     window: int = 1  # Limits `moved`, and doubles each time that all of those have arrived.
     silent_tick_count: int = 0
     damaged_count: int = 0
+    longest_wait_seconds: float = 0.0  # For a chunk. It is measured only for origins.
 
     @property
     def is_faulty(self) -> bool:
@@ -71,15 +78,22 @@ class Schedule(Generic[SourceT]):
         self.supplied_seconds = now_seconds  # When every late chunk last had a source.
         self._generator = generator
         self._sources: dict[SourceT, _Source] = {}
+        self._origins: dict[SourceT, _Source] = {}
         self._raw_required = 0
         self._activity_seconds = self._resubscription_seconds = now_seconds
         self._typical_shares: deque[tuple[float, float]] = deque(
             [(now_seconds, 1.0)]
         )  # With times.
 
-    def set_sources(self, assignments: Mapping[SourceT, int], now_seconds: float) -> None:
+    def set_sources(
+        self,
+        assignments: Mapping[SourceT, int],
+        now_seconds: float,
+        origin_keys: Collection[SourceT] = (),
+    ) -> None:
         """`assignments` has every source. Masks are disjoint or equal, and need not cover all."""
         self._sources = {key: self._sources.get(key) or _Source(now_seconds) for key in assignments}
+        self._origins = {key: self._sources[key] for key in origin_keys}
         for key, mask in assignments.items():
             self._sources[key].assigned = mask
 
@@ -124,6 +138,8 @@ class Schedule(Generic[SourceT]):
         """Call it on each tick. `active_keys` have sent bytes since the previous call."""
         self._missing = self._all_chunks & ~received
         late_start_seconds = now_seconds - (PACED_LATE_SECONDS if is_paced else LATE_SECONDS)
+        origin_timeout_seconds = self._update_origin_timeout(now_seconds, active_keys)
+        origin_start_seconds = min(late_start_seconds, now_seconds - origin_timeout_seconds)
         for key, source in self._sources.items():
             if key in active_keys:
                 self._activity_seconds = source.activity_seconds = now_seconds
@@ -137,12 +153,15 @@ class Schedule(Generic[SourceT]):
             for source in self._sources.values():
                 source.subscribed = source.refused = 0
                 source.is_queried = False
-        unmoved = self._missing & ~self._update_moved_chunks(late_start_seconds)
+        unmoved = self._missing & ~self._update_moved_chunks(
+            late_start_seconds, origin_start_seconds
+        )
         late_groups = self._find_late_chunks(now_seconds, late_start_seconds, unmoved)
+        awaited = self._find_awaited_chunks(origin_start_seconds) if late_groups else 0
         unoffered = 0
         for mask, count in late_groups:
             unoffered |= mask
-            unmoved &= ~self._move_chunks(now_seconds, mask, count)
+            unmoved &= ~self._move_chunks(now_seconds, mask, count, awaited)
         for source in self._sources.values():
             unoffered &= -1 if source.is_faulty else source.failed | ~source.offered
         if not unoffered:
@@ -171,14 +190,37 @@ class Schedule(Generic[SourceT]):
             return 0
         return source.assigned & ~(source.refused | source.failed | self._raw_required)
 
-    def _update_moved_chunks(self, late_start_seconds: float) -> int:
+    def _update_origin_timeout(self, now_seconds: float, active_keys: Collection[SourceT]) -> float:
+        """Return a multiple of the longest wait for a chunk of the fastest origin."""
+        waits = []
+        for key, source in self._origins.items():
+            if key in active_keys or source.sent & source.subscribed & self._missing:
+                wait_seconds = now_seconds - source.activity_seconds
+                source.longest_wait_seconds = max(source.longest_wait_seconds, wait_seconds)
+            if source.longest_wait_seconds:
+                waits.append(source.longest_wait_seconds)
+        return min(ORIGIN_TIMEOUT_MULTIPLE * min(waits, default=0.0), MAX_ORIGIN_TIMEOUT_SECONDS)
+
+    def _find_awaited_chunks(self, origin_start_seconds: float) -> int:
+        """Return the chunks that their parents will probably deliver before an origin could."""
+        origin_count = sum((s.assigned & self._missing).bit_count() for s in self._origins.values())
+        awaited = 0
+        for source in self._sources.values():
+            mask = self._get_accepted_chunks(source) & self._missing
+            is_far_behind = mask.bit_count() > origin_count + ORIGIN_LEAD_CHUNK_COUNT
+            if source.activity_seconds >= origin_start_seconds and not is_far_behind:
+                awaited |= mask & (source.sent | ~source.offered)
+        return awaited
+
+    def _update_moved_chunks(self, late_start_seconds: float, origin_start_seconds: float) -> int:
         """Take chunks back from silent sources, and return those that remain moved."""
         moved = 0
-        for source in self._sources.values():
+        for key, source in self._sources.items():
+            start_seconds = origin_start_seconds if key in self._origins else late_start_seconds
             if source.moved and not source.moved & self._missing:
                 source.window = min(2 * source.window, self._all_chunks.bit_length())
             source.moved &= self._missing
-            if source.moved and source.activity_seconds < late_start_seconds:
+            if source.moved and source.activity_seconds < start_seconds:
                 source.failed |= source.moved
                 source.moved, source.window = 0, 1
             moved |= source.moved
@@ -218,15 +260,19 @@ class Schedule(Generic[SourceT]):
                 return share
         return 1.0
 
-    def _move_chunks(self, now_seconds: float, mask: int, count: int) -> int:
-        """Move up to `count` chunks of `mask` to other sources than their parent; return them."""
-        sources = list(self._sources.values())
+    def _move_chunks(self, now_seconds: float, mask: int, count: int, awaited: int) -> int:
+        """Move up to `count` chunks of `mask` to other sources than their parent; return them.
+
+        No chunk of `awaited` moves to an origin.
+        """
+        sources = list(self._sources.items())
         self._generator.shuffle(sources)
         moved = 0
         for rank in (*SourceRank, None):  # Last come the sources that have failed on a chunk.
             offered_by_rank = 0
-            for source in sources:
+            for key, source in sources:
                 offered = mask & ~moved & source.offered & ~source.refused
+                offered &= ~awaited if key in self._origins else -1
                 if rank is not None:
                     offered &= ~source.failed if source.rank is rank and not source.is_faulty else 0
                 offered_by_rank |= offered
