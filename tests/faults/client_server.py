@@ -4,6 +4,7 @@ The load, the faults and the checker then treat the Python client as one more ga
 client's public interface is used, and each event is rebuilt from the fields of a `Completion`.
 """
 
+import asyncio
 import json
 import os
 import ssl
@@ -16,6 +17,8 @@ from aiohttp.typedefs import Handler
 
 import weightcast
 from tests.faults.clients import SESSION_HEADER
+
+TASK_EXIT_TIMEOUT_SECONDS = 5.0
 
 ERROR_STATUSES = {weightcast.RequestRefusedError: 503, weightcast.RequestAbortedError: 410}
 
@@ -49,16 +52,26 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return web.json_response(format_error(error), status=statuses[0] if statuses else 400)
 
 
+def is_client_task(task: asyncio.Task) -> bool:
+    frames = task.get_stack(limit=1)
+    return bool(frames) and frames[0].f_globals["__name__"].startswith("weightcast.")
+
+
 class ClientServer:
     def __init__(self) -> None:
+        self.has_listened = False
         self._client = weightcast.Client()
         self._session_blocks: dict[str, AsyncExitStack] = {}
 
     async def open_client(self, _: web.Application) -> AsyncIterator[None]:
         async with self._client:
             yield
+        if tasks := list(filter(is_client_task, asyncio.all_tasks())):
+            _, pending = await asyncio.wait(tasks, timeout=TASK_EXIT_TIMEOUT_SECONDS)
+            assert not pending, f"the closed client left {pending=}"
         # Other gateways may still use the open sessions, and finalizing a block deletes its own.
-        os._exit(0)
+        if self.has_listened:  # Otherwise the error of the start must be raised.
+            os._exit(0)
 
     async def generate_completion(self, request: web.Request) -> web.StreamResponse:
         arguments = await request.json() | {"session": request.headers.get(SESSION_HEADER)}
@@ -115,6 +128,7 @@ def run_server(address: str) -> None:
         shutdown_timeout=1.0,
         handler_cancellation=True,
         backlog=4096,
+        print=lambda _: setattr(server, "has_listened", True),
     )
 
 
