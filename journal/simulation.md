@@ -36,6 +36,9 @@ forked process that exits without unwinding them.
 The trace hash covers the time, the event count and the content of every received segment. CI compares it for two short
 campaigns under two values of `PYTHONHASHSEED`.
 
+One source remains unknown. Seed 203 of `transfer_campaign` gave another hash in 1 of 15 runs, without a
+violation, and `PYTHONHASHSEED` was not the cause. Modification times and inode numbers are still real.
+
 ## Speed
 
 Measured on a 32-core AMD EPYC virtual machine with a load average of 35 to 70. One campaign of 259,000
