@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Callable
 
 from weightcast.broadcast.node import BroadcastNode, Download
-from weightcast.format.heap import trim_heap
 from weightcast.format.version_data import VersionData
 from weightcast.store.content import ContentStore
 from weightcast.store.deltas import PayloadCache
@@ -28,16 +27,14 @@ class Relay:
 
     async def run(self) -> None:
         """Free memory between transfers. Cancellation closes every link."""
-        byte_count, is_trimmed = 0, False
+        byte_count = 0
         try:
             while True:
                 await asyncio.sleep(IDLE_SECONDS)
                 previous_count = byte_count
                 byte_count = self.node.uploaded_bytes + self.node.downloaded_bytes
-                if byte_count == previous_count and not is_trimmed:
+                if byte_count == previous_count:
                     self._cache.remove_compressed_payloads()
-                    trim_heap()
-                is_trimmed = byte_count == previous_count
         finally:
             self.node.close()
 

@@ -7,8 +7,11 @@ largest recent allocations. See journal/soak.md.
 import contextlib
 import ctypes
 import mmap
+import threading
+import time
 
 MAX_HEAP_BUFFER_LENGTH = 2 << 20
+TRIM_INTERVAL_SECONDS = 5.0
 # A lower threshold makes each chunk fault its arrays in again. `trim_heap` releases the rest.
 _SERVER_THRESHOLD_BYTES = 16 << 20
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
@@ -20,11 +23,19 @@ def trim_heap() -> None:
 
 
 def configure_server_heap() -> None:
-    """Make later threads allocate from the main arena. Never call it in a learner or engine."""
+    """Use one arena, and trim it periodically. Never call it in a learner or engine."""
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_ARENA_MAX, 1)
         mallopt(_M_MMAP_THRESHOLD, _SERVER_THRESHOLD_BYTES)
         mallopt(_M_TRIM_THRESHOLD, _SERVER_THRESHOLD_BYTES)
+        threading.Thread(target=_trim_heap_forever, name="heap-trim", daemon=True).start()
+
+
+def _trim_heap_forever() -> None:
+    """A server may never be idle, and would keep as many chunk buffers as it ever used at once."""
+    while True:
+        time.sleep(TRIM_INTERVAL_SECONDS)
+        trim_heap()
 
 
 def allocate_buffer(length: int) -> memoryview:
