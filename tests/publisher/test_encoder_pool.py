@@ -1,6 +1,7 @@
 """The proof of each payload, in a thread and in encoder processes that may fail."""
 
 import contextlib
+import mmap
 import os
 import signal
 import sys
@@ -136,6 +137,13 @@ def test_process_that_dies_or_hangs_is_ended_and_replaced(pool, signal_number):
 
     assert run_job(pool, Staged.CONTENT) == expected
     assert pool._idle_processes[0].pid not in (None, process.pid)
+
+
+def test_thread_stages_a_window_outside_the_heap(pool):
+    """Each of the learner's arenas would keep a window."""
+    buffers, job = [], WindowJob(0, len(CONTENT), MIB, False, Staged.NOTHING)
+    pool.run_job(job, buffers.append, create_version_data({"a": CONTENT}).files)
+    assert isinstance(buffers[0].obj, mmap.mmap)
 
 
 def test_process_keeps_no_mapping_of_a_version(pool):

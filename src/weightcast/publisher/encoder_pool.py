@@ -21,8 +21,8 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 import msgspec
-import numpy
 
+from weightcast.format.heap import allocate_buffer
 from weightcast.format.manifest import MAX_CHUNK_SIZE
 from weightcast.format.mapped_file import NO_DESCRIPTOR, MappedFile
 from weightcast.format.parallel import MAX_CODING_THREAD_COUNT, run_in_parallel
@@ -141,7 +141,7 @@ class EncoderPool:
                 if not process.is_closed:
                     self._idle_processes.append(process)
         # If a process died while it updated the base, that fails its check and the chunks are raw.
-        stage(staging := numpy.empty(job.length, numpy.uint8).data)
+        stage(staging := allocate_buffer(job.length))
         views = [file.view[job.offset : job.offset + job.length] for file in files]
         return encode_window(job, staging, views, is_blockwise=False)
 
