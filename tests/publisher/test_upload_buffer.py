@@ -47,8 +47,18 @@ def test_backlog_grows_with_the_bytes_sent_and_old_payloads_become_raw(buffer):
         assert (header.encoding, len(payload)) == (Encoding.RAW, 2 * MIB)
 
 
+def test_stalled_origin_delays_the_encoders_only_once_its_payloads_fill_the_buffer(buffer):
+    indexes, backlog_counts = range(0), []
+    for _ in range(4):
+        indexes = fill_backlog(buffer, indexes.stop)
+        backlog_counts.append(len(indexes))
+        buffer.read_payload(indexes[-1], BASE_UPDATE_ID)  # The other one is the stalled origin's.
+    assert backlog_counts == [2, 2, 2, 1]
+
+
 def test_payload_that_a_receiver_rejects_is_dropped_if_it_is_corrupt(buffer):
     fill_backlog(buffer, 0)
+    buffer.read_payload(0, BASE_UPDATE_ID)
     buffer.check_chunk(0)
     assert buffer.read_payload(0, BASE_UPDATE_ID)[0].encoding is Encoding.RAW
 

@@ -13,16 +13,17 @@ from weightcast.store.content import ContentStore
 from weightcast.store.interface import FileRange, PayloadHeader
 
 # The backlog may grow with the bytes sent, so that few chunks are encoded before the link's speed
-# is known. As many bytes of payloads as its maximum are kept after sending, for other origins.
+# is known. Its maximum also bounds the payloads that are unsent, and those kept after sending.
 INITIAL_BACKLOG_SIZE = 2 * MIB
 MAX_BACKLOG_SIZES = (32 * MIB, 512 * MIB)  # For a small and for a large version.
 _BACKLOG_DIVISOR = 16
 
 
 class UploadBuffer:
-    """A ChunkSource. The backlog is the chunks that no origin has taken, and the reservations.
+    """A ChunkSource. Thread-safe. A chunk whose payload has been evicted is sent raw.
 
-    Thread-safe. A chunk whose payload has been evicted is sent raw.
+    The backlog is the reservations, and the chunks above the highest that an origin has taken. So
+    the fastest origin sets the pace, and the others notice that a stalled one is late.
     """
 
     def __init__(self, data: VersionData, link_speed: LinkSpeed, *, is_spooled: bool) -> None:
@@ -39,7 +40,9 @@ class UploadBuffer:
         self._max_backlog_size = min(max(lower_size, share), upper_size)
         self._unsent_lengths: dict[int, int] = {}
         self._sent_payloads: deque[tuple[int, int]] = deque()  # Indexes and lengths, oldest first.
-        self._backlog_size = self._sent_bytes = self._kept_bytes = 0
+        self._highest_sent_index = -1
+        self._backlog_size = self._sent_bytes = 0
+        self._unsent_payload_bytes = self._kept_bytes = 0
         self._condition = threading.Condition(threading.Lock())
 
     def is_limited_by_link(self) -> bool:
@@ -63,7 +66,8 @@ class UploadBuffer:
                     self.payloads[index] = EncodedChunk(encoding, payload)
                 length = len(payload) or self._data.layout.locate_chunk(index).length
                 self._unsent_lengths[index] = length
-                self._backlog_size += length
+                self._unsent_payload_bytes += len(payload)
+                self._backlog_size += length if index > self._highest_sent_index else 0
                 self.encoded_bytes += length
             self._backlog_size -= reserved_length
             self._wake_waiter()
@@ -84,21 +88,25 @@ class UploadBuffer:
         return PayloadHeader(Encoding.RAW, row.digest, row), self._data.get_chunk(index)
 
     def check_chunk(self, index: int) -> None:
-        chunk = self.payloads.get(index)
+        chunk = None if index in self._unsent_lengths else self.payloads.get(index)
         if chunk and hash_chunk(chunk.payload) != self._data.table.get_row(index).payload_digest:
             self.payloads.pop(index, None)
 
     def _record_sending(self, index: int) -> None:
         with self._condition:
-            if (length := self._unsent_lengths.pop(index, None)) is None:
+            if index not in self._unsent_lengths:
                 return
+            for passed_index in range(self._highest_sent_index + 1, index + 1):
+                self._backlog_size -= self._unsent_lengths.get(passed_index, 0)
+                self._highest_sent_index = passed_index
+            length = self._unsent_lengths.pop(index)
             self.sent_count += 1
             self._sent_bytes += length
-            self._backlog_size -= length
-            self._wake_waiter()
             if index in self.payloads:
                 self._sent_payloads.append((index, length))
+                self._unsent_payload_bytes -= length
                 self._kept_bytes += length
+            self._wake_waiter()
             while self._kept_bytes > self._max_backlog_size:
                 oldest_index, oldest_length = self._sent_payloads.popleft()
                 self.payloads.pop(oldest_index, None)
@@ -106,7 +114,7 @@ class UploadBuffer:
 
     def _has_room(self) -> bool:
         limit = min(max(INITIAL_BACKLOG_SIZE, self._sent_bytes // 4), self._max_backlog_size)
-        return self._backlog_size < limit
+        return self._backlog_size < limit and self._unsent_payload_bytes < self._max_backlog_size
 
     def _wake_waiter(self) -> None:
         if self._has_room():
