@@ -76,10 +76,27 @@ mispredicts a branch for each result, and the planes 21. Blocks of 128 and 512 K
 words, subtracting before comparing, and padding the mask so that `nonzero` takes its branchless path each gained about 15
 ms at 1%, lost 5 at 0.2%, and were within the noise at 3%.
 
+## Many changes, and numba
+
+CPU ms per 256 MiB to find the changes, by leaf; medians of five alternating runs at a load average of 62:
+
+| Changed | Groups of four words | One mask | Groups of eight, padded for a branchless `nonzero` | Rows of eight differences | numba |
+|---|---|---|---|---|---|
+| 0.2% | 70 | 88 | 95 | 82 | 66 |
+| 1% | 84 | 110 | 91 | 91 | 46 |
+| 5% | 168 | 239 | 181 | 179 | 82 |
+| 20% | 421 | 285 | 332 | 321 | 164 |
+
+The encoder uses groups up to 10% and one mask above. numba would save 12% of the publisher's CPU time at 1% and at 20%, and 16% at 5%. It costs
+1.3 s at each start without its cache, and a dependency that restricts the learner's numpy, so I left it out.
+
+"Sparse" is now at most a third of the sampled words, for a chunk and for a version. With a quarter, sampling error sent one
+chunk in 512 raw at 20% changed.
+
 ## The limit is the GIL, not the memory
 
 I expected threads to scale, because numpy, zstandard and blake3 all release the GIL. Total GB/s from
-`benchmarks/codec_stages.py`, with 1% changed:
+a benchmark of the first release, with 1% changed:
 
 | Stage | 2 cores, 256 MiB | 2 cores, 4 GiB | 8 cores, 256 MiB | 8 cores, 4 GiB |
 |---|---|---|---|---|
@@ -106,4 +123,4 @@ Measured and not adopted:
 | At most three threads in decode and hash | With 8 receiving threads: 121 to 79 ms per 256 MiB; none with 3 or fewer |
 
 A leaf bounds the smallest chunk, so larger leaves would have to depend on the version's size, which changes the digest's
-definition. Hosts use processes instead ([large-models.md](large-models.md)).
+definition.

@@ -1,70 +1,123 @@
 # The publisher
 
-Figures are measured on a 32-vCPU AMD EPYC virtual machine that other jobs kept at a load average of 30 to 100, with three
-origins on the same machine and a 256 MiB model. Alternatives were timed alternately in one run unless noted. Absolute
-times are pessimistic.
+Figures are measured on a 32-vCPU AMD EPYC virtual machine that other jobs kept at a load average of 25 to 110, with three
+origins on the same machine, their archives on tmpfs, and no hosts. Alternatives were timed alternately unless noted. Wall
+times are pessimistic; CPU times include the encoder processes. "Old" is release 0.1.0.
 
 ## Problem
 
-Activation time starts at the call, so copying, hashing, encoding and uploading must overlap. The learner must be free
-after about one memcpy. Nothing that the caller does, and no failed publish, may produce wrong bytes or a wrong base.
+Activation time starts at the call, so copying, hashing, encoding and uploading must overlap. Nothing that the caller does,
+and no failed publish, may produce wrong bytes or a wrong base. The origins no longer decode an upload, so a wrong delta
+would be committed. The old publisher also held two copies, changed the switch interval, trimmed the learner's heap, took a
+CPU-bound upload for a slow link, and uploaded everything after a restart.
 
 ## Decisions that give safety
 
-- **Everything is computed from a private snapshot.** Hashing the caller's memory would save a copy, but a tensor that
-  changes would then no longer match its digest, and the next delta needs a copy anyway. Files are read with `preadv`,
-  because a mapping of a truncated file raises SIGBUS.
-- **A snapshot becomes the base only when a log entry with its digest is in hand**, and is used only while that entry is
-  the head. After an unknown outcome the next update is dense if the entry won, and sparse against the old base if it lost.
-  A retry that finds its entry hashes the weights, refuses other content, and adopts them as the base.
+- **Each byte of the caller is read once, into private memory.** Digests, deltas and uploads come from there. Files are read
+  with `preadv`, because a mapping of a truncated file raises SIGBUS.
+- **Every payload is decoded before it is sent**, compressed ones too. For a delta, the base must match the previous table's
+  XXH3 and the result the content's. Otherwise the chunk is sent raw.
+- **The base is never trusted**, so it needs no states. A failed publish, a dead encoder process or a flipped bit fails a
+  checksum and costs bytes. It is used only while its digest is the head's.
 - **The epoch is taken after validation and the schema check**, so a misconfigured learner cannot fence a working one.
-- **The layout is canonical** (widest dtype first, then by name) and known before any weight is read. The first chunk of a
-  sparse update left 9 to 19 ms after the call; reading the head and planning took 3 to 4 ms of that. A publisher's first
-  version waits 120 to 190 ms for its memory to be reserved.
+- **The layout is canonical** (widest dtype first, then by name) and known before any weight is read.
 
-## Encoder processes
+## One copy
 
-Threads stop scaling at four ([delta-codec.md](delta-codec.md)). Worse, they share the GIL with the learner: after every
-call a thread waits 5 ms for a learner that is running Python code. Milliseconds, 1% changed:
+`publish` copies a window (4 to 16 MiB) into an encoder's staging buffer. The encoder compares it with the retained copy, and
+the proof applies the delta to that copy in place. A snapshot of `publish_async` is a second copy anyway; its proof writes
+to the staging buffer and leaves the base intact.
 
-| Case | Threads | Processes |
-|---|---|---|
-| Until every chunk is encoded, idle learner, all cores | 247 to 292 | 73 to 145 |
-| The same on 2 cores | 180 to 289 | 166 to 228 |
-| Until the commit, idle learner, all cores | 293 to 328 | 225 to 290 |
-| Until the commit, learner in a Python loop, all cores | 3,285 and 3,468 | 378 and 403 |
-| The same on 2 cores | 2,761 and 3,679 | 620 and 727 |
+After a failed `publish`, the copy holds a version that was not committed. Downloading the head again would make each retry
+cost a whole model. Instead the next publish subtracts the deltas that are still in memory: a delta applied to zeros is its
+differences. Raw chunks and literal patches cannot be reverted, and are sent raw once more.
 
-With an idle learner the commit gains little, because the origins' decoding is then the slowest stage. The busy learner
-decided it. The processes map the snapshot read-only and hold no state, so one that dies or hangs costs only time.
+Reading the learner's memory from the encoders with `process_vm_readv` would save part of the staging copy, which is a seventh of the
+CPU time. It needs permission to trace the parent, and does nothing for files or accelerators. I did not build it.
 
-They do not help dense updates, whose cost is in the sending threads. Shortening the switch interval during a publish does.
-Seconds to the commit of a dense 128 MiB update, three runs:
+## Threads, processes and huge pages
 
-| Idle learner | Busy, 5 ms | Busy, 1 ms | Busy, 0.2 ms (chosen) |
+The roofline for 1% changed, in CPU ms per 256 MiB on the loaded machine: copy 45, BLAKE3 85, two XXH3 passes
+25, finding and coding the changes 120, and the proof 45 to 55. That is 320, or 2.6 CPU seconds for 2 GiB, which is 0.08 s on 32
+free vCPUs (extrapolated). The product uses 2.7 to 2.9. Planning, the origins' seal and the commit add 20 to 45 ms.
+
+`publish` of 1 GiB, two alternating runs of four versions each, at a load average of 52 to 67:
+
+| Changed | Encoder | Wall ms | CPU ms |
 |---|---|---|---|
-| 0.62 to 0.87 | 2.21 to 2.52 | 1.10 to 1.26 | 0.88 to 1.08 |
+| 1% | 32 processes (chosen) | 195 to 320 | 1,440 to 1,860 |
+| 1% | 4 threads | 559 to 1,092 | 1,520 to 1,940 |
+| 1% | Old: 8 processes, no proof, origins rebuild | 301 to 1,411 | 1,100 to 1,470 |
+| 5% | 32 processes | 257 to 407 | 2,090 to 2,460 |
+| 5% | Old | 590 to 825 | 2,590 to 3,120 |
+| 20% | 32 processes | 448 to 517 | 4,210 to 4,830 |
+| 20% | Old | 1,196 to 3,838 | 3,810 to 8,110 |
 
-Moving the whole upload into another process would avoid changing a global setting. I did not build it.
+At 256 MiB and 1%, in single runs at a load average of 63 to 72: 133 to 158 ms for 64 tensors, 116 to 143 with mixed dtypes, 89 to 131
+with 90% frozen, and 193 to 257 for 32,768 tensors. At a load average of 24 it was 75 to 147. A frozen chunk is still hashed.
+
+The old processes kept their mappings, so each chunk preferred one process, and a new file had to be faulted in again.
+The new ones map a window for each job. `MADV_COLLAPSE` makes that affordable: it
+gives a memfd huge pages although the system's setting for shared memory is `never`. CPU ms per 256 MiB:
+
+| Pages | Allocate and write | Map, touch and unmap |
+|---|---|---|
+| 4 KiB | 380 | 53 |
+| 2 MiB | 40 to 60 | 2 |
+
+With small pages for the copy, as before Linux 6.1, the 1% case took 1,760 to 1,950 ms of CPU. On this virtual machine huge pages sometimes cost
+another 400 to 1,000 ms, probably for memory that the hypervisor has reclaimed. So the copy is allocated on eight threads, and each process
+allocates its buffer when it starts. A change of shape at 256 MiB now takes 316 ms, the next publish 163 and the one after 136.
+
+Sparse chunks of 8 MiB instead of 16 at 2 GiB made no difference that the noise let me see.
+
+## Beside a learner that runs Python
+
+After each system call a thread waits 5 ms for the GIL. A window costs the learner one send and one receive, and a chunk
+one `sendmsg` from memory; `sendfile` needs four calls. Seconds for 256 MiB with `publish_async`, at a load average of 47 to 113:
+
+| | Sparse | Dense |
+|---|---|---|
+| Old, with a switch interval of 0.2 ms | 0.12 to 0.82, once 1.9 | 0.57 to 0.59 in one run; 1.8 to 3.7 in two in which it compressed |
+| 512 dense chunks | 0.28 to 0.37 | 1.47 to 1.57 |
+| 256 dense chunks (chosen) | 0.24 to 0.42 | 0.81 to 1.1, up to 2.0 |
+| Also up to 2 MiB of chunks per `sendmsg` | 0.21 to 0.35 | 0.55 to 1.28 |
+
+Batching was within the noise, so I dropped it. Normal priority for the sending threads gained nothing. Only an upload from
+another process would remove the floor of about 0.8 s, which is below the transfer time of a larger model or a slower link.
+
+## One flow control
+
+An encoder starts a window when the backlog is below a limit, which grows with the bytes sent from 2 MiB to a sixteenth of the
+model. So few chunks are encoded before the link's speed is known. I got two things wrong:
+
+- **The backlog first counted every unsent chunk.** Those of a paused origin filled it before the other origins found them late:
+  1.7 to 2.1 s on loopback and 2.4 to 2.5 s at 1 Gbit/s. Counting only the chunks above the highest one sent gives 0.53 and 1.55 to 1.6 s.
+- **An origin reported errors only in reply to FinishUpload**, which now needs the origins' progress. A full disk hung the publish
+  until its timeout, which the fault tests found. The publisher now asks every 0.5 s.
 
 ## When to compress
 
-Hashing outruns any link, so if chunks were offered as they were hashed, all would be raw before the link's rate was known.
-The pipeline instead keeps a short backlog, sends raw whenever the link would idle, and compresses only when a 0.1 s window
-shows less than 300 MB/s. That threshold is an estimate, a few times below one core's decoding rate; it was not tuned. The
-backlog is counted in bytes sent, which cannot stall whichever way the origins ask for chunks.
+Throughput cannot tell a slow link from a slow receiver, but `TCP_INFO` can. The threshold of 300 MB/s is an estimate, a few times below
+one core's decoding rate. Copies uploaded of dense bf16, where 0.67 is full compression; "starved" has the learner and the origins on one busy core:
 
-My first version compressed on four threads, after the hashing pass, and was no faster than raw. On 256 KiB chunks one
-thread compresses the model in 0.36 s and four take 0.57 s. With one thread, at 1 Gbit/s with four agents:
+| Rule | 1 Gbit/s | Loopback or 10 Gbit/s | Starved |
+|---|---|---|---|
+| Bytes over the time with unacknowledged bytes and an open window | 0.69 | 1.0 in 26 versions; 0.69 twice at a load average of 96 | 0.69 to 0.99 |
+| Twice that threshold, unless 10% of the bytes came in fast 2 MiB bursts | 0.69 to 0.94 | Not run | 0.68 to 0.76 |
+| The first rule, and three samples in a row without a fast `delivery_rate` | 0.69 to 0.70 | 1.0 | 0.84 to 1.0 |
+| The same samples as a score that outlasts the upload (chosen) | 0.68 to 0.70; first upload 0.70 to 0.71 | 1.0 | 0.97 to 1.0 |
 
-| | Copies uploaded | Seconds to the commit |
-|---|---|---|
-| Raw | 1.00 | 2.22 to 2.37 |
-| Compressed, one thread (chosen) | 0.70 to 0.79 | 1.92 to 2.46 |
-| Compressed, two threads | 0.69 to 0.85 | 1.78 to 2.41, once 4.18 |
+A starved receiver delays its acknowledgements, which looks like a queue. Timing bursts myself failed, probably because acknowledgements
+bunch. Unsent bytes with an open window did not separate the cases either.
+At 1 Gbit/s the commit comes after 1.52 to 1.6 s, against a bound of 1.45 s for 0.675 copies. A chunk is compressed only while
+others are waiting, so that a slow encoder does not idle the link.
 
-The bound for 0.70 copies is 1.5 s. The publisher had added its last chunk after 1.3 to 1.6 s, and the origins took the rest.
-On this busy machine compression saves 30% of the bytes and little time.
+## A restarted learner
+
+I had dismissed this, because the download costs as many bytes as it saves. But it saves them for every host. A new publisher reads 16
+samples of 4 KiB of the head, for each of which an origin rebuilds one chunk, and downloads only if they are sparse. Each rank
+downloads its own files. For 256 MiB on loopback the publish takes 0.8 to 1.3 s, with the start of the processes, and uploads 0.6% of the model.
 
 ## Many tensors
 
@@ -120,8 +173,8 @@ A whole `publish` of the last row fell from 1.62-1.73 s to 0.59-0.70 s. The part
 
 The header precedes the tensors and depends on all of them, so a generator cannot be written to its final file in one pass.
 Closing a shard every few buffers would do that, but the digest would then depend on the container and the order. The
-tensors go to a spool file, and the snapshot is a file whose pages are unmapped after use. That costs 4 memcpys of blocking
-instead of 1, and peak memory grows by 37 MiB for 512 MiB. It first grew by 142 MiB, with four threads and with the planner's
+tensors go to a spool file, and the snapshot is a file whose pages are unmapped after use. With the old pipeline, that cost 4 memcpys of blocking
+instead of 1, and peak memory grew by 37 MiB for 512 MiB. It first grew by 142 MiB, with four threads and with the planner's
 samples left mapped.
 
 From the second version on, each tensor that keeps its name, dtype and shape is written with one `pwrite` from its own memory to
@@ -130,40 +183,11 @@ For 300 tensors, blocking fell from 176, 141 and 188 ms to 98, 85 and 88 ms unde
 takes 39 to 41 ms, or 2.4 memcpys; `pwrite` runs on one thread, because the next tensor may reuse the buffer. An iterator's
 tensors are still described one by one: 50,000 take 1.0 s there.
 
-## The timeline of a sparse update
+## Overlapping the snapshot
 
-Under load, one thread spent 73 ms on the copy, 86 ms on hashing and 225 ms on the delta. Nothing that I tried around those
-steps moved the commit, so the pipeline is unchanged. Milliseconds after the call of `publish_async`, on an idle machine, three runs:
-
-| Variant | Cores | Blocked | First chunk sent | Committed |
-|---|---|---|---|---|
-| Copy, then upload (chosen) | 8 | 25, 28, 23 | 33, 38, 36 | 270, 309, 279 |
-| Encode during the copy | 8 | 82, 75, 89 | 26, 25, 23 | 285, 305, 285 |
-| The same, copying on four threads | 8 | 129, 162, 124 | 23, 23, 25 | 287, 303, 253 |
-| Copy, then upload | 2 | 30, 33, 30 | 36, 41, 36 | 293, 328, 286 |
-| Encode during the copy | 2 | 48, 57, 54 | 17, 24, 19 | 294, 324, 297 |
-| *A later measurement:* copy, then upload | 8 | 30, 25, 24 | 39, 36, 35 | 310, 279, 269 |
-| Read the head and announce during the copy | 8 | 35, 34, 32 | 41, 41, 37 | 289, 312, 292 |
-| Copy, then upload | 2 | 36, 32, 30 | 43, 43, 38 | 336, 365, 275 |
-| Read the head and announce during the copy | 2 | 38, 26, 27 | 44, 33, 31 | 356, 310, 279 |
-
-Both overlaps block the learner for longer and need locks between the copy and the upload, so I removed them. The origins shared
-this machine's memory bandwidth and there were no agents; with distant origins, the early announcement would save round trips.
-
-The last chunk leaves 0.1 s or more before the commit. Each origin rebuilds on two threads, and under load it spent 0.22 to 0.29 s of
-CPU on a version; 0.43 s on its second delta, which faults in new memory. That stage, not the learner, bounds the commit.
-
-Other trials:
-
-| Trial | Result |
-|---|---|
-| Hashing each 256 KiB right after copying it | 113 against 160 ms of CPU. Only `publish` could use it, so the hash joined the delta's pass instead |
-| Huge pages for the snapshot and the base | No change in copy, hash or delta |
-| One thread per encoder process, with its own chunks | Last chunk 7 to 22 ms sooner on 8 cores, no change on 2; the same commit |
-| Two threads per encoder process | No change on 4 and 8 cores; within the noise on 2 |
-| Threads instead of processes, 2 cores, idle learner | The same commit |
-
-Not built: a base for a new publisher. It would have to download the head, which costs as many bytes as it saves.
+Measured with the old pipeline on an idle machine: encoding during the copy of `publish_async` blocked the learner for 75 to 89 ms instead of
+23 to 28 and did not move the commit. Reading the head during the copy did not move it either. Both need locks between the copy and
+the upload, so I removed them.
 
 ## Several ranks
 
