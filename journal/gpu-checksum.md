@@ -16,8 +16,11 @@ The kernels move 1.125 bytes per input byte (the input, and the sums written and
 
 ## Results
 `check_checksums.py` compares with the `xxhash` package at lengths around every boundary of the algorithm, with random, 0x00 and 0xff content,
-at two alignments. In Triton 3.6.0's interpreter all 354 buffers are equal. That interpreter fails with NumPy 2.4 on a loop bound that is not
-a constant.
+at two alignments. In Triton 3.6.0's interpreter all 354 buffers (up to 512 KiB + 241 bytes) are equal, and so was one of 17 MiB + 1,001
+bytes in 16 MiB chunks. That interpreter fails with NumPy 2.4 on a loop bound that is not a constant.
+
+Both kernels compile for sm_90, but **they have not run on a GPU**, because none was available. There is no throughput figure,
+`measure_throughput.py` has never run, offsets above 2 GiB are untested, and the defaults of `blocks_per_program` and `unroll_factor` are guesses.
 
 ## What the checksum does not give
 Its strength against small changes is not 128 bits. Within a block, a lane contributes the sum of its words and the sum of the 32 x 32-bit
@@ -27,5 +30,7 @@ a probability of about 2^-32 for uniform data (derived, not measured). Every cha
 pass, so it suffices for accidents. `show_collision.py` constructs such a pair, so bytes from a peer need BLAKE3.
 
 ## Left open
+Run `check_checksums.py` and `measure_throughput.py` on a GPU.
+
 The kernels take a contiguous file. An engine holds separate tensors, whose offsets in the file are not multiples of a block. It must gather
 them into a staging buffer, at the cost of a device copy, or `sum_blocks` must take a table of segments and unaligned loads.
