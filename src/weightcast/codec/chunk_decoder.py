@@ -16,15 +16,18 @@ from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.parallel import get_thread_count
 from weightcast.format.version_data import VersionData
 
-# A block and its base should fit the L2 cache. But each block releases the GIL twice, and with more
-# than two threads the hand-overs cost more than the cache misses. See journal/data-path.md.
-_BLOCK_SIZE = 512 * KIB
-_MAX_SIZE_FOR_BLOCKS = 512 * MIB
+# One thread needs the least CPU time, with blocks that fit the L2 cache beside their base. Several
+# need large blocks, because each block hands the GIL over. See journal/data-path.md.
+_MAX_SIZE_FOR_ONE_THREAD = 384 * MIB
+_MAX_DECODER_COUNT = 6
+_SERIAL_BLOCK_SIZE = 256 * KIB
+_PARALLEL_BLOCK_SIZE = 4096 * KIB
 
 
 def get_decoder_count(version_size: int) -> int:
-    """Return how many threads should rebuild a version. More would only wait for the GIL."""
-    return min(get_thread_count(), 2 if version_size <= _MAX_SIZE_FOR_BLOCKS else 6)
+    """Return how many threads should rebuild a version."""
+    is_small = version_size <= _MAX_SIZE_FOR_ONE_THREAD
+    return 1 if is_small else min(get_thread_count(), _MAX_DECODER_COUNT)
 
 
 def decode_payload(chunk: EncodedChunk, content: memoryview) -> None:
@@ -67,10 +70,11 @@ def decode_and_checksum_chunk(
         and base is not None
         and base.files is not target.files
         and target.manifest.base_extents is None
-        and get_decoder_count(target.size) <= 2
     ):
         base_content = base.get_range(target.layout.locate_chunk(index))
-        return delta_decoder.rebuild_content(chunk.payload, base_content, content, _BLOCK_SIZE)
+        is_serial = get_decoder_count(target.size) == 1
+        block_size = _SERIAL_BLOCK_SIZE if is_serial else _PARALLEL_BLOCK_SIZE
+        return delta_decoder.rebuild_content(chunk.payload, base_content, content, block_size)
     decode_chunk(chunk, target, index, base)
     return xxh3_128_digest(content)
 

@@ -17,6 +17,7 @@ from weightcast.codec.patch_format import BIAS, PATCH_HEADER, PatchKind, Words, 
 from weightcast.errors import ChecksumMismatchError
 
 MAX_PATCH_COUNT = 1024
+MAX_CACHED_BLOCK_SIZE = 1 << 20
 
 
 def apply_delta(reader: PayloadReader, content: memoryview) -> None:
@@ -33,11 +34,11 @@ def rebuild_content(
 ) -> bytes:
     """Write `content` from its base and the delta in `payload`, and return its XXH3-128.
 
-    Each block is copied, patched and hashed while it is in the cache. A chain, or a patch with many
-    changes, is applied to all of `content` at once.
+    Each block is copied, patched and hashed while it is in the cache. A chain of patches is
+    applied to all of `content` at once.
     """
     reader, hasher = PayloadReader(payload), xxh3_128()
-    if not _is_short_sparse_patch(payload, len(content)):
+    if not _is_single_sparse_patch(payload, len(content)):
         numpy.frombuffer(content, numpy.uint8)[:] = numpy.frombuffer(base_content, numpy.uint8)
         apply_delta(reader, content)
         return xxh3_128(content).digest()
@@ -45,18 +46,25 @@ def rebuild_content(
         reader.read_bytes(PATCH_HEADER.size)
     )
     words, base_words = split_words(content)[0], split_words(base_content)[0]
-    [(indexes, differences)] = _read_changes(reader, len(words), gap_plane_count, change_count)
-    bounds = [*range(0, len(words), block_size // 2), len(words)]
-    change_bounds = indexes.searchsorted(bounds).tolist()
-    for (start, end), (first, last) in zip(pairwise(bounds), pairwise(change_bounds), strict=True):
-        words[start:end] = base_words[start:end]
-        numpy.add.at(words, indexes[first:last], differences[first:last])
-        hasher.update(content[2 * start : 2 * end])
+    position = 0
+    for indexes, differences in _read_changes(reader, len(words), gap_plane_count, change_count):
+        change_count -= len(indexes)
+        batch_end = int(indexes[-1]) + 1 if change_count else len(words)
+        bounds = [*range(position, batch_end, block_size // 2), batch_end]
+        change_bounds = pairwise(indexes.searchsorted(bounds).tolist())
+        for (start, end), (first, last) in zip(pairwise(bounds), change_bounds, strict=True):
+            words[start:end] = base_words[start:end]
+            if block_size <= MAX_CACHED_BLOCK_SIZE:  # This is faster, but it keeps the GIL.
+                numpy.add.at(words, indexes[first:last], differences[first:last])
+            else:
+                words[indexes[first:last]] += differences[first:last]
+            hasher.update(content[2 * start : 2 * end])
+        position = batch_end
     return hasher.digest()
 
 
-def _is_short_sparse_patch(payload: bytes | memoryview, content_length: int) -> bool:
-    """Return whether `payload` is one patch, over the whole content, with one batch of changes."""
+def _is_single_sparse_patch(payload: bytes | memoryview, content_length: int) -> bool:
+    """Return whether `payload` is one sparse patch over the whole content."""
     reader = PayloadReader(payload)
     kind, gap_plane_count, change_count, offset, length = PATCH_HEADER.unpack(
         reader.read_bytes(PATCH_HEADER.size)
@@ -64,7 +72,7 @@ def _is_short_sparse_patch(payload: bytes | memoryview, content_length: int) -> 
     if (kind, offset, length) != (PatchKind.SPARSE, 0, content_length) or length % 8:
         return False
     skip_planes(reader, gap_plane_count + 2 if change_count else 0)
-    return reader.is_at_end and change_count <= BATCH_LENGTH
+    return reader.is_at_end
 
 
 def _apply_patch(reader: PayloadReader, content: memoryview) -> None:

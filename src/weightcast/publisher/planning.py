@@ -28,7 +28,7 @@ from weightcast.format.version_data import VersionData
 # A relay adds one chunk's transfer time per hop, so a dense update needs many small chunks. A
 # sparse one needs large chunks, because each costs a fixed number of interpreter steps.
 DENSE_CHUNK_COUNT = 256
-SPARSE_CHUNK_COUNT = 128
+SPARSE_CHUNK_COUNT = 16
 SPARSE_CHUNK_SIZE = 4 * MIB
 _SAMPLE_COUNT = 16  # An origin rebuilds a chunk for each.
 _SAMPLE_LENGTH = 4 * KIB
