@@ -17,11 +17,10 @@ from weightcast.format.parallel import get_thread_count
 from weightcast.format.version_data import VersionData
 
 # One thread needs the least CPU time, with blocks that fit the L2 cache beside their base. Several
-# need large blocks, because each block hands the GIL over. See journal/data-path.md.
+# take whole chunks, because each block hands the GIL over. See journal/data-path.md.
 _MAX_SIZE_FOR_ONE_THREAD = 384 * MIB
 _MAX_DECODER_COUNT = 6
 _SERIAL_BLOCK_SIZE = 256 * KIB
-_PARALLEL_BLOCK_SIZE = 4096 * KIB
 
 
 def get_decoder_count(version_size: int) -> int:
@@ -73,7 +72,7 @@ def decode_and_checksum_chunk(
     ):
         base_content = base.get_range(target.layout.locate_chunk(index))
         is_serial = get_decoder_count(target.size) == 1
-        block_size = _SERIAL_BLOCK_SIZE if is_serial else _PARALLEL_BLOCK_SIZE
+        block_size = _SERIAL_BLOCK_SIZE if is_serial else len(content)
         return delta_decoder.rebuild_content(chunk.payload, base_content, content, block_size)
     decode_chunk(chunk, target, index, base)
     return xxh3_128_digest(content)
