@@ -19,7 +19,7 @@ import numpy
 import safetensors.numpy
 
 import weightcast
-from weightcast.cluster.local import ClusterSpec, LocalCluster
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 from weightcast.engines.standin import StandinWeights, compute_tokens
 
 REPEAT_COUNT = 3

@@ -15,12 +15,12 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
-from weightcast.bench.report import create_console, create_table
-from weightcast.cluster.local import SHARED_MEMORY_DIRECTORY, WEIGHTCAST_COMMAND
-from weightcast.cluster.network import NamespaceNetwork
 from weightcast.config import MIB
+from weightcast.devtools.bench.report import create_console, create_table
+from weightcast.devtools.cluster.local import SHARED_MEMORY_DIRECTORY, WEIGHTCAST_COMMAND
+from weightcast.devtools.cluster.network import NamespaceNetwork
 from weightcast.errors import WeightcastError
-from weightcast.reaper import Reaper
+from weightcast.system.reaper import Reaper
 
 RUN_TIMEOUT_SECONDS = 1800
 

@@ -29,14 +29,14 @@ from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.log_follower import LogFollower
 from weightcast.agent.retention import RetentionController
 from weightcast.agent.staging import StagedUploads
-from weightcast.bench.child_process import ChildProcess, serve_calls
-from weightcast.cluster.local import ClusterSpec, LocalCluster
 from weightcast.config import load_config
+from weightcast.devtools.bench.child_process import ChildProcess, serve_calls
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 from weightcast.fleet.messages import ReadRosterSummary, RosterSummary
 from weightcast.fleet.status import summarize_versions
 from weightcast.fleet.view import FleetView
 from weightcast.log.entry import LogEntry
-from weightcast.runtime import get_boot_seconds
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 

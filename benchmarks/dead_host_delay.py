@@ -15,7 +15,7 @@ import time
 import numpy as np
 
 import weightcast
-from weightcast.cluster.local import ClusterSpec, LocalCluster
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 
 PUBLISH_COUNT_PER_FAILURE = 5  # A lease blocks the fourth version after its own.
 

@@ -15,8 +15,8 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.tensor import DTensor, Shard
 
 import weightcast
-from weightcast.cluster.local import ClusterSpec, LocalCluster
 from weightcast.config import MIB
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 
 
 def run_rank(rank: int, arguments: argparse.Namespace, store_path: str) -> None:

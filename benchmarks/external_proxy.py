@@ -28,7 +28,7 @@ import uvloop
 import weightcast
 from tests.support.mock_server import create_weights, encode_files
 from tests.support.tiny_gguf import find_llama_server, write_tiny_gguf
-from weightcast.cluster.local import ClusterSpec, LocalCluster
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 
 LLAMA_ARGUMENTS = (
     "-m {directory}/model.gguf --alias {name} --host 127.0.0.1 --port {port} "

@@ -25,11 +25,11 @@ import msgspec
 import uvloop
 
 import weightcast
-from weightcast.cluster.local import ClusterSpec, LocalCluster
 from weightcast.config import MIB, ClusterConfig
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 from weightcast.engines.standin import StandinEngine, StandinWeights, compute_tokens
 from weightcast.format.safetensors import encode_header
-from weightcast.runtime import raise_descriptor_limit
+from weightcast.system.runtime import raise_descriptor_limit
 from weightcast.worker.executor import Executor
 from weightcast.worker.process import serve_worker
 

@@ -15,14 +15,14 @@ from multiprocessing.sharedctypes import SynchronizedArray
 from pathlib import Path
 
 from weightcast.agent.log_follower import LogFollower
-from weightcast.cluster.network import LoopbackNetwork
 from weightcast.config import ClusterConfig
+from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.log.bootstrap import initialize_cluster
 from weightcast.log.client import LogClient
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import ClusterSettings, LogEntry
 from weightcast.origin.log_service import LogService
-from weightcast.runtime import run_service, run_until_stopped
+from weightcast.system.runtime import run_service, run_until_stopped
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
 from weightcast.transport.server import Server

@@ -25,9 +25,9 @@ from types import SimpleNamespace
 import numpy as np
 import zstandard
 
-from weightcast.bench.synthetic_model import SyntheticModel
-from weightcast.bench.workload import Layout, ModelSpec, UpdateKind
 from weightcast.config import MIB
+from weightcast.devtools.bench.synthetic_model import SyntheticModel
+from weightcast.devtools.bench.workload import Layout, ModelSpec, UpdateKind
 
 APPLY_BLOCK_BYTES = 2 * MIB  # As in its receiver.
 SPLIT_BYTES = 4 * MIB

@@ -17,8 +17,8 @@ import safetensors.numpy
 import torch
 
 import weightcast
-from weightcast.cluster.local import ClusterSpec, LocalCluster
 from weightcast.config import MIB
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 
 
 def measure_seconds(function: Callable[[], object]) -> float:

@@ -17,9 +17,9 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from weightcast.cluster.local import WEIGHTCAST_COMMAND, ClusterSpec, LocalCluster
-from weightcast.cluster.process import ServerProcess
 from weightcast.config import KIB
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND, ClusterSpec, LocalCluster
+from weightcast.devtools.cluster.process import ServerProcess
 
 SAMPLE_SECONDS = 5.0
 STEP_INTERVAL_SECONDS = 1.0

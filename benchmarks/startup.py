@@ -19,9 +19,9 @@ import numpy
 
 import weightcast
 from benchmarks.resource_usage import measure_process
-from weightcast.cluster.local import WEIGHTCAST_COMMAND, ClusterSpec, LocalCluster
-from weightcast.cluster.process import ServerProcess
 from weightcast.config import MIB
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND, ClusterSpec, LocalCluster
+from weightcast.devtools.cluster.process import ServerProcess
 
 POLL_INTERVAL_SECONDS = 0.005
 TIMEOUT_SECONDS = 120.0

@@ -22,8 +22,8 @@ from pathlib import Path
 
 import msgspec
 
-from weightcast.bench.results import ThroughputSummary, compute_window_shares
 from weightcast.config import KIB
+from weightcast.devtools.bench.results import ThroughputSummary, compute_window_shares
 
 DIRECTORY = Path(__file__).parent
 RUN_TIMEOUT_SECONDS = 840

@@ -21,11 +21,11 @@ import msgspec
 from blake3 import blake3
 
 import weightcast
-from weightcast.bench.learner import measure_memcpy_seconds
-from weightcast.bench.synthetic_model import SyntheticModel
-from weightcast.bench.workload import ModelSpec, UpdateKind
-from weightcast.cluster.local import ClusterSpec, LocalCluster
 from weightcast.config import KIB, MIB, parse_address
+from weightcast.devtools.bench.learner import measure_memcpy_seconds
+from weightcast.devtools.bench.synthetic_model import SyntheticModel
+from weightcast.devtools.bench.workload import ModelSpec, UpdateKind
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 
 SETTLE_SECONDS = 1.0
 TIMEOUT_SECONDS = 120.0

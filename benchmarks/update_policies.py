@@ -20,16 +20,24 @@ from pathlib import Path
 import aiohttp
 import uvloop
 
-from weightcast.bench.activation import LEARNER_TIMEOUT_SECONDS
-from weightcast.bench.child_process import ChildProcess
-from weightcast.bench.http_client import create_session, format_url
-from weightcast.bench.learner import PrepareUpdate, PublishTiming, PublishUpdate
-from weightcast.bench.load import REQUEST_TIMEOUT_SECONDS, RETRY_DELAY_SECONDS, generate_requests
-from weightcast.bench.report import create_console, create_table
-from weightcast.bench.throughput import SAMPLE_INTERVAL_SECONDS, FleetCounters, find_worst_window
-from weightcast.bench.workload import LoadSpec, ModelSpec, UpdateKind
-from weightcast.cluster.local import ClusterSpec, LocalCluster
 from weightcast.config import MIB
+from weightcast.devtools.bench.activation import LEARNER_TIMEOUT_SECONDS
+from weightcast.devtools.bench.child_process import ChildProcess
+from weightcast.devtools.bench.http_client import create_session, format_url
+from weightcast.devtools.bench.learner import PrepareUpdate, PublishTiming, PublishUpdate
+from weightcast.devtools.bench.load import (
+    REQUEST_TIMEOUT_SECONDS,
+    RETRY_DELAY_SECONDS,
+    generate_requests,
+)
+from weightcast.devtools.bench.report import create_console, create_table
+from weightcast.devtools.bench.throughput import (
+    SAMPLE_INTERVAL_SECONDS,
+    FleetCounters,
+    find_worst_window,
+)
+from weightcast.devtools.bench.workload import LoadSpec, ModelSpec, UpdateKind
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 from weightcast.errors import WeightcastError
 
 POLICIES = ("weightcast", "drain-then-swap", "pause-the-fleet")
@@ -132,7 +140,9 @@ async def measure_policy(
 
 async def measure_policies(cluster: LocalCluster, options: argparse.Namespace) -> list[dict]:
     host, process_group = cluster.network.add_host(), cluster.reaper.process_group
-    learner = ChildProcess("weightcast.bench.learner", host, cluster.environment, process_group)
+    learner = ChildProcess(
+        "weightcast.devtools.bench.learner", host, cluster.environment, process_group
+    )
     try:
         for _ in range(3):  # Touches every slot once.
             await prepare_update(learner, options.model_mib, UpdateKind.DENSE)

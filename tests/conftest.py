@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import pytest
 
 from tests.support.cluster import StartCluster
-from weightcast.cluster.local import ClusterSpec, LocalCluster
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 
 
 def fail_if_skipped_in_ci(report: pytest.TestReport | pytest.CollectReport) -> None:

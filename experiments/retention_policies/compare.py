@@ -23,7 +23,7 @@ import uvloop
 from policies import POLICIES
 
 import weightcast
-from weightcast.cluster import local
+from weightcast.devtools.cluster import local
 from weightcast.engines.standin import StandinWeights, compute_tokens
 from weightcast.fleet.status import summarize_totals
 from weightcast.fleet.view import FleetView

@@ -15,7 +15,7 @@ if TYPE_CHECKING:
     from weightcast.publisher.distributed import DistributedPublisher as DistributedPublisher
     from weightcast.publisher.publisher import Publisher as Publisher
     from weightcast.publisher.request import PublishedVersion as PublishedVersion
-    from weightcast.publisher.tensors import RawTensor as RawTensor
+    from weightcast.tensors.flat_tensor import RawTensor as RawTensor
     from weightcast.versions.local import LocalVersions as LocalVersions
     from weightcast.versions.pin import Eviction as Eviction
     from weightcast.versions.pin import VersionPin as VersionPin
@@ -32,7 +32,7 @@ _EXPORT_MODULES = {
     "DistributedPublisher": "weightcast.publisher.distributed",
     "PublishedVersion": "weightcast.publisher.request",
     "Publisher": "weightcast.publisher.publisher",
-    "RawTensor": "weightcast.publisher.tensors",
+    "RawTensor": "weightcast.tensors.flat_tensor",
     "TlsConfig": "weightcast.config",
 }
 

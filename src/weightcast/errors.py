@@ -1,5 +1,27 @@
 """Every exception that weightcast raises. Errors keep their class when they cross a connection."""
 
+from enum import StrEnum, auto
+
+
+class ErrorCode(StrEnum):
+    """The `code` of an HTTP error or of a GenerationError. An engine may report others."""
+
+    NOT_READY = auto()
+    VERSION_LAG_EXCEEDED = auto()
+    LEASE_EXPIRED = auto()
+    OVERLOADED = auto()
+    VERSION_EVICTED = auto()
+    VERSION_UNAVAILABLE = auto()
+    PIN_TIMEOUT = auto()
+    WORKER_LOST = auto()
+    GATEWAY_LOST = auto()
+    SESSION_EXPIRED = auto()
+    INVALID_REQUEST = auto()
+    INTERNAL_ERROR = auto()
+
+    def __repr__(self) -> str:
+        return repr(self.value)
+
 
 class WeightcastError(Exception):
     """Base class. The message names the cause and is fit to show to a user."""
@@ -64,7 +86,7 @@ class PublisherFencedError(WeightcastError):
 class GenerationError(WeightcastError):
     """A request produced no finished output. `code` is the HTTP API's error code."""
 
-    default_code = "internal_error"
+    default_code: str = ErrorCode.INTERNAL_ERROR
 
     def __init__(self, message: str, code: str | None = None) -> None:
         super().__init__(message)
@@ -74,19 +96,19 @@ class GenerationError(WeightcastError):
 class InvalidRequestError(GenerationError):
     """The request is malformed or unauthorized; repeating it cannot succeed."""
 
-    default_code = "invalid_request"
+    default_code: str = ErrorCode.INVALID_REQUEST
 
 
 class RequestRefusedError(GenerationError):
     """The request was not admitted and can be retried."""
 
-    default_code = "not_ready"
+    default_code: str = ErrorCode.NOT_READY
 
 
 class RequestAbortedError(GenerationError):
     """In-flight work cannot continue on its pinned version."""
 
-    default_code = "worker_lost"
+    default_code: str = ErrorCode.WORKER_LOST
 
 
 class HeadChangedError(WeightcastError):
@@ -100,7 +122,7 @@ class InvalidMetadataError(WeightcastError):
 class PinRevokedError(RequestAbortedError):
     """The host has reused a pinned version's slot. Discard what was computed since `check()`."""
 
-    default_code = "version_evicted"
+    default_code: str = ErrorCode.VERSION_EVICTED
 
 
 class RequestConflictError(WeightcastError):

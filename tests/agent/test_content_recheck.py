@@ -10,7 +10,7 @@ from tests.support.host import install_version, open_host
 from tests.support.http_api import compute_tokens, create_weights, get_token_ids, open_http_api
 from weightcast.agent import slot_monitor
 from weightcast.format.chunk_table import ChunkRow
-from weightcast.tasks import cancel_tasks
+from weightcast.system.tasks import cancel_tasks
 
 
 @pytest.mark.parametrize("is_format_1", [False, True])

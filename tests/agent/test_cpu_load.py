@@ -10,8 +10,8 @@ import pytest
 
 from tests.support.cluster import wait_until_async
 from weightcast.agent import cpu_load
-from weightcast.format import control_group
-from weightcast.tasks import cancel_tasks
+from weightcast.system import control_group
+from weightcast.system.tasks import cancel_tasks
 
 IDLE_SHARES = [1.0, 0.5, 0.0, 1.0]  # Of each core. Half of it is I/O wait.
 OWN_CORE_COUNT = 0.125

@@ -16,7 +16,7 @@ from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.encoding import Encoding
 from weightcast.log.entry import LogEntry
 from weightcast.store.interface import PayloadHeader
-from weightcast.tasks import cancel_tasks
+from weightcast.system.tasks import cancel_tasks
 
 INDEX = 2
 

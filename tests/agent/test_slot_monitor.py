@@ -15,8 +15,8 @@ import weightcast
 from tests.support.cluster import wait_until_async
 from tests.support.host import create_files, create_manifest, install_version, open_host
 from tests.support.swarm import Swarm
-from weightcast.tasks import cancel_tasks
-from weightcast.versions.slot import Slot
+from weightcast.agent.slot import Slot
+from weightcast.system.tasks import cancel_tasks
 
 FILES = create_files(1) | {"tokenizer/vocabulary.json": b"{}"}
 

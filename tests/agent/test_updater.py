@@ -15,9 +15,9 @@ from weightcast.agent.staging import StagedUploads
 from weightcast.agent.updater import MAX_PACED_SECONDS, Updater
 from weightcast.archive.messages import UploadStaged, WatchUploads
 from weightcast.broadcast.node import BroadcastNode, NodeKind
-from weightcast.cluster.network import LoopbackNetwork
 from weightcast.config import ClusterConfig
-from weightcast.tasks import cancel_tasks
+from weightcast.devtools.cluster.network import LoopbackNetwork
+from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
 from weightcast.transport.server import Server

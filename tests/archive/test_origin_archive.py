@@ -25,9 +25,9 @@ from tests.support.weights import create_version_data, generate_bf16_words, pert
 from weightcast.archive import messages
 from weightcast.archive.fetch import fetch_version
 from weightcast.archive.retention import FULL_COPY_INTERVAL
-from weightcast.cluster.local import WEIGHTCAST_COMMAND, LocalCluster
-from weightcast.cluster.process import ServerProcess
 from weightcast.config import MIB
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND, LocalCluster
+from weightcast.devtools.cluster.process import ServerProcess
 from weightcast.engines.standin import StandinWeights, compute_tokens
 from weightcast.errors import (
     AuthenticationError,

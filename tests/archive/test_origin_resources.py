@@ -22,8 +22,8 @@ from tests.support.packs import (
 from tests.support.weights import create_version_data, generate_bf16_words
 from weightcast.archive.fetch import fetch_version
 from weightcast.archive.retention import FULL_COPY_INTERVAL
-from weightcast.cluster.process import ServerProcess
 from weightcast.config import MIB
+from weightcast.devtools.cluster.process import ServerProcess
 from weightcast.errors import (
     InsufficientSpaceError,
 )

@@ -43,7 +43,7 @@ from weightcast.format.manifest import ChunkLayout
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import ClusterSettings
 from weightcast.origin.archive_retention import ArchiveRetention
-from weightcast.tasks import cancel_tasks
+from weightcast.system.tasks import cancel_tasks
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 

@@ -9,7 +9,7 @@ from tests.support.packs import create_random_version, open_store
 from weightcast.archive.messages import BeginUpload
 from weightcast.errors import NotReadyError, WeightcastError
 from weightcast.origin.upload_receiver import UploadReceiver
-from weightcast.tasks import cancel_tasks
+from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.router import Router
 
 

@@ -19,7 +19,7 @@ import weightcast
 from tests.support.cluster import wait_until
 from weightcast.audit.auditor import audit_file
 from weightcast.audit.report import AuditReport, Outcome
-from weightcast.cluster.local import ClusterSpec, LocalCluster
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 from weightcast.format.manifest import MIN_CHUNK_SIZE
 
 FIXTURE_PATH = Path(__file__).parent / "fixtures" / "records-format-1.jsonl"

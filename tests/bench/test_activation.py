@@ -7,11 +7,11 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from weightcast.bench.activation import ActivationTimer
-from weightcast.bench.learner import ComputeFirstTokens, PublishTiming, PublishUpdate
-from weightcast.bench.target import Target
-from weightcast.bench.workload import LoadSpec, ModelSpec, UpdateKind, Workload
 from weightcast.config import ClusterConfig
+from weightcast.devtools.bench.activation import ActivationTimer
+from weightcast.devtools.bench.learner import ComputeFirstTokens, PublishTiming, PublishUpdate
+from weightcast.devtools.bench.target import Target
+from weightcast.devtools.bench.workload import LoadSpec, ModelSpec, UpdateKind, Workload
 
 EXPECTED_TOKEN_ID = 7
 WORKLOAD = Workload(

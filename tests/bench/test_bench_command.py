@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import weightcast
-from weightcast.cluster.local import WEIGHTCAST_COMMAND
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 
 SHORT_RUN = (
     *("--json", "--model-mib=4", "--version-count=1", "--publish-interval-seconds=0"),

@@ -8,10 +8,10 @@ import pytest
 from rich.console import Console
 
 from tests.support.cluster import find_marked_processes, list_cluster_directories, wait_until
-from weightcast.bench.demo import fit_to_machine
-from weightcast.cluster import resources
-from weightcast.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.config import GIB, MIB
+from weightcast.devtools.bench.demo import fit_to_machine
+from weightcast.devtools.cluster import resources
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.errors import InsufficientSpaceError
 
 

@@ -6,10 +6,10 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from weightcast.bench.load import Outcome, generate_requests
-from weightcast.bench.results import compute_distribution, summarize_load
-from weightcast.bench.throughput import WorkerHistory, WorkerStatistics, find_worst_window
-from weightcast.bench.workload import LoadSpec
+from weightcast.devtools.bench.load import Outcome, generate_requests
+from weightcast.devtools.bench.results import compute_distribution, summarize_load
+from weightcast.devtools.bench.throughput import WorkerHistory, WorkerStatistics, find_worst_window
+from weightcast.devtools.bench.workload import LoadSpec
 
 WORKER_CLOCK_SECONDS = 5000.0  # The worker's clock when the driver's reads 0.
 

@@ -4,9 +4,9 @@ import pytest
 import torch
 import zstandard
 
-from weightcast.bench.learner import compute_first_token
-from weightcast.bench.synthetic_model import SyntheticModel, get_fp8_quantiles
-from weightcast.bench.workload import Layout, ModelSpec, UpdateKind
+from weightcast.devtools.bench.learner import compute_first_token
+from weightcast.devtools.bench.synthetic_model import SyntheticModel, get_fp8_quantiles
+from weightcast.devtools.bench.workload import Layout, ModelSpec, UpdateKind
 from weightcast.errors import ConfigurationError
 
 SPEC = ModelSpec(size_bytes=4 << 20, tensor_count=40, changed_fraction=0.01)

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from weightcast.broadcast.masks import (
+from weightcast.broadcast.state.masks import (
     create_stripe,
     get_lowest_index,
     pack_mask,

@@ -12,12 +12,13 @@ import trustme
 
 from tests.support.cluster import wait_until_async
 from tests.support.swarm import CHUNK_SIZE, assert_downloaded, wait_for_end
-from weightcast.broadcast import chunk_writer, schedule
+from weightcast.broadcast import chunk_writer
 from weightcast.broadcast.link_set import MAX_LINK_COUNTS
-from weightcast.broadcast.masks import create_stripe
 from weightcast.broadcast.messages import LinkMessage, LinkPurpose
 from weightcast.broadcast.node import NodeKind
-from weightcast.broadcast.topology import ORIGINS
+from weightcast.broadcast.state import schedule
+from weightcast.broadcast.state.masks import create_stripe
+from weightcast.broadcast.state.topology import ORIGINS
 from weightcast.config import TlsConfig
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError, VersionUnavailableError
 from weightcast.format.manifest import FileSpec, Manifest

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from weightcast.broadcast import pacing
-from weightcast.broadcast.pacing import BURST_SECONDS, CPU_SHARE, IDLE_SHARE, Pacer
+from weightcast.broadcast.state import pacing
+from weightcast.broadcast.state.pacing import BURST_SECONDS, CPU_SHARE, IDLE_SHARE, Pacer
 
 MAX_LOSS_SHARE = 0.15  # P7.
 STEP_SECONDS = 0.001

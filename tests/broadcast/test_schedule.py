@@ -5,9 +5,9 @@ import random
 
 import pytest
 
-from weightcast.broadcast.masks import create_stripe, take_highest
 from weightcast.broadcast.messages import SourceRank
-from weightcast.broadcast.schedule import (
+from weightcast.broadcast.state.masks import create_stripe, take_highest
+from weightcast.broadcast.state.schedule import (
     IN_TRANSIT_CHUNK_COUNT,
     LATE_SECONDS,
     ORIGIN_TIMEOUT_MULTIPLE,

@@ -10,10 +10,10 @@ import pytest
 
 from weightcast.agent.updater import FALLBACK_IDLE_SECONDS
 from weightcast.broadcast.link_set import MAX_LINK_COUNTS
-from weightcast.broadcast.masks import create_stripe, get_lowest_index
 from weightcast.broadcast.messages import LinkPurpose, SourceRank
-from weightcast.broadcast.schedule import TICK_SECONDS, Schedule
-from weightcast.broadcast.topology import ORIGINS, STRIPE_COUNT, Topology
+from weightcast.broadcast.state.masks import create_stripe, get_lowest_index
+from weightcast.broadcast.state.schedule import TICK_SECONDS, Schedule
+from weightcast.broadcast.state.topology import ORIGINS, STRIPE_COUNT, Topology
 
 HOST_COUNT = 40
 CHUNK_COUNT = 256

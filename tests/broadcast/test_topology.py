@@ -4,7 +4,12 @@ from collections import Counter
 
 import pytest
 
-from weightcast.broadcast.topology import ORIGINS, REBUILD_SECONDS_PER_HOST, STRIPE_COUNT, Topology
+from weightcast.broadcast.state.topology import (
+    ORIGINS,
+    REBUILD_SECONDS_PER_HOST,
+    STRIPE_COUNT,
+    Topology,
+)
 
 
 def create_topology(zones):

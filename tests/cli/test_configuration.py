@@ -7,8 +7,8 @@ import os
 import pytest
 
 from weightcast.config import ClusterConfig, TlsConfig, load_config
-from weightcast.directories import lock_directory
 from weightcast.errors import ConfigurationError
+from weightcast.system.directories import lock_directory
 
 
 @pytest.mark.parametrize("suffix", ["\n", "\r\n", " "])

@@ -11,8 +11,8 @@ import pytest
 import weightcast
 from tests.support.cluster import wait_until
 from weightcast.cli.main import COMMAND_PANELS
-from weightcast.cluster.local import ClusterSpec, LocalCluster
 from weightcast.config import MIB
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 
 
 @pytest.fixture(scope="module")

@@ -10,7 +10,7 @@ import safetensors.numpy
 
 from tests.support.cluster import wait_until
 from weightcast.archive.fetch import fetch_version
-from weightcast.cluster.local import WEIGHTCAST_COMMAND, ClusterSpec, LocalCluster
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND, ClusterSpec, LocalCluster
 from weightcast.errors import ConfigurationError
 
 # Stops the command in mid-download, when its staging directory holds the version's files.

@@ -6,7 +6,7 @@ import subprocess
 import numpy as np
 
 import weightcast
-from weightcast.cluster.local import WEIGHTCAST_COMMAND
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 
 VERSION_COUNT = 20  # More metadata than a pipe holds, also with 64 KiB pages.
 

@@ -15,12 +15,12 @@ from typer.testing import CliRunner
 
 import weightcast
 from tests.support.cluster import find_marked_processes, list_cluster_directories, wait_until
-from weightcast.bench.synthetic_model import SyntheticModel
-from weightcast.bench.workload import ModelSpec, UpdateKind
 from weightcast.cli.main import create_app
-from weightcast.cluster.local import WEIGHTCAST_COMMAND
-from weightcast.cluster.network import LoopbackNetwork
 from weightcast.config import KIB, MIB
+from weightcast.devtools.bench.synthetic_model import SyntheticModel
+from weightcast.devtools.bench.workload import ModelSpec, UpdateKind
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
+from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.errors import ConfigurationError
 
 
@@ -95,8 +95,8 @@ def test_origins_together_may_use_half_of_the_free_space(tmp_path, monkeypatch):
         specs.append(spec)
         raise SystemExit
 
-    monkeypatch.setattr("weightcast.cluster.local.LocalCluster", record_spec)
-    monkeypatch.setattr("weightcast.runtime.get_stop_signals", list)
+    monkeypatch.setattr("weightcast.devtools.cluster.local.LocalCluster", record_spec)
+    monkeypatch.setattr("weightcast.system.runtime.get_stop_signals", list)
     monkeypatch.setattr("shutil.disk_usage", lambda path: SimpleNamespace(free=1000 * MIB))
 
     CliRunner().invoke(create_app(["cluster"]), ["cluster", "up", "--origin-count=5"])

@@ -139,7 +139,7 @@ def test_stop_token_ids_end_the_output_although_the_end_token_is_ignored(model):
     assert [step.finish_reason for step in steps] == [None, "stop"]
 
 
-async def test_b1_versions_run_side_by_side_and_share_no_state(
+async def test_versions_run_side_by_side_and_share_no_state(
     host, executor, model_directories, recomputers
 ):
     request = GenerationRequest("a shared prefix " * 20, 30, 3, SAMPLING)
@@ -193,7 +193,7 @@ async def test_fields_that_are_not_applied_are_refused_by_name(executor):
             start_request(executor, GenerationRequest("a", 5, parameters={name: value}))
 
 
-async def test_b4_version_with_a_missing_tensor_is_never_served(host, executor, model_directories):
+async def test_version_with_a_missing_tensor_is_never_served(host, executor, model_directories):
     files = read_files(model_directories[2])
     config = json.loads(files["config.json"]) | {"num_hidden_layers": 3}
     await install_version(host, 2, files | {"config.json": json.dumps(config).encode()})

@@ -8,8 +8,8 @@ from functools import partial
 
 from tests.faults.harness import Harness
 from tests.faults.history import Completion, Fault
-from weightcast.cluster.network import NetworkHost
-from weightcast.cluster.process import ServerProcess
+from weightcast.devtools.cluster.network import NetworkHost
+from weightcast.devtools.cluster.process import ServerProcess
 
 FaultFactory = Callable[[], AbstractContextManager[None]]
 

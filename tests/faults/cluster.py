@@ -16,9 +16,14 @@ import trustme
 from tests.faults.external_server import write_initial_checkpoint
 from tests.faults.history import EngineName
 from tests.faults.publishers import REPOSITORY_ROOT
-from weightcast.cluster.local import WEIGHTCAST_COMMAND, WITHHELD_SECRETS, ClusterSpec, LocalCluster
-from weightcast.cluster.network import NetworkHost
-from weightcast.cluster.process import ServerProcess
+from weightcast.devtools.cluster.local import (
+    WEIGHTCAST_COMMAND,
+    WITHHELD_SECRETS,
+    ClusterSpec,
+    LocalCluster,
+)
+from weightcast.devtools.cluster.network import NetworkHost
+from weightcast.devtools.cluster.process import ServerProcess
 
 MISSING_PRIVILEGES = "needs root, network namespaces, tmpfs mounts, iproute2 and nftables"
 OTHER_HOST_COUNT = 32  # An upper bound on the hosts that are not in `spec.agent_count`.

@@ -9,8 +9,8 @@ from unittest import mock
 
 def disable_pinning() -> None:
     """The agent refills slots that are in use, and workers do not notice."""
+    from weightcast.agent.slot import Slot
     from weightcast.versions.pin import VersionPin
-    from weightcast.versions.slot import Slot
 
     mock.patch.object(Slot, "try_lock_exclusively", lambda self: True).start()
     mock.patch.object(VersionPin, "is_valid", lambda self: True).start()

@@ -36,9 +36,9 @@ from tests.faults.injector import Injector, list_files
 from tests.faults.models import REQUIRED_TENSOR_NAME, create_model
 from tests.faults.recorder import Recorder, wait_until
 from tests.faults.workload import LoadProfile
-from weightcast.cluster.local import ClusterSpec
-from weightcast.cluster.process import ServerProcess
 from weightcast.config import DEFAULT_MIN_LEASE_SECONDS, TlsConfig
+from weightcast.devtools.cluster.local import ClusterSpec
+from weightcast.devtools.cluster.process import ServerProcess
 
 MIB = 1 << 20
 HEADER_ALLOWANCE_BYTES = 64 * 1024

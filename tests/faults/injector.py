@@ -17,8 +17,8 @@ from tests.faults.cluster import FaultCluster
 from tests.faults.history import CorruptionStage, Fault, History, format_server_target, get_time
 from tests.faults.publishers import Learner, is_stopped
 from tests.faults.recorder import wait_until
-from weightcast.cluster.network import NetworkHost
-from weightcast.cluster.process import ServerProcess
+from weightcast.devtools.cluster.network import NetworkHost
+from weightcast.devtools.cluster.process import ServerProcess
 
 Direction = Literal["both", "inbound", "outbound"]
 DiskState = Literal["intact", "empty", "old", "corrupt"]

@@ -8,8 +8,8 @@ from tests.faults.harness import MIB, StartScenario
 from tests.faults.history import Completion, get_time
 from tests.faults.recorder import wait_until
 from tests.faults.workload import LoadProfile
-from weightcast.broadcast.topology import ORIGINS, STRIPE_COUNT, Topology
-from weightcast.cluster.process import ServerProcess
+from weightcast.broadcast.state.topology import ORIGINS, STRIPE_COUNT, Topology
+from weightcast.devtools.cluster.process import ServerProcess
 
 MASS_JOIN_AGENT_COUNT = int(os.environ.get("MASS_JOIN_AGENT_COUNT", "20"))
 MAX_ORIGIN_COPY_COUNT = 8  # Whatever the fleet size.

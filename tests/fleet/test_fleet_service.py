@@ -8,17 +8,12 @@ from tests.support.cluster import wait_until_async
 from tests.support.fleet import SimulatedHost
 from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.retention import RetentionController
-from weightcast.broadcast.topology import ORIGINS
+from weightcast.broadcast.state.topology import ORIGINS
 from weightcast.errors import ConnectionFailedError
-from weightcast.fleet.messages import (
-    ReadRoster,
-    RosterUpdate,
-    SessionRecord,
-    SessionRecords,
-    WriteSession,
-)
-from weightcast.fleet.sessions import SessionClient
+from weightcast.fleet.messages import ReadRoster, RosterUpdate
 from weightcast.fleet.view import FleetView
+from weightcast.sessions.client import SessionClient
+from weightcast.sessions.messages import SessionRecord, SessionRecords, WriteSession
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 

@@ -3,11 +3,12 @@ import itertools
 import pytest
 
 from weightcast.errors import LimitExceededError, ProtocolError
-from weightcast.fleet.messages import ChangeCursor, HostReport, RosterSummary, SessionRecord
+from weightcast.fleet.messages import ChangeCursor, HostReport, RosterSummary
 from weightcast.fleet.origin_selection import select_origin
 from weightcast.fleet.roster import MAX_REMOVED_COUNT, Roster
-from weightcast.fleet.session_store import SessionStore
 from weightcast.fleet.timing import compute_heartbeat_interval
+from weightcast.sessions.messages import SessionRecord
+from weightcast.sessions.store import SessionStore
 from weightcast.versions.state import HostState
 
 

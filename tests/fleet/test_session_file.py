@@ -4,9 +4,9 @@ import time
 import pytest
 
 from weightcast.errors import ConfigurationError
-from weightcast.fleet import session_file
-from weightcast.fleet.messages import SessionRecord
-from weightcast.fleet.session_file import SESSION_FILE_NAME, SessionFile
+from weightcast.sessions import file as session_file
+from weightcast.sessions.file import SESSION_FILE_NAME, SessionFile
+from weightcast.sessions.messages import SessionRecord
 
 
 def write_sessions(directory, *session_ids, max_age_seconds=900):

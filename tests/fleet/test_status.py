@@ -9,7 +9,7 @@ from rich.console import Console
 from tests.support.cluster import wait_until_async
 from tests.support.http_api import open_http_api
 from weightcast.cli.status_display import render_status
-from weightcast.cluster.local import WEIGHTCAST_COMMAND
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.fleet.messages import ChangeCursor, HostReport, RosterSummary, RosterUpdate
 from weightcast.fleet.status import summarize_fleet
 from weightcast.log.entry import ClusterSettings

@@ -3,9 +3,9 @@ import os
 import pytest
 
 from weightcast.config import MIB
-from weightcast.format import control_group
-from weightcast.format.available_memory import read_available_memory_bytes
-from weightcast.format.parallel import get_thread_count
+from weightcast.system import control_group
+from weightcast.system.available_memory import read_available_memory_bytes
+from weightcast.system.parallel import get_thread_count
 
 # The limits are on the parent of the process's group. 99 MiB are in use, of which 2 are cache.
 VERSION_2_FILES = {

@@ -6,7 +6,7 @@ import sys
 SERVER_SCRIPT = """
 from pathlib import Path
 from tests.support.cluster import wait_until
-from weightcast.format import heap
+from weightcast.system import heap
 
 def read_private_mib():
     return int(Path("/proc/self/status").read_text().split("RssAnon:")[1].split()[0]) / 1024

@@ -4,7 +4,7 @@ import resource
 
 import pytest
 
-from weightcast.format.mapped_file import MappedFile, map_without_descriptor
+from weightcast.system.mapped_file import MappedFile, map_without_descriptor
 
 
 def count_descriptors():

@@ -10,11 +10,11 @@ import pytest
 
 import weightcast
 from tests.support.http_api import compute_tokens, get_token_ids, open_http_api, publish_version
-from weightcast.api import link
 from weightcast.api.requests import MAX_BODY_BYTES
 from weightcast.api.responses import assemble_stream
-from weightcast.cluster.local import ClusterSpec, LocalCluster
 from weightcast.config import parse_address
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
+from weightcast.worker import gateway_protocol as link
 
 # The `openai` client marks its completions method as deprecated.
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")

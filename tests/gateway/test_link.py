@@ -12,8 +12,8 @@ from tests.support.host import install_version, open_host, wait_for_serving_vers
 from weightcast.api.requests import parse_completion_request
 from weightcast.api.responses import ResponseFormatter
 from weightcast.api.trajectory import Trajectory
-from weightcast.cluster.network import LoopbackNetwork
 from weightcast.config import ClusterConfig, parse_address
+from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.engines.interface import Engine, Model
 from weightcast.errors import InvalidRequestError, RequestAbortedError, RequestRefusedError
 from weightcast.fleet.messages import HostReport

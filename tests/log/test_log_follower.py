@@ -14,7 +14,7 @@ from weightcast.agent.log_follower import LogDivergedError, LogFollower
 from weightcast.errors import AuthenticationError, PublishOutcomeUnknownError
 from weightcast.log.driver import MIN_ROUND_TIMEOUT_SECONDS
 from weightcast.log.messages import LogNotice
-from weightcast.runtime import get_boot_seconds
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.transport import persistent
 from weightcast.transport.router import Role
 

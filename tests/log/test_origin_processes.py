@@ -11,8 +11,8 @@ import pytest
 import weightcast
 from tests.support.cluster import wait_until
 from tests.support.operations import send_request
-from weightcast.cluster.local import LocalCluster
-from weightcast.cluster.process import ServerProcess
+from weightcast.devtools.cluster.local import LocalCluster
+from weightcast.devtools.cluster.process import ServerProcess
 from weightcast.log.storage import LOG_FILE_NAME
 
 FIXED_LEASE_ARGUMENTS = ["--lease-seconds", "3600", "--min-lease-seconds", "3600"]

@@ -7,8 +7,8 @@ from datetime import datetime
 import pytest
 
 from tests.support.http_api import publish_version
-from weightcast.diagnostics import JsonFormatter, TextFormatter
-from weightcast.tasks import create_logged_task
+from weightcast.system.diagnostics import JsonFormatter, TextFormatter
+from weightcast.system.tasks import create_logged_task
 
 
 def format_record(template, *arguments, exception_info=None):

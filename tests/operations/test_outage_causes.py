@@ -16,8 +16,8 @@ from weightcast.errors import (
     RequestRefusedError,
     WeightcastError,
 )
-from weightcast.fleet.sessions import SessionClient
 from weightcast.gateway.worker_link import LinkPool
+from weightcast.sessions.client import SessionClient
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 

@@ -10,10 +10,10 @@ from tests.support.operations import (
     run_commands,
     send_request,
 )
-from weightcast.api import link
-from weightcast.cluster.local import WEIGHTCAST_COMMAND
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.transport import handshake
 from weightcast.versions.layout import LAYOUT_FORMAT_VERSION
+from weightcast.worker import gateway_protocol as link
 
 OTHER_VERSION = 99
 OTHER_TRANSPORT = create_release_command("transport.handshake", "PROTOCOL_VERSION", OTHER_VERSION)

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from weightcast.cluster.local import WEIGHTCAST_COMMAND
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 
 MAX_CROSS_ZONE_COPIES = 1.5
 

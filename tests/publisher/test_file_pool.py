@@ -7,9 +7,10 @@ from tests.support.weights import create_version_data
 from weightcast.errors import InsufficientSpaceError
 from weightcast.format.digest import hash_chunk
 from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
-from weightcast.format.mapped_file import MappedFile
-from weightcast.format.parallel import get_thread_pool, hash_all_chunks, run_in_parallel
+from weightcast.format.version_data import hash_all_chunks
 from weightcast.publisher.file_pool import FilePool
+from weightcast.system.mapped_file import MappedFile
+from weightcast.system.parallel import get_thread_pool, run_in_parallel
 
 
 def make_manifest(*sizes):

@@ -15,9 +15,9 @@ from weightcast.codec.base_ranges import create_range_reader
 from weightcast.format.safetensors import read_schema
 from weightcast.publisher.schema_check import check_schema
 from weightcast.publisher.snapshot_factory import SnapshotFactory
-from weightcast.publisher.source import Source
-from weightcast.publisher.tensor_files import build_shard_files, collect_tensors, split_into_shards
-from weightcast.publisher.validation import check_model_layout
+from weightcast.tensors.source import Source
+from weightcast.tensors.tensor_files import build_shard_files, collect_tensors, split_into_shards
+from weightcast.tensors.validation import check_model_layout
 from weightcast.versions.tensors import map_tensors
 
 ONES = numpy.ones(4, numpy.float32)

@@ -11,9 +11,9 @@ import torch
 
 from tests.publisher.test_inputs import take_snapshot
 from weightcast import InvalidWeightsError, RawTensor
-from weightcast.publisher import tensor_layout
 from weightcast.publisher.snapshot_factory import SnapshotFactory
-from weightcast.publisher.spool import Spool
+from weightcast.tensors import tensor_layout
+from weightcast.tensors.spool import Spool
 
 
 def iterate_items(tensors):

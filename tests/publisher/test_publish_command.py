@@ -7,7 +7,7 @@ import numpy
 import pytest
 import safetensors.numpy
 
-from weightcast.cluster.local import WEIGHTCAST_COMMAND
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 
 
 def write_checkpoint(directory, value, name="weight", marker_seconds=None):

@@ -6,10 +6,10 @@ PROGRAM = """
 import resource
 import numpy
 from weightcast.publisher.file_pool import FilePool
-from weightcast.publisher.input_files import InputFiles
+from weightcast.tensors.input_files import InputFiles
 from weightcast.publisher.snapshot import Snapshot
-from weightcast.publisher.source import Source
-from weightcast.publisher.tensor_files import build_shard_files, collect_tensors, split_into_shards
+from weightcast.tensors.source import Source
+from weightcast.tensors.tensor_files import build_shard_files, collect_tensors, split_into_shards
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (1024, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
 tensors, aliases = collect_tensors({f"w{i}": numpy.full(8, i) for i in range(256)})

@@ -6,22 +6,22 @@ import pytest
 
 from tests.support import log_defects
 from tests.support.log_defects import Defect
-from weightcast import directories
 from weightcast.agent.cpu_load import monitor_cpu_load
 from weightcast.agent.host import Host
 from weightcast.agent.log_follower import LogFollower
+from weightcast.agent.slot import Slot
 from weightcast.agent.slot_monitor import SlotMonitor
+from weightcast.agent.slot_pool import SlotPool
 from weightcast.agent.updater import Updater
 from weightcast.api.trajectory import Trajectory
 from weightcast.archive import retention
 from weightcast.broadcast.chunk_writer import ChunkWriter
 from weightcast.broadcast.link_set import LinkSet
-from weightcast.broadcast.pacing import Pacer
-from weightcast.broadcast.schedule import Schedule
+from weightcast.broadcast.state.pacing import Pacer
+from weightcast.broadcast.state.schedule import Schedule
 from weightcast.broadcast.streams import ReceivingStream
 from weightcast.fleet.eviction import HandoffWindow
 from weightcast.fleet.planner import RetentionPlanner, _PlanningRound
-from weightcast.fleet.sessions import SessionClient
 from weightcast.gateway.worker_link import WorkerLink
 from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
@@ -30,13 +30,13 @@ from weightcast.origin.health import get_health
 from weightcast.origin.session_service import SessionService
 from weightcast.origin.upload_receiver import UploadReceiver
 from weightcast.publisher.log_writer import LogWriter
+from weightcast.sessions.client import SessionClient
 from weightcast.store.content import ContentStore
 from weightcast.store.deltas import join_deltas
+from weightcast.system import directories
 from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
-from weightcast.versions.slot import Slot
-from weightcast.versions.slot_pool import SlotPool
 from weightcast.worker.executor import Executor
 from weightcast.worker.generation import Generation
 from weightcast.worker.served_version import ServedVersion

@@ -12,7 +12,7 @@ from tests.simulation.invariants import wrap_function
 from tests.simulation.kernel import Process, kernel
 from tests.simulation.network import Socket
 from weightcast.agent.updater import Updater
-from weightcast.broadcast.pacing import Pacer
+from weightcast.broadcast.state.pacing import Pacer
 from weightcast.config import MIB
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.store.content import ContentStore

@@ -27,7 +27,7 @@ from tests.simulation.results import Result, Run
 from tests.simulation.scenarios import SCENARIOS
 from tests.simulation.weights import MixedWeightsBuilder
 from tests.simulation.world import World
-from weightcast.broadcast.topology import STRIPE_COUNT
+from weightcast.broadcast.state.topology import STRIPE_COUNT
 from weightcast.format.encoding import Encoding
 from weightcast.store.content import ContentStore
 from weightcast.store.interface import PayloadHeader

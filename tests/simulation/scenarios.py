@@ -17,10 +17,10 @@ from tests.simulation.processor import DETECTION_SECONDS, WINDOW_SECONDS
 from tests.simulation.world import World
 from weightcast.archive.pack import PackFile
 from weightcast.config import KIB, MIB
-from weightcast.fleet.session_store import SessionStore
 from weightcast.log.client import LogClient
 from weightcast.log.proposer import Proposer
 from weightcast.origin.upload_receiver import UploadReceiver
+from weightcast.sessions.store import SessionStore
 
 ACTIVATION_TIMEOUT_SECONDS = 30.0  # P4.
 SCHEDULE_TIMEOUT_SECONDS = 6.0

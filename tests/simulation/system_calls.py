@@ -214,11 +214,10 @@ def _create_temporary_directory(parent: Path | None, prefix: str) -> Iterator[Pa
 
 
 def _import_weightcast() -> None:
-    from weightcast import reaper, runtime
     from weightcast.agent import cpu_load
+    from weightcast.agent.write_watcher import WriteWatcher
     from weightcast.archive import pack_writer
-    from weightcast.format import available_memory, control_group
-    from weightcast.versions.write_watcher import WriteWatcher
+    from weightcast.system import available_memory, control_group, reaper, runtime
 
     def get_boot_id() -> str:
         return f"{kernel.process.machine.ip_address} {kernel.process.machine.boot_count}"

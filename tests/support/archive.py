@@ -19,9 +19,9 @@ from tests.support.weights import perturb_words
 from weightcast.archive import messages
 from weightcast.archive.fetch import fetch_version
 from weightcast.archive.pack import PackFile
-from weightcast.cluster.local import WEIGHTCAST_COMMAND, LocalCluster
-from weightcast.cluster.process import ServerProcess
 from weightcast.config import MIB
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND, LocalCluster
+from weightcast.devtools.cluster.process import ServerProcess
 from weightcast.errors import (
     ChecksumMismatchError,
 )

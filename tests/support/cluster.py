@@ -8,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from weightcast.cluster.local import LocalCluster
+from weightcast.devtools.cluster.local import LocalCluster
 
 StartCluster = Callable[..., LocalCluster]
 

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from weightcast.runtime import get_boot_seconds, wait_for_event
+from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.versions.state import HostState, ResidentVersion, WorkerState
 
 

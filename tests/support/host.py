@@ -12,11 +12,10 @@ from tests.support.cluster import wait_until_async
 from weightcast.agent.host import Host
 from weightcast.engines.interface import Engine
 from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
-from weightcast.format.parallel import hash_all_chunks
 from weightcast.format.safetensors import encode_header
-from weightcast.format.version_data import VersionData
+from weightcast.format.version_data import VersionData, hash_all_chunks
 from weightcast.log.entry import ClusterSettings, LogEntry
-from weightcast.runtime import get_boot_seconds
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.worker.executor import Executor
 
 
@@ -46,7 +45,7 @@ async def open_host(
     host = Host(directory, max_resident_versions, ignore_release)
     try:
         for entry, _ in await host.open():
-            host.adopt(entry)
+            host.adopt_version(entry)
         host.set_settings(ClusterSettings("cluster", 60.0, max_pin_seconds))
         yield host
     finally:

@@ -14,8 +14,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 import weightcast
 from tests.support.cluster import wait_until_async
-from weightcast.cluster.local import LocalCluster
-from weightcast.cluster.process import ServerProcess
+from weightcast.devtools.cluster.local import LocalCluster
+from weightcast.devtools.cluster.process import ServerProcess
 
 
 def create_weights(version: int) -> bytes:

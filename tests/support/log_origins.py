@@ -6,8 +6,8 @@ import shutil
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from weightcast.cluster.network import LoopbackNetwork
 from weightcast.config import ClusterConfig
+from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.log.bootstrap import initialize_cluster
 from weightcast.log.client import LogClient
 from weightcast.log.driver import run_operation

@@ -13,8 +13,8 @@ from prometheus_client.parser import text_string_to_metric_families
 from safetensors.numpy import save_file
 
 from tests.support.http_api import create_weights
-from weightcast.cluster.local import WEIGHTCAST_COMMAND, LocalCluster
-from weightcast.cluster.process import ServerProcess
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND, LocalCluster
+from weightcast.devtools.cluster.process import ServerProcess
 
 
 def send_request(

@@ -17,8 +17,7 @@ from weightcast.format.chunk_table import UploadDigests
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import MIN_CHUNK_SIZE
-from weightcast.format.parallel import hash_all_chunks
-from weightcast.format.version_data import VersionData
+from weightcast.format.version_data import VersionData, hash_all_chunks
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.store.content import ContentStore

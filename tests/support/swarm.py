@@ -10,19 +10,19 @@ import numpy
 from tests.support.cluster import wait_until_async
 from weightcast.agent.relay import Relay
 from weightcast.broadcast.node import BroadcastNode, NodeKind
-from weightcast.broadcast.topology import ORIGINS, Topology
-from weightcast.cluster.network import LoopbackNetwork
+from weightcast.broadcast.state.topology import ORIGINS, Topology
 from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.config import KIB, ClusterConfig
+from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import FileSpec, Manifest
-from weightcast.format.mapped_file import MappedFile
 from weightcast.format.version_data import VersionData
 from weightcast.store.content import ContentStore
 from weightcast.store.deltas import PayloadCache
 from weightcast.store.interface import PayloadHeader
+from weightcast.system.mapped_file import MappedFile
 from weightcast.transport.router import Router
 from weightcast.transport.server import Server
 

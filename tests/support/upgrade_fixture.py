@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 import weightcast
-from weightcast.cluster.local import ClusterSpec, LocalCluster
+from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 
 STORED_VERSION_COUNT = 4
 DEFAULT_BYTE_COUNT = 32_768

@@ -6,8 +6,8 @@ from collections.abc import Mapping
 import numpy
 
 from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
-from weightcast.format.mapped_file import MappedFile
 from weightcast.format.version_data import VersionData
+from weightcast.system.mapped_file import MappedFile
 
 
 def create_version_data(

@@ -14,8 +14,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.cluster import wait_until_async
-from weightcast.cluster.network import LoopbackNetwork
 from weightcast.config import ClusterConfig, TlsConfig, parse_address
+from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.errors import (
     AuthenticationError,
     ConfigurationError,
@@ -25,7 +25,7 @@ from weightcast.errors import (
     ProtocolError,
     PublisherFencedError,
 )
-from weightcast.tasks import cancel_tasks
+from weightcast.system.tasks import cancel_tasks
 from weightcast.transport import handshake
 from weightcast.transport.connection import Connection, Empty, dial
 from weightcast.transport.framing import MAX_FRAME_SIZE, FrameDecoder, FrameEncoder

@@ -17,7 +17,7 @@ from tests.support.host import (
     open_host,
 )
 from weightcast.format.safetensors import encode_header
-from weightcast.runtime import get_boot_seconds
+from weightcast.system.runtime import get_boot_seconds
 
 
 @pytest.fixture
@@ -198,7 +198,7 @@ async def loader(directory):
 
 
 @pytest.mark.parametrize("new_size", [300_000, 1000])
-async def test_b19_paused_loader_keeps_its_version_until_revoked(directory, loader, new_size):
+async def test_paused_loader_keeps_its_version_until_revoked(directory, loader, new_size):
     async with open_host(directory) as host:
         await install_version(host, 1)
         first_digest = await loader.stdout.readline()

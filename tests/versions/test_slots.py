@@ -64,7 +64,7 @@ async def test_slot_is_not_reused_before_release_data_returns(tmp_path):
     await host.open()
     await install_version(host, 1)
     manifest = create_manifest(create_files(2))
-    discard = asyncio.create_task(host.discard(await host.acquire_slot(manifest)))
+    discard = asyncio.create_task(host.discard_download(await host.acquire_slot(manifest)))
     await asyncio.sleep(0)
     discard.cancel()
     acquisition = asyncio.create_task(host.acquire_slot(manifest))
@@ -222,7 +222,7 @@ FULL_FILE_SYSTEM_SCRIPT = """
 """
 
 
-def test_b18_full_tmpfs_gives_an_error_and_no_sigbus(tmp_path):
+def test_full_tmpfs_gives_an_error_and_no_sigbus(tmp_path):
     mount = ["unshare", "--map-root-user", "--mount", "sh", "-c"]
     mount += ['mount -t tmpfs -o size=8m tmpfs "$0" && exec "$@"', str(tmp_path)]
     if subprocess.run([*mount, "true"], capture_output=True).returncode:

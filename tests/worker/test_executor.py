@@ -58,7 +58,7 @@ def assert_matches_version(token_ids: list[int], version: int) -> None:
     assert token_ids == compute_tokens(StandinWeights(files), "prompt", 7, len(token_ids))
 
 
-async def test_b3_request_keeps_its_version_across_activations(host, executor):
+async def test_request_keeps_its_version_across_activations(host, executor):
     old_generation, old_sink = start_request(executor)
     await wait_until_async(lambda: len(old_sink.token_ids) >= 10)
     entry = await install_version(host, 2)
@@ -195,7 +195,7 @@ async def test_previous_version_serves_while_the_current_one_is_unusable(host, e
 
 
 @pytest.mark.parametrize("is_directory_lost", [False, True])
-async def test_b5_request_survives_an_agent_restart(tmp_path, is_directory_lost):
+async def test_request_survives_an_agent_restart(tmp_path, is_directory_lost):
     directory = tmp_path / "agent"
     async with run_executor(directory, StandinEngine(STEP_INTERVAL_SECONDS)) as executor:
         assert get_error_code(executor) == "not_ready"

@@ -170,7 +170,7 @@ async def test_in_place_engine_hands_off_before_it_reloads(tmp_path, host):
         assert engine.max_model_count == 1
 
 
-async def test_b5_failed_engine_admits_nothing_until_it_has_reloaded(tmp_path, host):
+async def test_failed_engine_admits_nothing_until_it_has_reloaded(tmp_path, host):
     engine = GatedEngine()
     async with run_executor(tmp_path, engine) as executor:
         await serve_version(host, engine, executor, 1)
@@ -214,7 +214,7 @@ async def test_number_that_a_restored_log_reuses_inherits_no_failure(tmp_path, h
         await wait_until_async(lambda: executor.get_state().engine_error)
         engine.invalid_versions.clear()
         await host.reopen("the log has lost version=1")
-        await host.drop(1)
+        await host.drop_version(1)
         await install_version(host, 1, create_files(2))
         host.set_admission(math.inf, "")
         await serve_version(host, engine, executor, 1)

@@ -39,7 +39,7 @@ async def wait_for_output(api, worker, version: int) -> None:
     assert get_token_ids([body]) == compute_tokens(version, "a", 2)
 
 
-async def test_b5_agent_and_worker_restart_in_either_order(start_cluster):
+async def test_agent_and_worker_restart_in_either_order(start_cluster):
     cluster = start_host(start_cluster, slot_count=4)
     agent, (steady_worker, worker) = cluster.agents[0], cluster.workers
     async with open_http_api(cluster) as api:

@@ -6,8 +6,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from weightcast.errors import ErrorCode
 from weightcast.log.lease_table import exceeds_lag
-from weightcast.runtime import get_boot_seconds
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.admission import AdmissionRecord, write_admission_record
 from weightcast.versions.link import WorkerReport
 
@@ -35,7 +36,7 @@ class AdmissionWriter:
         """Close admission and take a new `agent_id`. Removes the lease callbacks."""
         self.record = AdmissionRecord(agent_id=uuid.uuid4().hex, refusal_cause=refusal_cause)
         self.lease_callbacks: list[Callable[[int], None]] = []
-        self._refusal_code = "not_ready"  # As last announced.
+        self._refusal_code: str = ErrorCode.NOT_READY  # As last announced.
         self._highest_activated_version = 0
         self._newest_known_version = 0
         self._has_admitted = False

@@ -11,8 +11,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from weightcast.broadcast.pacing import Pacer
-from weightcast.format.control_group import read_cpu_quotas
+from weightcast.broadcast.state.pacing import Pacer
+from weightcast.system.control_group import read_cpu_quotas
 
 SAMPLE_SECONDS = 0.5
 MAX_OWN_RATIO = 8.0  # To the idle time. The pacer's IDLE_SHARE alone leaves a ratio of 4.

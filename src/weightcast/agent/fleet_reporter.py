@@ -19,9 +19,9 @@ from weightcast.fleet.origin_selection import select_origin
 from weightcast.fleet.timing import (
     ORIGIN_REPLY_TIMEOUT_SECONDS,
     compute_heartbeat_interval,
-    compute_prompt_gap,
+    compute_min_heartbeat_interval,
 )
-from weightcast.runtime import wait_for_event
+from weightcast.system.runtime import wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
 from weightcast.versions.state import HostState
@@ -108,7 +108,9 @@ class FleetReporter:
                 for index, origin in enumerate(self._origins):
                     if self._summaries[index] is not None:  # No backlog for a hung origin.
                         origin.send(self._build_heartbeat(report, index))
-                next_report_seconds = time.monotonic() + compute_prompt_gap(self._host_count)
+                next_report_seconds = time.monotonic() + compute_min_heartbeat_interval(
+                    self._host_count
+                )
 
     def _compute_change_key(self, report: HostReport) -> object:
         """Return the parts of `report` that cannot wait for the next periodic heartbeat."""

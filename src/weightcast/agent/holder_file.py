@@ -3,7 +3,7 @@
 import contextlib
 from pathlib import Path
 
-from weightcast.runtime import read_boot_id
+from weightcast.system.runtime import read_boot_id
 from weightcast.versions.layout import ADMISSION_FILE
 
 HOLDER_FILE = "lease_holder"

@@ -10,14 +10,16 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from weightcast.agent.admission_writer import AdmissionWriter
+from weightcast.agent.slot import Slot
 from weightcast.agent.slot_monitor import SlotMonitor
-from weightcast.directories import lock_directory
+from weightcast.agent.slot_pool import SlotPool
 from weightcast.errors import ConfigurationError
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import ClusterSettings, LogEntry
-from weightcast.runtime import get_boot_seconds, wait_for_event
-from weightcast.tasks import cancel_tasks, run_all, start_task
+from weightcast.system.directories import lock_directory
+from weightcast.system.runtime import get_boot_seconds, wait_for_event
+from weightcast.system.tasks import cancel_tasks, run_all, start_task
 from weightcast.versions.layout import (
     ADMISSION_FILE,
     SLOTS_DIRECTORY,
@@ -26,8 +28,6 @@ from weightcast.versions.layout import (
     SlotState,
 )
 from weightcast.versions.link import LinkServer, WorkerReport
-from weightcast.versions.slot import Slot
-from weightcast.versions.slot_pool import SlotPool
 from weightcast.versions.state import HostState, ResidentVersion, truncate_cause
 
 logger = logging.getLogger(__name__)
@@ -92,7 +92,7 @@ class Host:
     async def open(self) -> StoredVersions:
         """Close admission and return the stored versions whose content matches their entry.
 
-        The caller checks each entry against the log, then calls `adopt` or `drop`.
+        The caller checks each entry against the log, then calls `adopt_version` or `drop_version`.
         """
         self._lock_descriptor = lock_directory(self._directory)
         admission_path = self._directory / ADMISSION_FILE
@@ -126,7 +126,7 @@ class Host:
         for version, resident in list(self._residents.items()):
             resident.is_adopted = False
             if resident.eviction:  # It could be the new head, which must not be evicting.
-                await self.drop(version)
+                await self.drop_version(version)
             else:
                 await self._release_data(resident.data)
         return [(item.entry, item.data) for _, item in sorted(self._residents.items())]
@@ -221,7 +221,7 @@ class Host:
         """Move the lease so that `version`, chosen or requested, waits for no slow engine."""
         self._admission.observe_version(version)
 
-    def adopt(self, entry: LogEntry) -> bool:
+    def adopt_version(self, entry: LogEntry) -> bool:
         """Return False if the version has been revoked since `open`."""
         if (resident := self._residents.get(entry.version)) is None:
             return False
@@ -249,7 +249,7 @@ class Host:
         except (OSError, RuntimeError, MemoryError) as error:  # `acquire_slot` allocates instead.
             logger.warning("cannot prepare a spare slot: error=%r", error)
 
-    async def discard(self, data: VersionData) -> None:
+    async def discard_download(self, data: VersionData) -> None:
         """Free the slot of `data`, unless it has been committed or discarded."""
         if (slot := self._filling_slots.pop(data, None)) is not None:
             await self._release_slot(slot, data)
@@ -293,7 +293,7 @@ class Host:
         self._residents[self.current_version].is_skipped = True
         await self.evict(self.current_version, 0.0)
 
-    async def drop(self, version: int) -> None:
+    async def drop_version(self, version: int) -> None:
         """Remove a version that must not be served, revoking its pins at once."""
         await self._remove_version(version, window_seconds=0.0, grace_seconds=0.0)
 

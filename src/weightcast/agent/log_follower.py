@@ -6,17 +6,17 @@ import random
 import secrets
 from collections.abc import Callable
 
-from weightcast.errors import AuthenticationError, ConfigurationError, WeightcastError
+from weightcast.errors import AuthenticationError, ConfigurationError, ErrorCode, WeightcastError
 from weightcast.log.client import LogClient
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest, get_version
 from weightcast.log.lease_duration import LeaseDurationPolicy
-from weightcast.log.lease_holder import NOT_READY, LeaseHolder
+from weightcast.log.lease_holder import LeaseHolder
 from weightcast.log.lease_table import MAX_HOLDER_ID_LENGTH, exceeds_lag
 from weightcast.log.messages import LogNotice, ReleaseLease, WatchLog
 from weightcast.log.rounds import Quorum
-from weightcast.runtime import get_boot_seconds, wait_for_event
-from weightcast.tasks import run_all
+from weightcast.system.runtime import get_boot_seconds, wait_for_event
+from weightcast.system.tasks import run_all
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
 
@@ -106,7 +106,7 @@ class LogFollower:
             )
         finally:
             self._holder = None
-            self._send_release(holder.release_lease(NOT_READY))
+            self._send_release(holder.release_lease(ErrorCode.NOT_READY))
 
     async def _read_first_head(self) -> tuple[ClusterSettings, LogEntry | None]:
         while True:

@@ -18,8 +18,8 @@ from weightcast.agent.updater import Updater
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.log.entry import LogEntry
-from weightcast.runtime import run_until_stopped
-from weightcast.tasks import lower_thread_priority, run_all
+from weightcast.system.runtime import run_until_stopped
+from weightcast.system.tasks import lower_thread_priority, run_all
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
 from weightcast.transport.server import Server

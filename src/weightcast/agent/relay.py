@@ -7,7 +7,7 @@ from weightcast.broadcast.node import BroadcastNode, Download
 from weightcast.format.version_data import VersionData
 from weightcast.store.content import ContentStore
 from weightcast.store.deltas import PayloadCache
-from weightcast.tasks import call_on_loop
+from weightcast.system.tasks import call_on_loop
 
 IDLE_SECONDS = 5.0  # Without traffic for this long, compressed payloads are freed.
 

@@ -17,7 +17,7 @@ from weightcast.fleet.eviction import (
     select_reload,
 )
 from weightcast.fleet.messages import RetentionPlan
-from weightcast.runtime import wait_for_event
+from weightcast.system.runtime import wait_for_event
 from weightcast.versions.state import HostState
 
 logger = logging.getLogger(__name__)

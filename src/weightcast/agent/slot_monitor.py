@@ -15,13 +15,13 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable
 
+from weightcast.agent.slot import CommittedFiles
+from weightcast.agent.write_watcher import WriteWatcher
 from weightcast.format.version_data import VersionData
-from weightcast.runtime import wait_for_event
-from weightcast.tasks import run_all
+from weightcast.system.runtime import wait_for_event
+from weightcast.system.tasks import run_all
 from weightcast.versions.integrity import describe_difference, read_writable_mappings, scan_files
 from weightcast.versions.layout import FILES_DIRECTORY
-from weightcast.versions.slot import CommittedFiles
-from weightcast.versions.write_watcher import WriteWatcher
 
 logger = logging.getLogger(__name__)
 

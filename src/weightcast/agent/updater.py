@@ -23,7 +23,7 @@ from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.log.lease_table import exceeds_lag
-from weightcast.runtime import wait_for_event
+from weightcast.system.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
 logger = logging.getLogger(__name__)
@@ -99,11 +99,11 @@ class Updater:
                 )
             except VersionUnavailableError:
                 logged = None
-            if logged == entry and self._host.adopt(entry):
+            if logged == entry and self._host.adopt_version(entry):
                 await self._serve_stored_version(entry, data)
             else:
                 logger.warning("dropping a stored version: version=%d", entry.version)
-                await self._host.drop(entry.version)
+                await self._host.drop_version(entry.version)
             del stored_versions[0]
 
     async def _serve_stored_version(self, entry: LogEntry, data: VersionData) -> None:
@@ -180,7 +180,7 @@ class Updater:
             self._node.set_origin_fallback(False)
             if self._node.rejected_chunk_count != rejected_chunk_count:
                 self._host.recheck_versions()  # The base may be at fault.
-            await self._host.discard(data)  # Does nothing once `data` is committed.
+            await self._host.discard_download(data)  # Does nothing once `data` is committed.
 
     def _select_base(self, manifest: Manifest) -> VersionData | None:
         """Return the upload's own base, or else the newest version, for a chain of deltas."""
@@ -257,4 +257,4 @@ class Updater:
             self._host.commit(data, entry)
             self._relay.serve_version(data)
         finally:
-            await self._host.discard(data)
+            await self._host.discard_download(data)

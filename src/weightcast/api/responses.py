@@ -6,31 +6,31 @@ from typing import Any
 
 from weightcast.api.resume_token import ResumeTokenSigner
 from weightcast.api.trajectory import TokenBatch, Trajectory
-from weightcast.errors import GenerationError, InvalidRequestError, RequestRefusedError
+from weightcast.errors import ErrorCode, GenerationError, InvalidRequestError, RequestRefusedError
 
 JsonObject = dict[str, Any]
 
 # How long a client should wait after each refusal. OpenAI clients retry twice, which then outlasts
 # a drain and a reload.
-RETRY_AFTER_SECONDS = {
-    "lease_expired": 10,
-    "not_ready": 10,
-    "overloaded": 1,
-    "version_lag_exceeded": 10,
+RETRY_AFTER_SECONDS: dict[str, int] = {
+    ErrorCode.LEASE_EXPIRED: 10,
+    ErrorCode.NOT_READY: 10,
+    ErrorCode.OVERLOADED: 1,
+    ErrorCode.VERSION_LAG_EXCEEDED: 10,
 }
 ABORT_CODES = (
-    "gateway_lost",
-    "internal_error",
+    ErrorCode.GATEWAY_LOST,
+    ErrorCode.INTERNAL_ERROR,
     "not_resumable",
-    "pin_timeout",
-    "session_expired",
-    "version_evicted",
-    "version_unavailable",
-    "worker_lost",
+    ErrorCode.PIN_TIMEOUT,
+    ErrorCode.SESSION_EXPIRED,
+    ErrorCode.VERSION_EVICTED,
+    ErrorCode.VERSION_UNAVAILABLE,
+    ErrorCode.WORKER_LOST,
 )
 _CLIENT_ERROR_STATUSES = {
     "invalid_api_key": 401,
-    "invalid_request": 400,
+    ErrorCode.INVALID_REQUEST: 400,
     "invalid_resume_token": 400,
     "not_found": 404,
     "request_timeout": 408,

@@ -21,7 +21,7 @@ from weightcast.api.token_format import (
 )
 from weightcast.api.trajectory import TokenBatch, Trajectory, TrajectoryPin
 from weightcast.config import ClusterConfig
-from weightcast.runtime import get_boot_seconds, read_boot_id
+from weightcast.system.runtime import get_boot_seconds, read_boot_id
 
 
 def derive_signing_key(config: ClusterConfig) -> bytes:

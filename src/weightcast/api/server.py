@@ -39,7 +39,7 @@ from weightcast.errors import (
     InvalidRequestError,
     RequestAbortedError,
 )
-from weightcast.tasks import cancel_tasks
+from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.listener import accept_connections
 from weightcast.transport.metrics import METRICS_CONTENT_TYPE, Metric, format_metrics
 

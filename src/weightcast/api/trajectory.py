@@ -13,12 +13,13 @@ from weightcast.api.requests import CompletionRequest
 from weightcast.api.token_format import ENGINE_FINGERPRINT_BYTES
 from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import (
+    ErrorCode,
     GenerationError,
     InvalidRequestError,
     RequestAbortedError,
     RequestRefusedError,
 )
-from weightcast.runtime import get_boot_seconds
+from weightcast.system.runtime import get_boot_seconds
 
 
 def compute_engine_fingerprint(engine_parameters: dict[str, Any]) -> bytes:
@@ -94,12 +95,12 @@ class Trajectory:
             raise RequestRefusedError(
                 f"the worker has {version=} with {digest=}, "
                 f"but the request is pinned to version={pin.version} with digest={pin.digest}",
-                code="version_unavailable",
+                code=ErrorCode.VERSION_UNAVAILABLE,
             )
         if pin.engine_fingerprint not in (b"", fingerprint):
             raise RequestRefusedError(
                 f"the worker has {engine_parameters=}, but the output so far used others",
-                code="version_unavailable",
+                code=ErrorCode.VERSION_UNAVAILABLE,
             )
         self.pin = TrajectoryPin(version, digest, pin.created_boot_seconds, fingerprint)
         self.engine_parameters = engine_parameters

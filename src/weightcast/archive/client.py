@@ -14,7 +14,7 @@ from weightcast.errors import (
     VersionUnavailableError,
     WeightcastError,
 )
-from weightcast.tasks import cancel_tasks
+from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.connection import ReplyT
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 

@@ -9,13 +9,13 @@ from weightcast.archive.reader import ArchiveReader, ProgressCallback
 from weightcast.config import ClusterConfig
 from weightcast.errors import ConfigurationError, VersionUnavailableError
 from weightcast.format.manifest import Manifest
-from weightcast.format.mapped_file import MappedFile, close_files
-from weightcast.format.parallel import get_thread_pool
 from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
-from weightcast.reaper import create_temporary_directory
-from weightcast.tasks import run_in_thread
+from weightcast.system.mapped_file import MappedFile, close_files
+from weightcast.system.parallel import get_thread_pool
+from weightcast.system.reaper import create_temporary_directory
+from weightcast.system.tasks import run_in_thread
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 

@@ -12,12 +12,12 @@ from pathlib import Path
 from weightcast.archive.messages import PackSummary
 from weightcast.archive.pack import ChunkRecord, encode_index
 from weightcast.config import MIB
-from weightcast.directories import sync_directory
 from weightcast.errors import InsufficientSpaceError, WeightcastError
 from weightcast.format.chunk_table import ChunkTable
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import ChunkLayout, Manifest
 from weightcast.store.interface import FileRange, PayloadHeader
+from weightcast.system.directories import sync_directory
 
 PARTIAL_SUFFIX = ".partial"
 WRITEBACK_BYTES = 4 * MIB  # The disk works during the transfer, and little is left for the fsync.

@@ -23,8 +23,8 @@ from weightcast.archive.messages import (
 )
 from weightcast.broadcast.messages import LinkPurpose
 from weightcast.broadcast.node import BroadcastNode, Download, NodeKind
-from weightcast.broadcast.pacing import Pacer
-from weightcast.broadcast.topology import ORIGINS
+from weightcast.broadcast.state.pacing import Pacer
+from weightcast.broadcast.state.topology import ORIGINS
 from weightcast.errors import (
     AuthenticationError,
     ConnectionFailedError,
@@ -35,9 +35,9 @@ from weightcast.format.manifest import ChunkRange, Manifest, validate_manifest
 from weightcast.format.safetensors import Schema
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
-from weightcast.runtime import wait_for_event
 from weightcast.store.content import ContentStore
 from weightcast.store.interface import ChunkSink
+from weightcast.system.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 

@@ -11,7 +11,7 @@ from weightcast.archive.store import ArchiveStore
 from weightcast.config import MIB
 from weightcast.errors import WeightcastError
 from weightcast.format.manifest import ChunkLayout
-from weightcast.tasks import run_in_thread
+from weightcast.system.tasks import run_in_thread
 
 BATCH_BYTES = 32 * MIB  # Of content, between two chances to cancel or pause.
 

@@ -87,9 +87,11 @@ def select_packs_to_drop(
             break
         if candidate in required or candidate in dropped:
             continue
-        family = [candidate]
-        for update_id in family:
-            family.extend(item for item in dependents.get(update_id, ()) if item not in dropped)
-        dropped.update(dict.fromkeys(reversed(family)))
-        excess_bytes -= sum(sizes[update_id] for update_id in family)
+        dependent_ids = [candidate]
+        for update_id in dependent_ids:
+            dependent_ids.extend(
+                item for item in dependents.get(update_id, ()) if item not in dropped
+            )
+        dropped.update(dict.fromkeys(reversed(dependent_ids)))
+        excess_bytes -= sum(sizes[update_id] for update_id in dependent_ids)
     return list(dropped)

@@ -18,7 +18,6 @@ from weightcast.archive.messages import PackSummary
 from weightcast.archive.pack import PackFile
 from weightcast.archive.pack_writer import PARTIAL_SUFFIX, PackWriter
 from weightcast.config import MIB
-from weightcast.directories import sync_directory
 from weightcast.errors import (
     ChecksumMismatchError,
     InsufficientSpaceError,
@@ -27,9 +26,10 @@ from weightcast.errors import (
 )
 from weightcast.format.chunk_table import ChunkTable
 from weightcast.format.manifest import UPDATE_ID_LENGTH, ChunkLayout, Manifest
-from weightcast.runtime import get_boot_seconds
 from weightcast.store.interface import FileRange, PayloadHeader
-from weightcast.tasks import call_on_loop, run_in_thread, wait_uninterrupted
+from weightcast.system.directories import sync_directory
+from weightcast.system.runtime import get_boot_seconds
+from weightcast.system.tasks import call_on_loop, run_in_thread, wait_uninterrupted
 
 logger = logging.getLogger(__name__)
 

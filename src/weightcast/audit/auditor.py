@@ -13,10 +13,10 @@ from weightcast.audit.report import AuditReport, Finding, Outcome
 from weightcast.audit.version_directory import VersionDirectory
 from weightcast.config import ClusterConfig, load_config
 from weightcast.errors import VersionUnavailableError
-from weightcast.format.control_group import get_core_count
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
-from weightcast.tasks import run_all
+from weightcast.system.control_group import get_core_count
+from weightcast.system.tasks import run_all
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
@@ -55,7 +55,7 @@ class _Audit:
             self._report.unavailable_versions.append(version)
             for batch in batches:
                 for claim in batch:
-                    self._conclude(claim, Outcome.UNAVAILABLE)
+                    self._record_finding(claim, Outcome.UNAVAILABLE)
             return
         self._report.version_count += 1
 
@@ -63,7 +63,7 @@ class _Audit:
             for batch in batches:
                 findings = await process.check_claims(path, batch)
                 for claim, finding in zip(batch, findings, strict=True):
-                    self._conclude(claim, finding.outcome, finding.message)
+                    self._record_finding(claim, finding.outcome, finding.message)
 
         await run_all(map(check_batches, self._processes))
 
@@ -79,16 +79,16 @@ class _Audit:
                     matching_claims.append(claim)
                 else:
                     message = f"weight_digest={claim.digest!r:.80}, expected {entry.digest!r}"
-                    self._conclude(claim, Outcome.MISMATCHED, message)
+                    self._record_finding(claim, Outcome.MISMATCHED, message)
             if matching_claims:
                 yield matching_claims
 
     def _conclude_all(self, version: int, outcome: Outcome, message: str) -> None:
         for batch in self._spool.read_batches(version, MAX_BATCH_TOKEN_COUNT):
             for claim in batch:
-                self._conclude(claim, outcome, message)
+                self._record_finding(claim, outcome, message)
 
-    def _conclude(self, claim: Claim, outcome: Outcome, message: str = "") -> None:
+    def _record_finding(self, claim: Claim, outcome: Outcome, message: str = "") -> None:
         self._report.add_finding(Finding(claim.line_number, claim.version, outcome, message))
         if outcome is Outcome.VERIFIED:
             self._report.verified_token_count += len(claim.token_ids)

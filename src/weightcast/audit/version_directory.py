@@ -7,10 +7,10 @@ from pathlib import Path
 from weightcast.archive.fetch import map_directory, read_entry_manifest
 from weightcast.archive.reader import ArchiveReader
 from weightcast.format.manifest import Manifest
-from weightcast.format.mapped_file import close_files
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
-from weightcast.reaper import create_temporary_directory
+from weightcast.system.mapped_file import close_files
+from weightcast.system.reaper import create_temporary_directory
 
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 MIN_SHARED_MEMORY_RATIO = 4  # Free space over version size: an agent may need the same tmpfs.

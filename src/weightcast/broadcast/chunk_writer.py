@@ -5,16 +5,16 @@ import threading
 from collections import deque
 from collections.abc import Callable
 
-from weightcast.broadcast.pacing import Pacer
-from weightcast.broadcast.transfer import Transfer
+from weightcast.broadcast.state.pacing import Pacer
+from weightcast.broadcast.state.transfer import Transfer
 from weightcast.codec.chunk_decoder import get_decoder_count
 from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError, WeightcastError
 from weightcast.format.chunk_table import ChunkTable
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
-from weightcast.format.parallel import get_thread_pool
 from weightcast.store.interface import ChunkSink, PayloadHeader
+from weightcast.system.parallel import get_thread_pool
 
 logger = logging.getLogger(__name__)
 

@@ -9,7 +9,6 @@ from functools import partial
 
 from weightcast.broadcast.chunk_writer import ChunkWriter
 from weightcast.broadcast.links import SourceLink
-from weightcast.broadcast.masks import get_lowest_index, pack_mask, unpack_mask
 from weightcast.broadcast.messages import (
     LinkPurpose,
     OfferChunks,
@@ -18,18 +17,19 @@ from weightcast.broadcast.messages import (
     SubscribeChunks,
     UnsubscribeChunks,
 )
-from weightcast.broadcast.pacing import Pacer
-from weightcast.broadcast.schedule import (
+from weightcast.broadcast.state.masks import get_lowest_index, pack_mask, unpack_mask
+from weightcast.broadcast.state.pacing import Pacer
+from weightcast.broadcast.state.schedule import (
     PACED_TICK_SECONDS,
     RESUBSCRIBE_SECONDS,
     TICK_SECONDS,
     Schedule,
 )
-from weightcast.broadcast.transfer import Transfer
+from weightcast.broadcast.state.transfer import Transfer
 from weightcast.errors import ChecksumMismatchError, ConnectionFailedError, VersionUnavailableError
 from weightcast.format.chunk_table import ChunkTable
 from weightcast.store.interface import ChunkSink, PayloadHeader
-from weightcast.tasks import call_on_loop
+from weightcast.system.tasks import call_on_loop
 
 logger = logging.getLogger(__name__)
 

@@ -9,9 +9,9 @@ from typing import Protocol
 
 from weightcast.broadcast.links import ReceiverLink, SourceLink
 from weightcast.broadcast.messages import LinkPurpose, OpenLink, SourceRank
-from weightcast.broadcast.pacing import Pacer
+from weightcast.broadcast.state.pacing import Pacer
+from weightcast.broadcast.state.transfer import Transfer
 from weightcast.broadcast.streams import Stream
-from weightcast.broadcast.transfer import Transfer
 from weightcast.config import ClusterConfig
 from weightcast.errors import (
     AuthenticationError,
@@ -20,7 +20,7 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.store.interface import PayloadHeader
-from weightcast.tasks import start_task
+from weightcast.system.tasks import start_task
 from weightcast.transport.bulk import BulkTicket, accept_bulk, dial_bulk
 from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, Connection
 from weightcast.transport.persistent import PersistentConnection

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 
-from weightcast.broadcast.masks import pack_mask, unpack_mask
 from weightcast.broadcast.messages import (
     LinkPurpose,
     OfferChunks,
@@ -12,12 +11,13 @@ from weightcast.broadcast.messages import (
     SourceRank,
     SubscribeChunks,
 )
-from weightcast.broadcast.pacing import Pacer
+from weightcast.broadcast.state.masks import pack_mask, unpack_mask
+from weightcast.broadcast.state.pacing import Pacer
+from weightcast.broadcast.state.transfer import Subscription, Transfer
 from weightcast.broadcast.streams import ReceivingStream, SendingStream
-from weightcast.broadcast.transfer import Subscription, Transfer
 from weightcast.errors import LimitExceededError
 from weightcast.store.interface import PayloadHeader
-from weightcast.tasks import call_on_loop
+from weightcast.system.tasks import call_on_loop
 from weightcast.transport.connection import Connection
 
 MAX_SUBSCRIPTION_COUNT = 64

@@ -8,16 +8,16 @@ from weightcast.broadcast import messages
 from weightcast.broadcast.download import Download
 from weightcast.broadcast.link_set import LinkSet, NodeKind
 from weightcast.broadcast.links import ReceiverLink, SourceLink
-from weightcast.broadcast.masks import create_stripe
 from weightcast.broadcast.messages import LinkPurpose
-from weightcast.broadcast.pacing import Pacer
-from weightcast.broadcast.topology import ORIGINS
-from weightcast.broadcast.transfer import Transfer
+from weightcast.broadcast.state.masks import create_stripe
+from weightcast.broadcast.state.pacing import Pacer
+from weightcast.broadcast.state.topology import ORIGINS
+from weightcast.broadcast.state.transfer import Transfer
 from weightcast.config import ClusterConfig
 from weightcast.errors import ProtocolError, VersionUnavailableError
-from weightcast.format.parallel import get_thread_pool
 from weightcast.store.interface import ChunkSink, ChunkSource, PayloadHeader
-from weightcast.tasks import run_in_thread
+from weightcast.system.parallel import get_thread_pool
+from weightcast.system.tasks import run_in_thread
 from weightcast.transport.connection import Connection
 from weightcast.transport.router import Router
 from weightcast.transport.server import Server

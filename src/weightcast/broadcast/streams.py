@@ -13,8 +13,8 @@ from collections.abc import Callable
 
 import numpy
 
-from weightcast.broadcast.pacing import Pacer
-from weightcast.broadcast.transfer import Subscription
+from weightcast.broadcast.state.pacing import Pacer
+from weightcast.broadcast.state.transfer import Subscription
 from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError, ProtocolError, WeightcastError
 from weightcast.format.chunk_table import ROW_SIZE, ChunkRow
@@ -22,7 +22,7 @@ from weightcast.format.digest import DIGEST_SIZE
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import MAX_CHUNK_SIZE
 from weightcast.store.interface import FileRange, PayloadHeader
-from weightcast.tasks import call_on_loop, lower_thread_priority
+from weightcast.system.tasks import call_on_loop, lower_thread_priority
 from weightcast.transport.bulk import interrupt_socket, receive_exactly, wait_for_bytes
 
 logger = logging.getLogger(__name__)

@@ -24,8 +24,8 @@ def run_agent(
     """Receive, relay and hold versions for the workers of this host."""
     from weightcast.agent.process import serve_agent
     from weightcast.config import load_config, select_advertised_address
-    from weightcast.format.heap import configure_server_heap
-    from weightcast.runtime import run_service
+    from weightcast.system.heap import configure_server_heap
+    from weightcast.system.runtime import run_service
 
     address = select_advertised_address(listen, advertise)
     config = load_config(origins)

@@ -8,7 +8,7 @@ import typer
 
 from weightcast.cli.options import JsonOption, OriginsOption
 from weightcast.cli.progress import run_with_progress
-from weightcast.diagnostics import escape_unprintable
+from weightcast.system.diagnostics import escape_unprintable
 
 
 def run_audit(

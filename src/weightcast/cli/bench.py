@@ -6,7 +6,9 @@ from typing import Annotated, Any
 
 import typer
 
-from weightcast.bench.workload import (
+from weightcast.cli.options import JsonOption, LogDirectoryOption, OriginsOption
+from weightcast.config import MIB, load_config
+from weightcast.devtools.bench.workload import (
     Layout,
     ModelSpec,
     UpdateKind,
@@ -14,8 +16,6 @@ from weightcast.bench.workload import (
     plan_load,
     plan_updates,
 )
-from weightcast.cli.options import JsonOption, LogDirectoryOption, OriginsOption
-from weightcast.config import MIB, load_config
 from weightcast.errors import ConfigurationError, InsufficientSpaceError
 
 # The panels of the help text.
@@ -131,13 +131,13 @@ def run_bench(
     import msgspec
     import uvloop
 
-    from weightcast.bench.driver import BenchDriver, Progress
-    from weightcast.bench.faults import FAULT_LEASE_SECONDS, RelayFaults, throttle_relays
-    from weightcast.bench.report import create_console, describe_version, print_report
-    from weightcast.bench.target import describe_local_cluster, describe_running_cluster
-    from weightcast.cluster.local import ClusterSpec, LocalCluster
-    from weightcast.cluster.resources import find_resource_shortage
-    from weightcast.runtime import raise_descriptor_limit
+    from weightcast.devtools.bench.driver import BenchDriver, Progress
+    from weightcast.devtools.bench.faults import FAULT_LEASE_SECONDS, RelayFaults, throttle_relays
+    from weightcast.devtools.bench.report import create_console, describe_version, print_report
+    from weightcast.devtools.bench.target import describe_local_cluster, describe_running_cluster
+    from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
+    from weightcast.devtools.cluster.resources import find_resource_shortage
+    from weightcast.system.runtime import raise_descriptor_limit
 
     if gateways and (slow_relay_share or failed_relay_share or host_cores or zone_link_mbit):
         raise ConfigurationError("faults, --host-cores and zones need a local cluster")

@@ -66,8 +66,8 @@ def start_cluster(
     """
     import json
 
-    from weightcast.cluster.local import ClusterSpec, LocalCluster, describe_exit
-    from weightcast.runtime import get_stop_signals
+    from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster, describe_exit
+    from weightcast.system.runtime import get_stop_signals
 
     if environment_file is not None:
         check_replaceable(environment_file)

@@ -17,10 +17,10 @@ def run_demo(
 
     import uvloop
 
-    from weightcast.bench.demo import drive_demo, fit_to_machine
-    from weightcast.bench.report import create_console, print_report
-    from weightcast.cluster.local import LocalCluster
     from weightcast.config import MIB
+    from weightcast.devtools.bench.demo import drive_demo, fit_to_machine
+    from weightcast.devtools.bench.report import create_console, print_report
+    from weightcast.devtools.cluster.local import LocalCluster
 
     console = create_console()
     spec, model_bytes = fit_to_machine(agent_count, model_mib * MIB, console)

@@ -33,7 +33,7 @@ def run_gateway(
     """Serve the HTTP API for the whole fleet, resuming requests on their own version."""
     from weightcast.config import load_config
     from weightcast.gateway.process import serve_gateway
-    from weightcast.runtime import run_service
+    from weightcast.system.runtime import run_service
 
     limits = RoutingLimits(
         max_concurrent_requests,

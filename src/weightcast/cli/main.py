@@ -10,8 +10,8 @@ from typing import Annotated
 import typer
 
 import weightcast
-from weightcast.diagnostics import escape_lines, escape_unprintable
 from weightcast.errors import WeightcastError
+from weightcast.system.diagnostics import escape_lines, escape_unprintable
 
 ERROR_EXIT_STATUS = 1
 

@@ -27,9 +27,9 @@ def run_origin(
 ) -> None:
     """Run one replica of the manifest log and the archive."""
     from weightcast.config import load_config, select_advertised_address
-    from weightcast.format.heap import configure_server_heap
     from weightcast.origin.process import serve_origin
-    from weightcast.runtime import run_service
+    from weightcast.system.heap import configure_server_heap
+    from weightcast.system.runtime import run_service
 
     config = load_config(origins)
     address = advertise or listen

@@ -37,7 +37,7 @@ def run_with_progress(
 
     import uvloop
 
-    from weightcast.runtime import get_stop_signals, raise_descriptor_limit
+    from weightcast.system.runtime import get_stop_signals, raise_descriptor_limit
 
     fraction = 0.0
     received_signals: list[int] = []

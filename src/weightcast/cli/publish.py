@@ -62,11 +62,11 @@ def run_publish(
 ) -> None:
     """Publish a file or directory as the next version, taking over from any older publisher."""
     from weightcast.config import load_config
-    from weightcast.diagnostics import configure_logging
     from weightcast.publisher.checkpoint_queue import Checkpoint, CheckpointQueue
     from weightcast.publisher.publisher import Publisher
     from weightcast.publisher.request import PublishedVersion
     from weightcast.publisher.watch import CheckpointWatcher, read_log_entries
+    from weightcast.system.diagnostics import configure_logging
 
     given_metadata = parse_metadata(metadata or [])
     if not path:  # An unset shell variable must not publish the working directory.

@@ -16,9 +16,9 @@ from rich.table import Table
 from rich.text import Text
 
 from weightcast.config import ClusterConfig
-from weightcast.diagnostics import escape_unprintable
 from weightcast.errors import WeightcastError
 from weightcast.fleet.status import FleetStatus, HostStatus, read_fleet_status
+from weightcast.system.diagnostics import escape_unprintable
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 

@@ -7,7 +7,7 @@ import typer
 
 from weightcast.cli.options import JsonOption, OriginsOption
 from weightcast.config import load_config
-from weightcast.diagnostics import escape_unprintable
+from weightcast.system.diagnostics import escape_unprintable
 
 SHORT_DIGEST_LENGTH = 16
 

@@ -78,7 +78,7 @@ def run_worker(
     """Serve HTTP inference on the versions that this host's agent holds."""
     from weightcast.config import load_config, select_advertised_address
     from weightcast.engines.registry import EngineOptions, ServerOptions, create_engine
-    from weightcast.runtime import run_service
+    from weightcast.system.runtime import run_service
     from weightcast.worker.executor import Executor
     from weightcast.worker.process import serve_worker
 

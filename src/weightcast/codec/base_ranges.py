@@ -5,9 +5,9 @@ from bisect import bisect_right
 import numpy
 
 from weightcast.config import KIB
-from weightcast.format.heap import allocate_buffer
 from weightcast.format.manifest import ChunkRange, Manifest, RangeReader
 from weightcast.format.version_data import VersionData
+from weightcast.system.heap import allocate_buffer
 
 MIN_LENGTH_TO_RELEASE_GIL = 64 * KIB
 

@@ -13,8 +13,8 @@ from weightcast.codec.byte_planes import (
 from weightcast.config import KIB, MIB
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.encoding import EncodedChunk, Encoding
-from weightcast.format.parallel import get_thread_count
 from weightcast.format.version_data import VersionData
+from weightcast.system.parallel import get_thread_count
 
 # One thread needs the least CPU time, with blocks that fit the L2 cache beside their base. Several
 # take whole chunks, because each block hands the GIL over. See journal/data-path.md.

@@ -94,7 +94,7 @@ class StandinWeights:
 
     @classmethod
     def from_directory(cls, directory: Path) -> Self:
-        return cls(map_safetensors_files(directory, is_writable=False))
+        return cls(map_safetensors_files(directory, is_copy_on_write=False))
 
     def compute_step(self, context: bytes, step_read_bytes: int) -> tuple[int, bytes]:
         """Return the next token ID and the next context."""

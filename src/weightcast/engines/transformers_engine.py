@@ -23,7 +23,7 @@ from weightcast.engines.interface import (
 from weightcast.engines.registry import EngineOptions
 from weightcast.engines.transformers_decoder import APPLIED_FIELDS, encode_prompt, generate_steps
 from weightcast.engines.transformers_loader import LoadedModel, ModelLoader
-from weightcast.errors import GenerationError, InvalidWeightsError
+from weightcast.errors import ErrorCode, GenerationError, InvalidWeightsError
 from weightcast.versions.pin import VersionPin
 
 logger = logging.getLogger(__name__)
@@ -129,7 +129,7 @@ class _TransformersModel(Model):
             sink.abort(error.code, str(error))
         except Exception as error:
             logger.exception("generation failed version=%d", self._pin.version)
-            sink.abort("internal_error", f"version={self._pin.version} failed: {error}")
+            sink.abort(ErrorCode.INTERNAL_ERROR, f"version={self._pin.version} failed: {error}")
 
 
 def create_engine(options: EngineOptions) -> Engine:

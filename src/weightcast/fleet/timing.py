@@ -2,8 +2,8 @@
 
 MIN_HEARTBEAT_INTERVAL_SECONDS = 0.5
 PERIODIC_HEARTBEATS_PER_SECOND = 1500  # Per origin, from the whole fleet.
-PROMPT_HEARTBEATS_PER_SECOND = 3000  # Likewise, for those that report a change.
-MIN_PROMPT_GAP_SECONDS = 0.005
+CHANGE_HEARTBEATS_PER_SECOND = 3000  # Likewise, for those that report a change.
+MIN_CHANGE_INTERVAL_SECONDS = 0.005
 MIN_SILENCE_TIMEOUT_SECONDS = 3.0
 MISSED_HEARTBEAT_LIMIT = 3
 ORIGIN_REPLY_TIMEOUT_SECONDS = 2.0
@@ -13,9 +13,9 @@ def compute_heartbeat_interval(host_count: int) -> float:
     return max(MIN_HEARTBEAT_INTERVAL_SECONDS, host_count / PERIODIC_HEARTBEATS_PER_SECOND)
 
 
-def compute_prompt_gap(host_count: int) -> float:
+def compute_min_heartbeat_interval(host_count: int) -> float:
     """Return the least time between two heartbeats of one host."""
-    return max(MIN_PROMPT_GAP_SECONDS, host_count / PROMPT_HEARTBEATS_PER_SECOND)
+    return max(MIN_CHANGE_INTERVAL_SECONDS, host_count / CHANGE_HEARTBEATS_PER_SECOND)
 
 
 def compute_silence_timeout(host_count: int) -> float:

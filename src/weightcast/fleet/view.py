@@ -19,7 +19,7 @@ from weightcast.fleet.messages import (
 from weightcast.fleet.origin_selection import select_origin
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS, compute_silence_timeout
 from weightcast.log.entry import ClusterSettings
-from weightcast.runtime import wait_for_event
+from weightcast.system.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
 logger = logging.getLogger(__name__)

@@ -3,9 +3,10 @@
 from collections.abc import Sequence
 
 from weightcast.errors import ChecksumMismatchError
-from weightcast.format.chunk_table import ChunkTable
+from weightcast.format.chunk_table import ChunkRow, ChunkTable
 from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
-from weightcast.format.mapped_file import MappedFile
+from weightcast.system.mapped_file import MappedFile
+from weightcast.system.parallel import run_in_parallel
 
 
 class VersionData:
@@ -37,3 +38,12 @@ class VersionData:
     def compute_digest(self) -> str:
         """Return the version digest that the chunk table implies; reads no content."""
         return self.table.compute_digests().digest
+
+
+def hash_all_chunks(data: VersionData) -> None:
+    """Fill the chunk table of `data` from its content. Blocks; call it off the loop."""
+
+    def hash_one_chunk(index: int) -> None:
+        data.table.set_row(index, ChunkRow.from_content(data.get_chunk(index)))
+
+    run_in_parallel(hash_one_chunk, range(data.layout.chunk_count))

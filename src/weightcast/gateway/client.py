@@ -11,10 +11,10 @@ from weightcast.api.resume_token import derive_signing_key, verify_resume_token
 from weightcast.api.server import TARGET_EVENT_TOKEN_COUNT
 from weightcast.api.trajectory import TokenBatch, Trajectory
 from weightcast.config import TlsConfig, load_config
-from weightcast.errors import ConfigurationError, GenerationError, RequestRefusedError
+from weightcast.errors import ConfigurationError, ErrorCode, GenerationError, RequestRefusedError
 from weightcast.gateway.dispatcher import Dispatcher, open_dispatcher
 from weightcast.gateway.limits import RoutingLimits
-from weightcast.tasks import cancel_tasks, create_logged_task
+from weightcast.system.tasks import cancel_tasks, create_logged_task
 
 Prompt = str | Sequence[int] | Sequence[dict[str, Any]]
 
@@ -166,7 +166,7 @@ class Client:
             raise ConfigurationError("this Client is not open; use `async with Client() as client`")
         if (error := self._routing_error) is not None:
             message = f"the routing of this Client has failed; open a new one: {error!r}"
-            raise RequestRefusedError(message, "gateway_lost") from error
+            raise RequestRefusedError(message, ErrorCode.GATEWAY_LOST) from error
         return self._dispatcher
 
 

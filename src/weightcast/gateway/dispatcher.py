@@ -16,6 +16,7 @@ from weightcast.api.responses import ABORT_CODES
 from weightcast.api.trajectory import Trajectory, TrajectoryPin
 from weightcast.config import ClusterConfig
 from weightcast.errors import (
+    ErrorCode,
     GenerationError,
     InvalidRequestError,
     LimitExceededError,
@@ -23,15 +24,15 @@ from weightcast.errors import (
     RequestRefusedError,
     WeightcastError,
 )
-from weightcast.fleet.messages import SessionRecord
-from weightcast.fleet.sessions import SessionClient
 from weightcast.fleet.view import FleetView
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.gateway.placement import PlacementQueries
 from weightcast.gateway.worker_link import LinkPool
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
-from weightcast.runtime import get_boot_seconds
-from weightcast.tasks import cancel_tasks
+from weightcast.sessions.client import SessionClient
+from weightcast.sessions.messages import SessionRecord
+from weightcast.system.runtime import get_boot_seconds
+from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
@@ -130,13 +131,13 @@ class Dispatcher:
             try:
                 await self._probe_admission()
             except GenerationError as error:
-                return None if error.code == "overloaded" else error
+                return None if error.code == ErrorCode.OVERLOADED else error
         return None
 
     def describe_refusal(self) -> RequestRefusedError:
         """Explain why no worker can be chosen for a new request."""
         if self.is_draining:
-            return RequestRefusedError("this gateway is shutting down", code="not_ready")
+            return RequestRefusedError("this gateway is shutting down", code=ErrorCode.NOT_READY)
         if self.table.worker_count:
             message = f"none of the {self.table.worker_count} workers admits new requests"
         else:
@@ -161,7 +162,7 @@ class Dispatcher:
         if len(self._tasks) >= self._limits.max_concurrent_requests:
             raise RequestRefusedError(
                 f"the gateway has reached max_concurrent_requests={len(self._tasks)}",
-                code="overloaded",
+                code=ErrorCode.OVERLOADED,
             )
 
     async def _probe_admission(self) -> TrajectoryPin:
@@ -193,7 +194,7 @@ class Dispatcher:
         if not task.cancelled() and task.exception():
             logger.error("routing failed: pin=%s", trajectory.pin, exc_info=task.exception())
         if not trajectory.is_done:
-            trajectory.fail(RequestAbortedError("routing has stopped", code="gateway_lost"))
+            trajectory.fail(RequestAbortedError("routing has stopped", code=ErrorCode.GATEWAY_LOST))
 
     async def _run_attempts(self, trajectory: Trajectory, is_probe: bool) -> None:
         search = _Search(get_boot_seconds())
@@ -213,7 +214,7 @@ class Dispatcher:
                 return
             if isinstance(error, InvalidRequestError):
                 raise error
-            if error.code == "pin_timeout":
+            if error.code == ErrorCode.PIN_TIMEOUT:
                 raise RequestAbortedError(str(error), code=error.code)
             if len(trajectory.token_ids) > token_count:
                 search = _Search(get_boot_seconds())
@@ -221,7 +222,7 @@ class Dispatcher:
             if isinstance(error, RequestAbortedError):
                 self.resume_counts[error.code] += 1
                 search.start_seconds = get_boot_seconds()
-                search.failure_count += error.code != "version_evicted"
+                search.failure_count += error.code != ErrorCode.VERSION_EVICTED
                 if search.failure_count >= MAX_FAILURES_WITHOUT_PROGRESS:
                     raise error
             search.last_error = error
@@ -230,19 +231,19 @@ class Dispatcher:
     async def _wait_for_next_round(self, trajectory: Trajectory, search: _Search) -> None:
         """Called when no worker is left to try. Raises if the request must end instead."""
         last_error, search.last_error = search.last_error, None
-        is_overloaded = last_error is not None and last_error.code == "overloaded"
+        is_overloaded = last_error is not None and last_error.code == ErrorCode.OVERLOADED
         elapsed_seconds = get_boot_seconds() - search.start_seconds
         pin = trajectory.pin
         if pin is None:
             if is_overloaded or elapsed_seconds >= self._limits.admission_timeout_seconds:
-                if last_error is None or last_error.code == "worker_lost":
+                if last_error is None or last_error.code == ErrorCode.WORKER_LOST:
                     raise self.describe_refusal()
                 raise RequestRefusedError(str(last_error), code=last_error.code)
         elif self.view.settings and pin.age_seconds > self.view.settings.max_pin_seconds:
             raise RequestAbortedError(
                 f"the pin on version {pin.version} is older than "
                 f"max_pin_seconds={self.view.settings.max_pin_seconds}",
-                code="pin_timeout",
+                code=ErrorCode.PIN_TIMEOUT,
             )
         elif is_overloaded:
             search.start_seconds = get_boot_seconds()  # A holder exists; wait for its capacity.
@@ -273,7 +274,7 @@ class Dispatcher:
             detail = f"; {reported_cause}"
         raise RequestAbortedError(
             f"the request cannot continue on version {pin.version}: {cause}{detail}",
-            code="version_unavailable",
+            code=ErrorCode.VERSION_UNAVAILABLE,
         )
 
 
@@ -296,11 +297,14 @@ def _convert_session_errors() -> Iterator[None]:
     try:
         yield
     except WeightcastError as error:
-        code = "overloaded" if isinstance(error, LimitExceededError) else "not_ready"
+        code = (
+            ErrorCode.OVERLOADED if isinstance(error, LimitExceededError) else ErrorCode.NOT_READY
+        )
         raise RequestRefusedError(str(error), code=code) from error
 
 
 def _create_session_expired_error(session_id: str) -> RequestAbortedError:
     return RequestAbortedError(
-        f"session {session_id[:64]!r} is unknown, deleted or expired", code="session_expired"
+        f"session {session_id[:64]!r} is unknown, deleted or expired",
+        code=ErrorCode.SESSION_EXPIRED,
     )

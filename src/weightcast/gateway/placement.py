@@ -9,7 +9,7 @@ from weightcast.errors import VersionUnavailableError, WeightcastError
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
 from weightcast.fleet.view import FleetView
 from weightcast.log.client import LogClient
-from weightcast.tasks import cancel_tasks, start_task
+from weightcast.system.tasks import cancel_tasks, start_task
 from weightcast.transport.persistent import OriginConnections
 
 logger = logging.getLogger(__name__)

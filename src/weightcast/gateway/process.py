@@ -20,11 +20,11 @@ from weightcast.api.server import (
 from weightcast.api.trajectory import Trajectory
 from weightcast.config import ClusterConfig
 from weightcast.engines.fields import refuse_fields
-from weightcast.errors import InvalidRequestError
-from weightcast.fleet.messages import SessionRecord
+from weightcast.errors import ErrorCode, InvalidRequestError
 from weightcast.gateway.dispatcher import Dispatcher, open_dispatcher
 from weightcast.gateway.limits import RoutingLimits
-from weightcast.runtime import run_until_stopped
+from weightcast.sessions.messages import SessionRecord
+from weightcast.system.runtime import run_until_stopped
 from weightcast.transport.metrics import Metric
 
 logger = logging.getLogger(__name__)
@@ -51,7 +51,7 @@ async def serve_gateway(
             await stop.wait()
             logger.info("draining: request_count=%d", server.active_count)
             dispatcher.is_draining = True
-            await server.drain(drain_timeout_seconds, abort_code="gateway_lost")
+            await server.drain(drain_timeout_seconds, abort_code=ErrorCode.GATEWAY_LOST)
             drained.set()
 
         async with server.listen(listen_address):

@@ -8,12 +8,12 @@ from dataclasses import dataclass
 
 import aiohttp
 
-from weightcast.api import link
 from weightcast.api.trajectory import Trajectory
 from weightcast.config import ClusterConfig, parse_address
 from weightcast.errors import (
     AuthenticationError,
     ConnectionFailedError,
+    ErrorCode,
     GenerationError,
     InvalidRequestError,
     ProtocolError,
@@ -22,7 +22,8 @@ from weightcast.errors import (
     RequestRefusedError,
 )
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
-from weightcast.tasks import cancel_tasks, create_logged_task
+from weightcast.system.tasks import cancel_tasks, create_logged_task
+from weightcast.worker import gateway_protocol as link
 
 logger = logging.getLogger(__name__)
 
@@ -54,7 +55,7 @@ class WorkerLink:
         self._send_event = asyncio.Event()
         self.is_connected = False
         self._connection_task: asyncio.Task[None] | None = None
-        # Counted per check instead of read from a clock, so a pause of this process is not blamed
+        # Counted per check instead of read from a clock, so a pause of this process does not count
         # on the worker.
         self._silent_seconds = 0.0
         self._unsent_seconds = 0.0
@@ -140,7 +141,7 @@ class WorkerLink:
         self._pool.last_connection_error = message
         error = RequestAbortedError if self.is_connected else RequestRefusedError
         for attempt_id in list(self._attempts):
-            self._end_attempt(attempt_id, error(message, code="worker_lost"))
+            self._end_attempt(attempt_id, error(message, code=ErrorCode.WORKER_LOST))
         self._outbox.clear()
         self.is_connected = False
 

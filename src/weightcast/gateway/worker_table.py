@@ -6,6 +6,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Literal
 
+from weightcast.errors import ErrorCode
 from weightcast.fleet.messages import HostReport
 from weightcast.versions.state import WorkerState
 
@@ -26,7 +27,7 @@ class WorkerRecord:
     capacity: int = 1
     serving_version: int = 0
     is_loading: bool = False
-    refusal_code: str = "not_ready"  # Empty if it admits new requests.
+    refusal_code: str = ErrorCode.NOT_READY  # Empty if it admits new requests.
     keys: frozenset[_IndexKey] = frozenset()
     own_count: int = 0  # Attempts of this process; exact.
     other_count: int = 0  # Requests from elsewhere, as last reported.
@@ -95,7 +96,7 @@ class WorkerTable:
     def get_refusal_code(self) -> str:
         """Return the most common reason for which workers refuse new requests."""
         codes = [code for code, count in self._refusal_counts.most_common() if code and count]
-        return codes[0] if codes else "not_ready"
+        return codes[0] if codes else ErrorCode.NOT_READY
 
     def get_reported_cause(self) -> str:
         """Return the latest failure of a host's engine or update, or an empty string."""

@@ -18,7 +18,7 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.log.rounds import Backoff, Operation, ResultT, Round
-from weightcast.runtime import wait_for_event
+from weightcast.system.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
 # The timeout of a round doubles each time that it expires, so slow disks and links still progress.

@@ -2,16 +2,13 @@
 
 from collections.abc import Callable
 
+from weightcast.errors import ErrorCode
 from weightcast.log.lease_table import exceeds_lag
 from weightcast.log.messages import AcquireLease, ReleaseLease
 from weightcast.log.rounds import Operation, Quorum
 
 # The host uses this share of a lease, which covers a difference of 2% between clock rates.
 USABLE_LEASE_FRACTION = 0.98
-
-NOT_READY = "not_ready"
-LEASE_EXPIRED = "lease_expired"
-VERSION_LAG_EXCEEDED = "version_lag_exceeded"
 
 
 class LeaseHolder:
@@ -49,7 +46,9 @@ class LeaseHolder:
 
     def set_serving_version(self, version: int) -> ReleaseLease | None:
         """Record the lowest version that new requests can get. A lease covers no lower one."""
-        release = self.release_lease(NOT_READY) if version < self.serving_version else None
+        release = (
+            self.release_lease(ErrorCode.NOT_READY) if version < self.serving_version else None
+        )
         self.serving_version = version
         return release
 
@@ -67,20 +66,20 @@ class LeaseHolder:
         # Counted from before the request, so the deadline precedes that of every origin.
         deadline_seconds = self._compute_deadline(duration_seconds)
         if deadline_seconds < self._deadline_seconds:  # Origins may grant it without a reply.
-            self._set_deadline(deadline_seconds, LEASE_EXPIRED)
+            self._set_deadline(deadline_seconds, ErrorCode.LEASE_EXPIRED)
         votes = yield from self._quorum.request_votes(request)
         self.host_count = max((v.lease_count for v in votes.values()), default=self.host_count)
         is_granted = yield from self._quorum.confirm_votes(request, votes)
         if not is_granted or request.sequence != self._sequence:  # Released in the meantime.
             return False
         if self._can_trust_votes():
-            self._set_deadline(deadline_seconds, LEASE_EXPIRED)
+            self._set_deadline(deadline_seconds, ErrorCode.LEASE_EXPIRED)
         return True
 
     def observe_version(self, version: int) -> ReleaseLease | None:
         """Give the lease up if `version`, chosen or requested, is too far ahead."""
         if self.has_reached_floor and exceeds_lag(self.serving_version, version):
-            return self.release_lease(VERSION_LAG_EXCEEDED)
+            return self.release_lease(ErrorCode.VERSION_LAG_EXCEEDED)
         return None
 
     def release_lease(self, refusal_code: str) -> ReleaseLease:

@@ -12,7 +12,6 @@ from typing import TypeVar
 import msgspec
 from blake3 import blake3
 
-from weightcast.directories import sync_directory
 from weightcast.errors import (
     ChecksumMismatchError,
     ConfigurationError,
@@ -23,6 +22,7 @@ from weightcast.log.database import open_database
 from weightcast.log.entry import LogEntry
 from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT, EvictedEntries
 from weightcast.log.messages import AcceptorState
+from weightcast.system.directories import sync_directory
 
 logger = logging.getLogger(__name__)
 

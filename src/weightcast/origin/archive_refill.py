@@ -21,7 +21,7 @@ from weightcast.format.chunk_table import UploadDigests
 from weightcast.log.entry import get_version
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
-from weightcast.runtime import get_boot_seconds, wait_for_event
+from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
 logger = logging.getLogger(__name__)

@@ -10,8 +10,8 @@ from weightcast.archive.store import ArchiveStore
 from weightcast.config import MAX_VERSION_LAG
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.origin.log_service import LogService
-from weightcast.runtime import get_boot_seconds
-from weightcast.tasks import run_in_thread
+from weightcast.system.runtime import get_boot_seconds
+from weightcast.system.tasks import run_in_thread
 
 logger = logging.getLogger(__name__)
 

@@ -13,7 +13,7 @@ from weightcast.archive.repair import scrub_pack, write_full_copy
 from weightcast.archive.retention import is_full_copy_due
 from weightcast.archive.store import ArchiveStore
 from weightcast.broadcast.node import BroadcastNode, NodeKind
-from weightcast.broadcast.topology import ORIGINS
+from weightcast.broadcast.state.topology import ORIGINS
 from weightcast.config import MIB, ClusterConfig
 from weightcast.errors import (
     ChecksumMismatchError,
@@ -29,7 +29,7 @@ from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
 from weightcast.origin.upload_receiver import UploadReceiver
-from weightcast.tasks import run_all, run_in_thread
+from weightcast.system.tasks import run_all, run_in_thread
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.server import Server

@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
-from weightcast.broadcast.topology import Topology
+from weightcast.broadcast.state.topology import Topology
 from weightcast.config import ClusterConfig, parse_address
 from weightcast.errors import LimitExceededError, WeightcastError
 from weightcast.fleet.messages import (
@@ -32,7 +32,7 @@ from weightcast.fleet.timing import compute_heartbeat_interval
 from weightcast.log.entry import get_version
 from weightcast.origin.log_service import LogService
 from weightcast.origin.session_service import SessionService
-from weightcast.runtime import wait_for_event
+from weightcast.system.runtime import wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import (
     MAX_REDIAL_DELAY_SECONDS,

@@ -20,7 +20,7 @@ from weightcast.log.recovery import Recovery, catch_up, resolve_next_version
 from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
 from weightcast.log.rounds import Operation, Quorum, ResultT
 from weightcast.log.storage import LogStorage
-from weightcast.runtime import get_boot_seconds, wait_for_event
+from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Reply, Role, Router

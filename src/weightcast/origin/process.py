@@ -7,7 +7,6 @@ import os
 from pathlib import Path
 
 from weightcast.config import ClusterConfig, parse_address
-from weightcast.directories import lock_directory
 from weightcast.errors import ConfigurationError
 from weightcast.fleet.messages import ReadOriginHealth
 from weightcast.origin.content_service import ContentService
@@ -15,7 +14,8 @@ from weightcast.origin.fleet_service import FleetService
 from weightcast.origin.health import get_health, report_health
 from weightcast.origin.log_service import LogService
 from weightcast.origin.metrics import report_metrics
-from weightcast.runtime import run_until_stopped
+from weightcast.system.directories import lock_directory
+from weightcast.system.runtime import run_until_stopped
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
 from weightcast.transport.server import Server

@@ -7,8 +7,11 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from weightcast.errors import NotReadyError, WeightcastError
-from weightcast.fleet.messages import (
-    ChangeCursor,
+from weightcast.fleet.messages import ChangeCursor
+from weightcast.log.entry import ClusterSettings
+from weightcast.log.rounds import get_recovery_peer_count
+from weightcast.sessions.file import SessionFile
+from weightcast.sessions.messages import (
     ReadSession,
     ReadSessionChanges,
     SessionChanges,
@@ -16,11 +19,8 @@ from weightcast.fleet.messages import (
     SessionRecords,
     WriteSession,
 )
-from weightcast.fleet.session_file import SessionFile
-from weightcast.fleet.session_store import SessionStore
-from weightcast.log.entry import ClusterSettings
-from weightcast.log.rounds import get_recovery_peer_count
-from weightcast.runtime import get_boot_seconds, wait_for_event
+from weightcast.sessions.store import SessionStore
+from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import PersistentConnection
 from weightcast.transport.router import Role, Router

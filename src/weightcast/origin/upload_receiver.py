@@ -29,7 +29,7 @@ from weightcast.format.manifest import Manifest, validate_manifest
 from weightcast.log.entry import get_version
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
-from weightcast.tasks import create_logged_task, wait_uninterrupted
+from weightcast.system.tasks import create_logged_task, wait_uninterrupted
 from weightcast.transport.connection import Connection
 from weightcast.transport.router import Role, Router
 

@@ -9,11 +9,11 @@ from weightcast.codec.chunk_decoder import decode_payload
 from weightcast.codec.delta_encoder import subtract_delta
 from weightcast.format.encoding import EncodedChunk
 from weightcast.format.manifest import ChunkRange
-from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.format.safetensors import Header
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.file_pool import FilePool
-from weightcast.publisher.spool import unmap_pages
+from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
+from weightcast.tensors.spool import unmap_pages
 
 
 class Base:

@@ -11,8 +11,6 @@ from weightcast.archive.reader import ArchiveReader
 from weightcast.errors import WeightcastError
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.manifest import ChunkRange
-from weightcast.format.mapped_file import close_files
-from weightcast.format.parallel import run_in_parallel
 from weightcast.format.safetensors import read_headers
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
@@ -22,6 +20,8 @@ from weightcast.publisher.planning import add_base, is_sparse_update
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.store.content import ContentStore
 from weightcast.store.interface import PayloadHeader
+from weightcast.system.mapped_file import close_files
+from weightcast.system.parallel import run_in_parallel
 
 logger = logging.getLogger(__name__)
 

@@ -16,10 +16,10 @@ from weightcast.config import KIB, MAX_VERSION_LAG
 from weightcast.errors import ConfigurationError, InvalidWeightsError, WeightcastError
 from weightcast.format.model_files import CONFIGURATION_NAME
 from weightcast.log.entry import LogEntry
-from weightcast.publisher.file_selection import is_weight_file
-from weightcast.publisher.input_files import InputFiles
-from weightcast.publisher.source import Source
-from weightcast.publisher.validation import check_model_layout
+from weightcast.tensors.file_selection import is_weight_file
+from weightcast.tensors.input_files import InputFiles
+from weightcast.tensors.source import Source
+from weightcast.tensors.validation import check_model_layout
 
 logger = logging.getLogger(__name__)
 

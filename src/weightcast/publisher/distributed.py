@@ -16,33 +16,38 @@ from torch.distributed.tensor import DTensor, Replicate, Shard
 from weightcast.config import GIB
 from weightcast.errors import InvalidWeightsError, RankFailedError
 from weightcast.format.manifest import FileSpec
-from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
-from weightcast.publisher.checkpoint_layout import TensorConversion
 from weightcast.publisher.gloo_group import GlooGroup
-from weightcast.publisher.input_files import InputFiles
-from weightcast.publisher.model_format import ModelFormat, get_shape
 from weightcast.publisher.publisher import PathLike, Publisher
 from weightcast.publisher.request import PublishRequest
-from weightcast.publisher.shard_plan import Piece, TensorPlan, find_replicated_names, plan_ownership
+from weightcast.publisher.shard_plan import (
+    TensorPlan,
+    TensorShard,
+    find_replicated_names,
+    plan_ownership,
+)
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import build_source
-from weightcast.publisher.source import Segment, SkippedSegment, SourceFile
-from weightcast.publisher.spool import iterate_blocks
-from weightcast.publisher.tensor_files import (
+from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
+from weightcast.tensors.checkpoint_layout import TensorConversion
+from weightcast.tensors.flat_tensor import FlatTensor, flatten_tensor
+from weightcast.tensors.input_files import InputFiles
+from weightcast.tensors.model_format import ModelFormat, get_shape
+from weightcast.tensors.source import Segment, SkippedSegment, SourceFile
+from weightcast.tensors.spool import iterate_blocks
+from weightcast.tensors.tensor_files import (
     MAX_SHARD_SIZE,
     build_shard_files,
     iterate_named_tensors,
     split_into_shards,
 )
-from weightcast.publisher.tensors import FlatTensor, flatten_tensor
-from weightcast.publisher.tied_tensors import find_aliases
-from weightcast.publisher.torch_tensors import view_as_bytes
+from weightcast.tensors.tied_tensors import find_aliases
+from weightcast.tensors.torch_tensors import view_as_bytes
 
 _TRANSFER_BATCH_SIZE = 1 * GIB  # Of whole tensors; bounds the host copies of accelerator shards.
 
 
 class _Inputs(NamedTuple):
-    pieces: list[Piece]
+    pieces: list[TensorShard]
     required_names: list[str]
 
 
@@ -131,7 +136,7 @@ class _LocalTensors:
         self.segments: dict[str, Segment] = {}
         self.required_names: list[str] = []  # Of tensors that only other ranks may hold.
 
-    def describe_pieces(self, weights: Any, model_format: ModelFormat) -> list[Piece]:
+    def describe_pieces(self, weights: Any, model_format: ModelFormat) -> list[TensorShard]:
         if not isinstance(weights, Mapping):
             raise InvalidWeightsError(
                 f"weights has type {type(weights).__name__}; a distributed publish needs a mapping"
@@ -146,7 +151,7 @@ class _LocalTensors:
             for name, value in weights.items()
             if not _is_remote(value)
         }
-        pieces: list[Piece] = []
+        pieces: list[TensorShard] = []
         for name, _ in iterate_named_tensors(weights) if weights else ():
             conversion = conversions[name]
             if conversion.is_split or name not in shards:
@@ -163,7 +168,7 @@ class _LocalTensors:
 
     def _describe_shard(
         self, conversion: TensorConversion, rows: Any, index: int, count: int
-    ) -> Iterator[Piece]:
+    ) -> Iterator[TensorShard]:
         first_row = 0
         if conversion.is_split:  # Each expert is a whole tensor of the rank that has its row.
             first_row, index, count = index * math.ceil(conversion.shape[0] / count), 0, 1
@@ -173,7 +178,7 @@ class _LocalTensors:
             tensor = flatten_tensor(name, value)
             self.values[name], self.segments[name] = value, tensor.content
             shape = tensor.shape if count == 1 else (conversion.shape[0], *tensor.shape[1:])
-            yield Piece(name, tensor.dtype, shape, index, count, tensor.content.length, name)
+            yield TensorShard(name, tensor.dtype, shape, index, count, tensor.content.length, name)
 
     def compute_digests(self, names: Sequence[str]) -> dict[str, bytes]:
         digests: dict[str, bytes] = {}

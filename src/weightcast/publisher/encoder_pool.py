@@ -22,13 +22,13 @@ from typing import TypeVar
 
 import msgspec
 
-from weightcast.format.heap import allocate_buffer
 from weightcast.format.manifest import MAX_CHUNK_SIZE
-from weightcast.format.mapped_file import NO_DESCRIPTOR, MappedFile
-from weightcast.format.parallel import MAX_CODING_THREAD_COUNT, run_in_parallel
 from weightcast.publisher import encoder_process
 from weightcast.publisher.encoder_process import MAX_MESSAGE_SIZE, Reply
 from weightcast.publisher.window_encoder import ChunkResult, WindowJob, encode_window
+from weightcast.system.heap import allocate_buffer
+from weightcast.system.mapped_file import NO_DESCRIPTOR, MappedFile
+from weightcast.system.parallel import MAX_CODING_THREAD_COUNT, run_in_parallel
 
 logger = logging.getLogger(__name__)
 

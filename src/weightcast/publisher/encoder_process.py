@@ -15,9 +15,9 @@ import msgspec
 
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.encoding import Encoding
-from weightcast.format.heap import trim_heap
-from weightcast.format.huge_pages import allocate_huge_pages
 from weightcast.publisher.window_encoder import WindowJob, encode_window
+from weightcast.system.heap import trim_heap
+from weightcast.system.huge_pages import allocate_huge_pages
 
 MAX_MESSAGE_SIZE = 1 << 15
 _IDLE_MILLISECONDS = 5000

@@ -9,11 +9,11 @@ from collections.abc import Callable
 import numpy
 
 from weightcast.errors import InsufficientSpaceError
-from weightcast.format.huge_pages import HUGE_PAGE_SIZE, allocate_huge_pages
 from weightcast.format.manifest import MAX_CHUNK_SIZE, Manifest
-from weightcast.format.mapped_file import MappedFile, close_files
-from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.format.version_data import VersionData
+from weightcast.system.huge_pages import HUGE_PAGE_SIZE, allocate_huge_pages
+from weightcast.system.mapped_file import MappedFile, close_files
+from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 
 
 def create_memory_file(size: int) -> MappedFile:

@@ -17,8 +17,8 @@ from weightcast.format.chunk_table import UploadDigests
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.upload_buffer import UploadBuffer
 from weightcast.publisher.window_encoder import ChunkResult
-from weightcast.runtime import wait_for_event
-from weightcast.tasks import create_logged_task
+from weightcast.system.runtime import wait_for_event
+from weightcast.system.tasks import create_logged_task
 from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 

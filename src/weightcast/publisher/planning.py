@@ -21,9 +21,9 @@ from weightcast.format.manifest import (
     Manifest,
     RangeReader,
 )
-from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.format.safetensors import Header, get_name_prefix
 from weightcast.format.version_data import VersionData
+from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 
 # A relay adds one chunk's transfer time per hop, so a dense update needs many small chunks. A
 # sparse one needs large chunks, because each costs a fixed number of interpreter steps.

@@ -11,9 +11,7 @@ from typing import Any, Self
 
 from weightcast.config import MIB, TlsConfig, load_config
 from weightcast.errors import ConfigurationError, WeightcastError
-from weightcast.format.control_group import get_core_count
 from weightcast.format.manifest import Manifest
-from weightcast.format.parallel import MAX_CODING_THREAD_COUNT
 from weightcast.publisher.planning import get_sparse_chunk_size
 from weightcast.publisher.publish_future import PublishFuture
 from weightcast.publisher.rank_group import RankGroup
@@ -21,6 +19,8 @@ from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.publisher.session import PublishSession
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import SnapshotFactory
+from weightcast.system.control_group import get_core_count
+from weightcast.system.parallel import MAX_CODING_THREAD_COUNT
 
 PathLike = str | os.PathLike[str]
 Weights = PathLike | Mapping[str, Any] | Iterable[tuple[str, Any]]

@@ -10,8 +10,8 @@ from weightcast.format.manifest import Manifest
 from weightcast.format.model_files import format_names
 from weightcast.format.safetensors import Schema
 from weightcast.log.entry import LogEntry
-from weightcast.publisher.model_format import ModelFormat
 from weightcast.publisher.snapshot import Snapshot
+from weightcast.tensors.model_format import ModelFormat
 
 # What an engine needs beside the weights. The files of one entry are alternatives, because
 # releases of transformers save a tokenizer in different forms.

@@ -10,7 +10,7 @@ from weightcast.errors import InvalidWeightsError
 from weightcast.format.safetensors import compute_tensor_length
 
 
-class Piece(msgspec.Struct, frozen=True, array_like=True):
+class TensorShard(msgspec.Struct, frozen=True, array_like=True):
     """One rank's consecutive rows of a tensor, or the whole tensor."""
 
     name: str
@@ -30,7 +30,9 @@ class TensorPlan(NamedTuple):
     sources: list[tuple[int, int]]  # The providing rank and the length of each piece, in order.
 
 
-def find_replicated_names(pieces_by_rank: Sequence[Sequence[Piece]], own_rank: int) -> list[str]:
+def find_replicated_names(
+    pieces_by_rank: Sequence[Sequence[TensorShard]], own_rank: int
+) -> list[str]:
     """Return the names of the pieces of `own_rank` that another rank also has."""
     counts = Counter((item.name, item.piece_index) for pieces in pieces_by_rank for item in pieces)
     own_pieces = pieces_by_rank[own_rank]
@@ -38,7 +40,7 @@ def find_replicated_names(pieces_by_rank: Sequence[Sequence[Piece]], own_rank: i
 
 
 def plan_ownership(
-    pieces_by_rank: Sequence[Sequence[Piece]],
+    pieces_by_rank: Sequence[Sequence[TensorShard]],
     digests_by_rank: Sequence[Mapping[str, bytes]],
     required_names: Iterable[str],
     *,
@@ -49,7 +51,7 @@ def plan_ownership(
     `digests_by_rank` covers every byte of each replicated piece, so any replica may be stored.
     With `is_single_file`, rank 0 owns every tensor.
     """
-    holders: dict[str, dict[int, Piece]] = {}
+    holders: dict[str, dict[int, TensorShard]] = {}
     for rank, pieces in enumerate(pieces_by_rank):
         for piece in pieces:
             holders.setdefault(piece.name, {})[rank] = piece
@@ -85,13 +87,13 @@ def plan_ownership(
     return plans, aliases
 
 
-def _get_stored_name(name: str, pieces: dict[int, Piece]) -> str:
+def _get_stored_name(name: str, pieces: dict[int, TensorShard]) -> str:
     stored_names = {piece.stored_name for piece in pieces.values() if piece.length}
     return stored_names.pop() if len(stored_names) == 1 else name
 
 
 def _check_pieces(
-    name: str, pieces: dict[int, Piece], digests_by_rank: Sequence[Mapping[str, bytes]]
+    name: str, pieces: dict[int, TensorShard], digests_by_rank: Sequence[Mapping[str, bytes]]
 ) -> int:
     """Raise unless the pieces form exactly one tensor; return its length."""
     first_rank, first = next(iter(pieces.items()))
@@ -125,5 +127,5 @@ def _check_pieces(
     return length
 
 
-def _describe_piece(piece: Piece) -> str:
+def _describe_piece(piece: TensorShard) -> str:
     return f"{piece.dtype}{list(piece.shape)} in {piece.piece_count} shards"

@@ -13,18 +13,18 @@ import numpy
 from weightcast.codec.base_ranges import copy_bytes
 from weightcast.format.chunk_table import ROW_SIZE, ChunkRow
 from weightcast.format.manifest import MAX_VERSION_SIZE, ChunkRange, FileSpec, Manifest
-from weightcast.format.mapped_file import MappedFile
-from weightcast.format.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.format.safetensors import Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.base import Base
 from weightcast.publisher.file_pool import FilePool
-from weightcast.publisher.input_files import MANY_FILES_COUNT, InputFiles
-from weightcast.publisher.model_format import ModelFormat
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, plan_dense_upload
-from weightcast.publisher.source import Source
-from weightcast.publisher.spool import unmap_pages
-from weightcast.runtime import raise_descriptor_limit
+from weightcast.system.mapped_file import MappedFile
+from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
+from weightcast.system.runtime import raise_descriptor_limit
+from weightcast.tensors.input_files import MANY_FILES_COUNT, InputFiles
+from weightcast.tensors.model_format import ModelFormat
+from weightcast.tensors.source import Source
+from weightcast.tensors.spool import unmap_pages
 
 _MIN_BLOCKS_PER_THREAD = 4  # A model of a few blocks is copied sooner without waking threads.
 

@@ -8,16 +8,16 @@ from typing import Any
 from weightcast.format.manifest import Manifest
 from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, ADAPTER_STEM
 from weightcast.format.safetensors import Header
-from weightcast.publisher.draft import Draft
 from weightcast.publisher.file_pool import FilePool
-from weightcast.publisher.input_files import InputFiles
-from weightcast.publisher.model_format import ModelFormat
 from weightcast.publisher.snapshot import Snapshot
-from weightcast.publisher.source import Source, SourceFile
-from weightcast.publisher.spool import Spool
-from weightcast.publisher.tensor_files import MAX_SHARD_SIZE, collect_tensors
-from weightcast.publisher.tensor_layout import TensorLayoutCache
-from weightcast.publisher.validation import check_model_layout
+from weightcast.tensors.input_files import InputFiles
+from weightcast.tensors.model_format import ModelFormat
+from weightcast.tensors.reused_layout import ReusedLayout
+from weightcast.tensors.source import Source, SourceFile
+from weightcast.tensors.spool import Spool
+from weightcast.tensors.tensor_files import MAX_SHARD_SIZE, collect_tensors
+from weightcast.tensors.tensor_layout import TensorLayoutCache
+from weightcast.tensors.validation import check_model_layout
 
 
 class SnapshotFactory:
@@ -65,27 +65,29 @@ class SnapshotFactory:
         self, weights: Any, extra_files: list[SourceFile], input_files: InputFiles
     ) -> Snapshot:
         model_format = ModelFormat.from_files(extra_files)
-        pool, draft = self._spool_pool, None
+        pool, reused_layout = self._spool_pool, None
         self._spool.rewind()
-        with contextlib.ExitStack() as draft_cleanup, contextlib.ExitStack() as snapshot_cleanup:
+        with contextlib.ExitStack() as layout_cleanup, contextlib.ExitStack() as snapshot_cleanup:
             if self._spooled_layout is not None:
                 manifest, headers = self._spooled_layout
-                draft = Draft(pool.acquire(manifest), headers, self._spool)
-                draft_cleanup.callback(pool.release, draft.data)
+                reused_layout = ReusedLayout(pool.acquire(manifest), headers, self._spool)
+                layout_cleanup.callback(pool.release, reused_layout.data)
             tensors, aliases = collect_tensors(
                 model_format.convert_tensors(weights),
-                (draft or self._spool).store,
+                (reused_layout or self._spool).store,
                 model_format.may_tie,
             )
             _, files = model_format.lay_out_tensors(tensors, aliases, self._max_shard_size)
             source = build_source(files, extra_files, is_spooled=True)
-            if draft and (remaining_source := draft.skip_stored_tensors(source)):
-                snapshot = Snapshot(remaining_source, input_files, pool, draft.data.files)
-                draft_cleanup.pop_all()
+            if reused_layout and (remaining_source := reused_layout.skip_stored_tensors(source)):
+                snapshot = Snapshot(remaining_source, input_files, pool, reused_layout.data.files)
+                layout_cleanup.pop_all()
             else:
                 snapshot = Snapshot(source, input_files, pool)
             snapshot_cleanup.callback(snapshot.release)
-            if draft:  # The source reads from the draft's files, or lacks what they hold.
+            if (
+                reused_layout
+            ):  # The source reads from the reused_layout's files, or lacks what they hold.
                 snapshot.copy_all()
             snapshot_cleanup.pop_all()
         self._spooled_layout = snapshot.local_manifest, snapshot.headers

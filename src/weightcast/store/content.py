@@ -8,10 +8,10 @@ from weightcast.codec.chunk_decoder import decode_and_checksum_chunk, decode_chu
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
-from weightcast.format.mapped_file import NO_DESCRIPTOR
 from weightcast.format.version_data import VersionData
 from weightcast.store.deltas import HeldPayload, PayloadCache, join_deltas
 from weightcast.store.interface import FileRange, PayloadHeader
+from weightcast.system.mapped_file import NO_DESCRIPTOR
 
 
 def _is_usable_base(data: VersionData, base: VersionData) -> bool:

@@ -25,7 +25,7 @@ from weightcast.errors import (
     ProtocolError,
     WeightcastError,
 )
-from weightcast.tasks import start_task
+from weightcast.system.tasks import start_task
 from weightcast.transport import handshake
 from weightcast.transport.framing import MAX_FRAME_SIZE, FrameDecoder, FrameEncoder
 from weightcast.transport.router import Reply, Role, Router

@@ -13,7 +13,7 @@ from typing import Any
 
 from weightcast.config import parse_address
 from weightcast.errors import ConfigurationError
-from weightcast.tasks import cancel_tasks, start_task
+from weightcast.system.tasks import cancel_tasks, start_task
 from weightcast.transport.connection import describe_socket_error
 
 logger = logging.getLogger(__name__)

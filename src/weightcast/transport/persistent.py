@@ -11,8 +11,8 @@ import msgspec
 
 from weightcast.config import ClusterConfig
 from weightcast.errors import AuthenticationError, ConnectionFailedError, WeightcastError
-from weightcast.runtime import wait_for_event
-from weightcast.tasks import create_logged_task
+from weightcast.system.runtime import wait_for_event
+from weightcast.system.tasks import create_logged_task
 from weightcast.transport.connection import Connection, ReplyT, dial
 from weightcast.transport.handshake import get_token
 from weightcast.transport.router import Role, Router

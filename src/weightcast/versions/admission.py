@@ -12,17 +12,17 @@ from pathlib import Path
 import msgspec
 
 from weightcast.config import MAX_VERSION_LAG
-from weightcast.errors import RequestRefusedError
+from weightcast.errors import ErrorCode, RequestRefusedError
 from weightcast.versions.layout import ADMISSION_FILE, LAYOUT_FORMAT_VERSION, check_format_version
 
 _HEADER = struct.Struct("<HHI")  # Format version, payload length, CRC-32 of the payload.
 _MAX_RECORD_SIZE = 4096
 _READ_ATTEMPT_COUNT = 8  # A read that overlaps a write fails its checksum.
 
-_REFUSAL_MESSAGES = {
-    "not_ready": "the host has no verified current version or has not reached the origins",
-    "version_lag_exceeded": f"the host is more than {MAX_VERSION_LAG} versions behind",
-    "lease_expired": "the host's lease has expired: it cannot reach a majority of origins",
+_REFUSAL_MESSAGES: dict[str, str] = {
+    ErrorCode.NOT_READY: "the host has no verified current version or has not reached the origins",
+    ErrorCode.VERSION_LAG_EXCEEDED: f"the host is more than {MAX_VERSION_LAG} versions behind",
+    ErrorCode.LEASE_EXPIRED: "the host's lease has expired: it cannot reach a majority of origins",
 }
 
 
@@ -34,15 +34,15 @@ class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
     current_version: int = 0
     lease_version: int = 0  # The oldest version that the lease covers.
     deadline_boot_seconds: float = 0.0
-    refusal_code: str = "not_ready"  # Applies after the deadline.
+    refusal_code: str = ErrorCode.NOT_READY  # Applies after the deadline.
     current_copy_id: int = 0  # Changes when a revoked number is activated again.
     refusal_cause: str = ""  # Why the last current version was revoked, until the next activation.
 
     def get_refusal_code(self, now_boot_seconds: float) -> str:
         """Return why the host refuses new requests, or an empty string if it admits them."""
         if now_boot_seconds >= self.deadline_boot_seconds:
-            return self.refusal_code or "not_ready"
-        return "" if self.current_version else "not_ready"
+            return self.refusal_code or ErrorCode.NOT_READY
+        return "" if self.current_version else ErrorCode.NOT_READY
 
     def check_admitting(self, now_boot_seconds: float) -> None:
         if code := self.get_refusal_code(now_boot_seconds):

@@ -21,6 +21,7 @@ import msgspec
 from msgspec.structs import replace
 
 from weightcast.config import KIB
+from weightcast.errors import ErrorCode
 from weightcast.versions.layout import SOCKET_FILE
 from weightcast.versions.state import WorkerState
 
@@ -67,7 +68,7 @@ class LinkServer:
 
     def __init__(self, directory: Path, agent_id: str, on_report: Callable[[], None]) -> None:
         self.reports: dict[socket.socket, WorkerReport] = {}
-        # Counted per timer call, so that a pause of the agent is not blamed on its workers.
+        # Counted per timer call, so that a pause of the agent does not count against its workers.
         self._missed_keepalive_counts: Counter[socket.socket] = Counter()
         self._notice = agent_id.encode()
         self._on_report = on_report
@@ -116,10 +117,12 @@ class LinkServer:
         self._missed_keepalive_counts.update(self.reports.keys())
         for connection, report in self.reports.items():
             is_silent = self._missed_keepalive_counts[connection] > MAX_MISSED_KEEPALIVE_COUNT
-            if is_silent and report.state and report.state.refusal_code != "worker_lost":
+            if is_silent and report.state and report.state.refusal_code != ErrorCode.WORKER_LOST:
                 seconds = MAX_MISSED_KEEPALIVE_COUNT * _KEEPALIVE_SECONDS
                 cause = f"the worker has not reported for {seconds:g} s: it is paused or hangs"
-                state = replace(report.state, refusal_code="worker_lost", engine_error=cause)
+                state = replace(
+                    report.state, refusal_code=ErrorCode.WORKER_LOST, engine_error=cause
+                )
                 self.reports[connection] = replace(report, state=state)
                 self._on_report()
 

@@ -8,8 +8,13 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Self
 
-from weightcast.errors import ConfigurationError, OperationTimeoutError, RequestRefusedError
-from weightcast.runtime import get_boot_seconds
+from weightcast.errors import (
+    ConfigurationError,
+    ErrorCode,
+    OperationTimeoutError,
+    RequestRefusedError,
+)
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.admission import AdmissionRecord, read_admission_record
 from weightcast.versions.link import LinkClient, WorkerReport
 from weightcast.versions.pin import Eviction, VersionPin
@@ -127,7 +132,7 @@ class LocalVersions:
             # Slots are not fsynced. An agent accepts workers only after it has hashed its slots.
             if not self.read_admission_record().agent_id:
                 message = f"no agent has verified {version=} in agent_directory={self._directory}"
-                raise RequestRefusedError(message, "version_unavailable")
+                raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
             pin.check_digest(digest)
         except RequestRefusedError:
             pin.release()
@@ -147,7 +152,7 @@ class LocalVersions:
                 raise RequestRefusedError(
                     f"{version=} is superseded and current_version={record.current_version} is "
                     "not loaded yet",
-                    "not_ready",
+                    ErrorCode.NOT_READY,
                 )
             self._highest_admitted_version = version
             return record.current_version
@@ -177,10 +182,10 @@ class LocalVersions:
     def _read_admitting_record(self) -> AdmissionRecord:
         record = self.read_admission_record()
         if not record.agent_id and self._format_error:
-            raise RequestRefusedError(self._format_error, "not_ready")
+            raise RequestRefusedError(self._format_error, ErrorCode.NOT_READY)
         if not record.agent_id and (cause := self._link.last_error):
             message = f"no agent runs on agent_directory={self._directory}: {cause}"
-            raise RequestRefusedError(message, "not_ready")
+            raise RequestRefusedError(message, ErrorCode.NOT_READY)
         record.check_admitting(get_boot_seconds())
         return record
 

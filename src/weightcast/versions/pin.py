@@ -10,8 +10,8 @@ from typing import Any, NamedTuple, Self
 
 import msgspec
 
-from weightcast.errors import PinRevokedError, RequestRefusedError
-from weightcast.runtime import get_boot_seconds
+from weightcast.errors import ErrorCode, PinRevokedError, RequestRefusedError
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions import layout
 from weightcast.versions.integrity import compare_with_manifest
 from weightcast.versions.layout import SlotState
@@ -57,7 +57,7 @@ class VersionPin:
             self._descriptor = os.open(self._record_path, os.O_RDONLY)
         except FileNotFoundError:
             message = f"{version=} is not resident on this host"
-            raise RequestRefusedError(message, "version_unavailable") from None
+            raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE) from None
         try:
             fcntl.flock(self._descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
             if layout.read_header(self._descriptor).state != SlotState.RESIDENT:
@@ -67,7 +67,7 @@ class VersionPin:
             os.close(self._descriptor)
             if isinstance(error, BlockingIOError | msgspec.DecodeError):
                 message = f"this host is evicting {version=}"
-                raise RequestRefusedError(message, "version_evicted") from None
+                raise RequestRefusedError(message, ErrorCode.VERSION_EVICTED) from None
             raise
         self.digest: str = entry.digest
         self.metadata: dict[str, Any] = entry.metadata
@@ -95,7 +95,7 @@ class VersionPin:
     def check_digest(self, digest: str | None) -> None:
         if digest and digest != self.digest:
             message = f"version={self.version} has digest={self.digest} here, expected {digest}"
-            raise RequestRefusedError(message, "version_unavailable")
+            raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
 
     def get_eviction(self) -> Eviction | None:
         """Return the host's request to release this pin, or None."""

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from weightcast.errors import ErrorCode
 from weightcast.log.lease_table import exceeds_lag
 
 MAX_CAUSE_LENGTH = 500  # Every origin and gateway holds the causes of the whole fleet.
@@ -52,7 +53,7 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
 class HostState(msgspec.Struct, frozen=True, array_like=True):
     current_version: int = 0  # 0 until the first activation.
     is_admitting: bool = False
-    refusal_code: str = "not_ready"  # Empty while `is_admitting`.
+    refusal_code: str = ErrorCode.NOT_READY  # Empty while `is_admitting`.
     max_resident_versions: int = 0
     resident_bytes: int = 0  # Of every slot: complete, downloading or spare.
     versions: tuple[ResidentVersion, ...] = ()  # Ascending.
@@ -63,7 +64,7 @@ class HostState(msgspec.Struct, frozen=True, array_like=True):
     def get_service_refusal_code(self) -> str:
         """Return why nothing on this host takes new requests, or an empty string."""
         if not self.is_admitting:
-            return self.refusal_code or "not_ready"
+            return self.refusal_code or ErrorCode.NOT_READY
         if not self.workers:
             return "" if self.local_client_count else "no_worker"
         return "workers_refuse" if all(map(self.get_worker_refusal_code, self.workers)) else ""
@@ -71,8 +72,8 @@ class HostState(msgspec.Struct, frozen=True, array_like=True):
     def get_worker_refusal_code(self, worker: WorkerState) -> str:
         """Return why `worker` refuses new requests, or an empty string if it admits them."""
         if not self.is_admitting:
-            return self.refusal_code or "not_ready"
+            return self.refusal_code or ErrorCode.NOT_READY
         if worker.refusal_code or worker.is_draining or not worker.serving_version:
-            return worker.refusal_code or "not_ready"
+            return worker.refusal_code or ErrorCode.NOT_READY
         is_behind = exceeds_lag(worker.serving_version, self.current_version)
-        return "version_lag_exceeded" if is_behind else ""  # Its report may be outdated.
+        return ErrorCode.VERSION_LAG_EXCEEDED if is_behind else ""  # Its report may be outdated.

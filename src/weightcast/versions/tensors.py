@@ -6,13 +6,13 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from weightcast.errors import InvalidWeightsError
-from weightcast.format.mapped_file import map_without_descriptor
 from weightcast.format.safetensors import (
     DTYPE_NAMES,
     SAFETENSORS_SUFFIX,
     decode_header,
     get_name_prefix,
 )
+from weightcast.system.mapped_file import map_without_descriptor
 
 if TYPE_CHECKING:
     import numpy
@@ -53,13 +53,13 @@ class TensorView(NamedTuple):
         return torch.frombuffer(self.data, dtype=dtype).reshape(shape)
 
 
-def map_safetensors_files(directory: Path, *, is_writable: bool) -> dict[str, memoryview]:
+def map_safetensors_files(directory: Path, *, is_copy_on_write: bool) -> dict[str, memoryview]:
     """Map each safetensors file by relative name. It is unmapped with its last view.
 
-    torch has no read-only tensors, so `is_writable` maps copy-on-write: a write changes only this
+    torch has no read-only tensors, hence `is_copy_on_write`: a write then changes only this
     process's copy of the page, never the file.
     """
-    access = mmap.ACCESS_COPY if is_writable else mmap.ACCESS_READ
+    access = mmap.ACCESS_COPY if is_copy_on_write else mmap.ACCESS_READ
     files = {}
     for path in sorted(directory.rglob(f"*{SAFETENSORS_SUFFIX}")):
         with contextlib.suppress(IsADirectoryError), path.open("rb", buffering=0) as file:
@@ -72,7 +72,7 @@ def map_safetensors_files(directory: Path, *, is_writable: bool) -> dict[str, me
 def map_tensors(directory: Path) -> dict[str, TensorView]:
     """Return every tensor by name. One in a subdirectory is named `SUBDIRECTORY/NAME`."""
     tensors = {}
-    for file_name, view in map_safetensors_files(directory, is_writable=True).items():
+    for file_name, view in map_safetensors_files(directory, is_copy_on_write=True).items():
         prefix = get_name_prefix(file_name)
         header = decode_header(view, len(view), file_name)
         for name, dtype, shape, offset, length in header.tensors:

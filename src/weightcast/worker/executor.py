@@ -11,12 +11,13 @@ from pathlib import Path
 from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
 from weightcast.errors import (
     ConfigurationError,
+    ErrorCode,
     RequestAbortedError,
     RequestRefusedError,
     WeightcastError,
 )
 from weightcast.log.lease_table import exceeds_lag
-from weightcast.runtime import get_boot_seconds, wait_for_event
+from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.link import REPORT_INTERVAL_SECONDS
 from weightcast.versions.local import LocalVersions
@@ -105,7 +106,7 @@ class Executor:
         handoff_deadline = now + min(timeout_seconds, _MAX_DRAIN_HANDOFF_SECONDS)
         for served in self._served:
             message = f"worker {self._address} is stopping"
-            served.retire("worker_lost", message, handoff_deadline, now + timeout_seconds)
+            served.retire(ErrorCode.WORKER_LOST, message, handoff_deadline, now + timeout_seconds)
         self._announce_state()
         if tasks := [served.task for served in self._served]:
             await asyncio.wait(tasks, timeout=timeout_seconds + _CLOSE_TIMEOUT_SECONDS)
@@ -115,7 +116,7 @@ class Executor:
         self._check_not_draining()
         if (active_count := self.active_count) >= self._capacity:
             message = f"the worker is at its limit: {active_count=}, capacity={self._capacity}"
-            raise RequestRefusedError(message, "overloaded")
+            raise RequestRefusedError(message, ErrorCode.OVERLOADED)
         if request.version is None:
             served = self._admit_new_request()
         else:
@@ -123,7 +124,7 @@ class Executor:
         max_pin_seconds = self.max_pin_seconds
         if max_pin_seconds is not None and request.pin_age_seconds >= max_pin_seconds:
             message = f"pin_age_seconds={request.pin_age_seconds:.1f} exceeds {max_pin_seconds=}"
-            raise RequestAbortedError(message, "pin_timeout")
+            raise RequestAbortedError(message, ErrorCode.PIN_TIMEOUT)
         generation = served.start_generation(request, sink, self._counters)
         if max_pin_seconds is not None:
             generation.set_pin_timeout(max_pin_seconds)
@@ -160,7 +161,7 @@ class Executor:
 
     def _check_not_draining(self) -> None:
         if self._is_draining:
-            raise RequestRefusedError(f"worker {self._address} is stopping", "not_ready")
+            raise RequestRefusedError(f"worker {self._address} is stopping", ErrorCode.NOT_READY)
 
     def _find_version(self, version: int) -> ServedVersion | None:
         return next((s for s in self._served if s.version == version and not s.is_retiring), None)
@@ -178,7 +179,7 @@ class Executor:
     def _admit_new_request(self) -> ServedVersion:
         """The version is pinned before the admission record is checked."""
         if self._stall_message:
-            raise RequestRefusedError(self._stall_message, "not_ready")
+            raise RequestRefusedError(self._stall_message, ErrorCode.NOT_READY)
         with suppress(RequestRefusedError):
             serving, current_version = self._check_serving_version()
             if serving.version == current_version or self._engine.has_slow_load:
@@ -199,10 +200,12 @@ class Executor:
         version = self._versions.get_current_version()  # Raises the host's own refusal.
         if serving is not None and not self._engine.is_reload_due(serving.version, version):
             message = f"the engine keeps version={serving.version} for in-flight requests only"
-            raise RequestRefusedError(message, "not_ready")
+            raise RequestRefusedError(message, ErrorCode.NOT_READY)
         message = self._failures.unresolved_message or f"the engine is loading {version=}"
         is_behind = self._admitted_version and exceeds_lag(self._admitted_version, version)
-        raise RequestRefusedError(message, "version_lag_exceeded" if is_behind else "not_ready")
+        raise RequestRefusedError(
+            message, ErrorCode.VERSION_LAG_EXCEEDED if is_behind else ErrorCode.NOT_READY
+        )
 
     def _select_pinned_version(self, version: int, digest: str | None) -> ServedVersion:
         self._retire_evicted_versions()
@@ -210,7 +213,7 @@ class Executor:
         if served is None:
             if not self._has_engine_capacity():
                 message = f"the engine does not have {version=} loaded and cannot load another"
-                raise RequestRefusedError(message, "version_unavailable")
+                raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
             served = self._open_version(version, digest)
         served.pin.check_digest(digest)
         return served
@@ -222,7 +225,7 @@ class Executor:
     def _open_version(self, version: int, digest: str | None = None) -> ServedVersion:
         failure = self._failures.get_failure(version)
         if failure and not self._failures.is_retry_due(version):
-            raise RequestRefusedError(failure.message, "version_unavailable")
+            raise RequestRefusedError(failure.message, ErrorCode.VERSION_UNAVAILABLE)
         pin = self._versions.pin_version(version, digest)
         try:
             served = ServedVersion(self._engine, pin, self._failures, self._wakeup.set)
@@ -232,7 +235,7 @@ class Executor:
             message = truncate_cause(cause)
             logger.error("%s", cause, exc_info=not isinstance(error, WeightcastError | OSError))
             self._failures.record_failure(version, message)
-            raise RequestRefusedError(message, "version_unavailable") from error
+            raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE) from error
         self._served.append(served)
         return served
 
@@ -273,7 +276,10 @@ class Executor:
                 deadline = eviction.deadline_boot_seconds
                 message = f"the host needs the slot of version={served.version}"
                 served.retire(
-                    "version_evicted", message, deadline, 0.0 if eviction.is_urgent else math.inf
+                    ErrorCode.VERSION_EVICTED,
+                    message,
+                    deadline,
+                    0.0 if eviction.is_urgent else math.inf,
                 )
 
     def _load_current_version(self, record: AdmissionRecord) -> None:
@@ -328,7 +334,7 @@ class Executor:
             self._handoff_start_boot_seconds = None
             deadline = now + self._engine.handoff_window_seconds
             message = f"the engine is replacing version={victim.version}"
-            victim.retire("version_evicted", message, deadline, deadline)
+            victim.retire(ErrorCode.VERSION_EVICTED, message, deadline, deadline)
             if is_admissible:
                 self._failures.forget_failure(victim.version)
 

@@ -6,7 +6,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from weightcast.engines.interface import GenerationRequest, GenerationSink, Model
-from weightcast.runtime import get_boot_seconds
+from weightcast.errors import ErrorCode
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.pin import VersionPin
 
 _MAX_FIRST_STEP_COUNT = 256
@@ -69,7 +70,7 @@ class Generation:
     def set_pin_timeout(self, max_pin_seconds: float) -> None:
         remaining_seconds = max_pin_seconds - self.request.pin_age_seconds
         self._pin_deadline_boot_seconds = self._start_boot_seconds + remaining_seconds
-        self._set_timer("pin_timeout", self._pin_deadline_boot_seconds, self._abort_expired)
+        self._set_timer(ErrorCode.PIN_TIMEOUT, self._pin_deadline_boot_seconds, self._abort_expired)
 
     def schedule_handoff(
         self, start_boot_seconds: float, deadline_boot_seconds: float, code: str, message: str
@@ -112,7 +113,7 @@ class Generation:
             sink.finish(finish_reason, prompt_token_count)
 
     def abort(self, code: str, message: str) -> None:
-        if code == "internal_error":
+        if code == ErrorCode.INTERNAL_ERROR:
             self._get_sink_if_pinned()  # An engine can fail because it read a reused slot.
         if sink := self._end():
             self._counters.abort_counts[code] += 1
@@ -120,14 +121,16 @@ class Generation:
 
     def _get_sink_if_pinned(self) -> GenerationSink | None:
         if not self._pin.is_valid():
-            self.hand_off("version_evicted", f"the pin on version={self.version} was revoked")
+            self.hand_off(
+                ErrorCode.VERSION_EVICTED, f"the pin on version={self.version} was revoked"
+            )
         elif get_boot_seconds() > self._pin_deadline_boot_seconds:  # The timer may be late.
             self._abort_expired()
         return self._sink
 
     def _abort_expired(self) -> None:
         message = f"the request has pinned version={self.version} for more than max_pin_seconds"
-        self.abort("pin_timeout", message)
+        self.abort(ErrorCode.PIN_TIMEOUT, message)
 
     def _set_timer(self, name: str, boot_seconds: float, callback: Callable[[], None]) -> None:
         if (timer := self._timers.get(name)) is not None:

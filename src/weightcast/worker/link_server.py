@@ -9,11 +9,11 @@ from contextlib import suppress
 
 from aiohttp import web
 
-from weightcast.api import link
 from weightcast.config import ClusterConfig
 from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import ConnectionFailedError, GenerationError, InvalidRequestError
-from weightcast.tasks import create_logged_task
+from weightcast.system.tasks import create_logged_task
+from weightcast.worker import gateway_protocol as link
 from weightcast.worker.executor import Executor
 from weightcast.worker.generation import Generation
 

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from weightcast.runtime import get_boot_seconds
+from weightcast.system.runtime import get_boot_seconds
 
 MIN_RETRY_DELAY_SECONDS = 0.5
 MAX_RETRY_DELAY_SECONDS = 30.0

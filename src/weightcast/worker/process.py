@@ -7,7 +7,6 @@ from contextlib import suppress
 
 from aiohttp import web
 
-from weightcast.api.link import LINK_PATH
 from weightcast.api.responses import ABORT_CODES
 from weightcast.api.server import (
     MIN_VERSION_HEADER,
@@ -19,10 +18,16 @@ from weightcast.api.server import (
 )
 from weightcast.api.trajectory import Trajectory
 from weightcast.config import ClusterConfig
-from weightcast.errors import InvalidRequestError, RequestAbortedError, RequestRefusedError
-from weightcast.runtime import run_until_stopped
+from weightcast.errors import (
+    ErrorCode,
+    InvalidRequestError,
+    RequestAbortedError,
+    RequestRefusedError,
+)
+from weightcast.system.runtime import run_until_stopped
 from weightcast.transport.metrics import Metric
 from weightcast.worker.executor import Executor
+from weightcast.worker.gateway_protocol import LINK_PATH
 from weightcast.worker.link_server import LinkServer
 from weightcast.worker.scheduling import request_short_time_slice
 from weightcast.worker.statistics import WorkerStatistics
@@ -32,7 +37,7 @@ logger = logging.getLogger(__name__)
 MIN_VERSION_TIMEOUT_SECONDS = 60.0
 LINK_FLUSH_TIMEOUT_SECONDS = 1.0
 # The same request can never succeed here, so these refusals of a resumed request are aborts.
-_FINAL_CODES = frozenset({"version_evicted", "version_unavailable", "pin_timeout"})
+_FINAL_CODES = frozenset({"version_evicted", ErrorCode.VERSION_UNAVAILABLE, "pin_timeout"})
 
 
 async def serve_worker(

@@ -7,9 +7,9 @@ import random
 from collections.abc import Callable
 
 from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
-from weightcast.errors import GenerationError, OperationTimeoutError, WeightcastError
-from weightcast.runtime import get_boot_seconds, run_until_stopped
-from weightcast.tasks import create_logged_task
+from weightcast.errors import ErrorCode, GenerationError, OperationTimeoutError, WeightcastError
+from weightcast.system.runtime import get_boot_seconds, run_until_stopped
+from weightcast.system.tasks import create_logged_task
 from weightcast.versions.pin import VersionPin
 from weightcast.versions.state import truncate_cause
 from weightcast.worker.generation import Generation, GenerationCounters
@@ -124,7 +124,7 @@ class ServedVersion:
             self._handoff_deadline = 0.0
             if self._abort_timer is not None:
                 self._abort_timer.cancel()
-            self._abort_generations("worker_lost", message)
+            self._abort_generations(ErrorCode.WORKER_LOST, message)
             try:
                 await self._model.close()
             except Exception:

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from weightcast.runtime import get_boot_seconds
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.worker.executor import Executor
 
 SAMPLE_INTERVAL_SECONDS = 0.1

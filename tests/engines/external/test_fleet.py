@@ -61,7 +61,7 @@ async def start_fleet(start_cluster, tmp_path):
         yield start
 
 
-async def test_b26_token_ids_and_extensions_pass_through_three_turns(start_fleet):
+async def test_token_ids_and_extensions_pass_through_three_turns(start_fleet):
     fleet = await start_fleet("0/1", "1/8", server_type="sglang")
     await fleet.publish_version(1, [1, 1])
     session_id = await fleet.create_session()

@@ -102,7 +102,7 @@ async def test_chat_that_prints_the_date_is_not_resumed_on_another_day(tmp_path,
         assert sink.outcome == expected
 
 
-async def test_b1_b4_each_version_matches_a_fresh_server(tmp_path, host, executor, list_servers):
+async def test_b4_each_version_matches_a_fresh_server(tmp_path, host, executor, list_servers):
     directories = {seed: write_tiny_gguf(tmp_path / str(seed), seed) for seed in (1, 2)}
     expected = {seed: await compute_reference(d, PROMPT, 24) for seed, d in directories.items()}
     assert expected[1]["tokens"] != expected[2]["tokens"]
@@ -187,7 +187,7 @@ async def test_tokens_that_the_stream_omits_are_recovered(tmp_path, host, execut
         assert (sink.token_ids, sink.outcome) == (expected_token_ids[:token_count], "length")
 
 
-async def test_b5_killed_server_is_replaced(tmp_path, host, executor, list_servers):
+async def test_killed_server_is_replaced(tmp_path, host, executor, list_servers):
     await install_model(host, executor, 5, write_tiny_gguf(tmp_path / "1", 1))
     expected = await complete_request(executor, PROMPT, 8)
     (pid,) = list_servers()

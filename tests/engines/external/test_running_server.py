@@ -45,9 +45,7 @@ async def wait_for_refusal(executor, cause: str) -> None:
     assert executor.get_state().loaded_version == 0
 
 
-async def test_b1_prefix_cache_is_used_within_a_version_and_never_across(
-    host, server, open_executor
-):
+async def test_prefix_cache_is_used_within_a_version_and_never_across(host, server, open_executor):
     async with open_executor() as executor:
         await serve_weights(host, executor, 1)
         await check_output(executor, 1)
@@ -59,7 +57,7 @@ async def test_b1_prefix_cache_is_used_within_a_version_and_never_across(
         assert server.cache_hit_count == len(PROMPT) // 16
 
 
-async def test_b1_failed_cache_reset_admits_nothing(host, server, open_executor):
+async def test_failed_cache_reset_admits_nothing(host, server, open_executor):
     async with open_executor() as executor:
         await serve_weights(host, executor, 1)
         await check_output(executor, 1)
@@ -71,7 +69,7 @@ async def test_b1_failed_cache_reset_admits_nothing(host, server, open_executor)
         await check_output(executor, 2)
 
 
-async def test_b1_cache_reset_that_clears_nothing_is_harmless(host, server, open_executor):
+async def test_cache_reset_that_clears_nothing_is_harmless(host, server, open_executor):
     server._clear_cache = lambda: True
     async with open_executor() as executor:
         for version in (1, 2):
@@ -79,7 +77,7 @@ async def test_b1_cache_reset_that_clears_nothing_is_harmless(host, server, open
             await check_output(executor, version)
 
 
-async def test_b2_adapters_with_equal_file_names_stay_distinct(host, server, open_executor):
+async def test_adapters_with_equal_file_names_stay_distinct(host, server, open_executor):
     server.adapters["weightcast-v7-of-an-earlier-worker"] = create_weights(7)
     server.adapters["unrelated"] = create_weights(8)
     async with open_executor(loads_adapters=True) as executor:
@@ -101,7 +99,7 @@ async def test_b2_adapters_with_equal_file_names_stay_distinct(host, server, ope
         assert "unrelated" in server.adapters
 
 
-async def test_b4_a_b_a_reproduces_a_and_equal_weights_reload(host, open_executor):
+async def test_a_b_a_reproduces_a_and_equal_weights_reload(host, open_executor):
     async with open_executor() as executor:
         for version, seed in enumerate([1, 2, 1, 1], start=1):
             await serve_weights(host, executor, version, seed)
@@ -116,7 +114,7 @@ async def test_b4_a_b_a_reproduces_a_and_equal_weights_reload(host, open_executo
         ("uninitialized", "other values in tensors model.layers.0.input_layernorm.weight"),
     ],
 )
-async def test_b4_acknowledged_reload_is_verified(host, server, open_executor, fault, cause):
+async def test_acknowledged_reload_is_verified(host, server, open_executor, fault, cause):
     async with open_executor() as executor:
         await serve_weights(host, executor, 1)
         server.reload_fault = fault
@@ -137,7 +135,7 @@ async def test_tensor_of_zeros_counts_as_loaded(host, open_executor):
         assert sink.token_ids == compute_output(weights, PROMPT, 4)[0]
 
 
-async def test_b5_new_worker_never_serves_the_initial_checkpoint(host, server, open_executor):
+async def test_new_worker_never_serves_the_initial_checkpoint(host, server, open_executor):
     await install_weights(host, 5)
     server.reload_fault = "hang"
     async with open_executor() as executor:
@@ -148,7 +146,7 @@ async def test_b5_new_worker_never_serves_the_initial_checkpoint(host, server, o
         await check_output(executor, 5)
 
 
-async def test_b5_restart_between_health_checks_yields_no_token(
+async def test_restart_between_health_checks_yields_no_token(
     host, server, open_executor, monkeypatch
 ):
     monkeypatch.setattr(model, "MONITOR_INTERVAL_SECONDS", 3600.0)
@@ -166,7 +164,7 @@ async def test_b5_restart_between_health_checks_yields_no_token(
         await check_output(executor, 5)
 
 
-async def test_b5_idle_restart_is_noticed_by_the_first_request(
+async def test_idle_restart_is_noticed_by_the_first_request(
     host, server, open_executor, monkeypatch
 ):
     monkeypatch.setattr(model, "MONITOR_INTERVAL_SECONDS", 3600.0)
@@ -178,7 +176,7 @@ async def test_b5_idle_restart_is_noticed_by_the_first_request(
         assert server.completion_bodies[PROBE_COUNT]["prompt"] == PROMPT
 
 
-async def test_b5_restart_after_the_weight_check_fails_the_load(host, server, open_executor):
+async def test_restart_after_the_weight_check_fails_the_load(host, server, open_executor):
     def restart_once() -> bool:
         del server._clear_cache
         server._reset_state()
@@ -191,7 +189,7 @@ async def test_b5_restart_after_the_weight_check_fails_the_load(host, server, op
         await check_output(executor, 5)
 
 
-async def test_b6_drain_aborts_nothing_and_a_forced_abort_is_reported(host, server, open_executor):
+async def test_drain_aborts_nothing_and_a_forced_abort_is_reported(host, server, open_executor):
     async with open_executor(drain_seconds=600.0) as executor:
         await serve_weights(host, executor, 1)
         server.step_gate.clear()
@@ -223,7 +221,7 @@ async def test_requests_are_handed_off_before_the_reload(host, server, open_exec
         assert sink.token_ids == compute_output(create_weights(1), PROMPT, len(sink.token_ids))[0]
 
 
-async def test_b20_failed_reload_serves_neither_version(host, server, open_executor):
+async def test_failed_reload_serves_neither_version(host, server, open_executor):
     async with open_executor() as executor:
         await serve_weights(host, executor, 1)
         server.reload_fault = "error"
@@ -240,7 +238,7 @@ async def test_b20_failed_reload_serves_neither_version(host, server, open_execu
 
 
 @pytest.mark.parametrize("ending", ["answer", "restart"])
-async def test_b20_hanging_reload_is_never_overtaken(host, server, open_executor, ending):
+async def test_hanging_reload_is_never_overtaken(host, server, open_executor, ending):
     server.reload_fault = "hang"
     await install_weights(host, 2)
     async with open_executor(load_timeout_seconds=1.0) as executor:

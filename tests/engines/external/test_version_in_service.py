@@ -12,7 +12,7 @@ from tests.support.external_engine import complete_request, run_external_executo
 from tests.support.host import install_version, open_host, wait_for_serving_version
 from tests.support.mock_server import compute_output, create_weights, encode_files
 from weightcast.agent import retention
-from weightcast.tasks import cancel_tasks
+from weightcast.system.tasks import cancel_tasks
 
 # The server of a version exits at once if that has a file `invalid`, and waits for the gate file.
 SCRIPT = (

@@ -37,7 +37,7 @@ def read_adapter_modules(
     directory: Path, api: ReloadableServerApi, ignored_patterns: Sequence[str]
 ) -> set[str]:
     """Return the base model's modules that the adapter in `directory` changes. This blocks."""
-    files = map_safetensors_files(directory, is_writable=False)
+    files = map_safetensors_files(directory, is_copy_on_write=False)
     for name in (ADAPTER_CONFIGURATION_NAME, _WEIGHTS_NAME):
         if not (directory / name).is_file():
             raise InvalidWeightsError(

@@ -22,8 +22,9 @@ from weightcast.engines.external.output import OutputBuffer
 from weightcast.engines.external.request import ParsedRequest, derive_seed, parse_request
 from weightcast.engines.external.server_api import Completion, ServerApi
 from weightcast.engines.interface import GenerationRequest, GenerationSink, Model
-from weightcast.runtime import wait_for_event
-from weightcast.tasks import cancel_tasks, start_task
+from weightcast.errors import ErrorCode
+from weightcast.system.runtime import wait_for_event
+from weightcast.system.tasks import cancel_tasks, start_task
 from weightcast.versions.pin import VersionPin
 
 logger = logging.getLogger(__name__)
@@ -148,11 +149,11 @@ class ExternalModel(Model):
             if not is_invalid:
                 logger.warning("request failed: version=%d error=%r", self.pin.version, str(error))
                 self._has_request_failed.set()
-            code = "invalid_request" if is_invalid else "worker_lost"
+            code = ErrorCode.INVALID_REQUEST if is_invalid else ErrorCode.WORKER_LOST
             sink.abort(code, f"the server of version={self.pin.version}: {error}")
         except Exception as error:
             logger.exception("proxying failed version=%d", self.pin.version)
-            sink.abort("internal_error", f"version={self.pin.version} failed: {error}")
+            sink.abort(ErrorCode.INTERNAL_ERROR, f"version={self.pin.version} failed: {error}")
 
     async def _has_prompt_changed(self, request: GenerationRequest, parsed: ParsedRequest) -> bool:
         """A server renders a chat with its own clock, which a request cannot set."""

@@ -102,7 +102,7 @@ def _map_stored_tensors(directory: Path) -> dict[str, TensorView]:
     """Omit aliases, which servers do not read. A tensor in a file that they skip is `FILE/NAME`."""
     indexed_files = _list_indexed_files(directory)
     tensors = {}
-    for file_name, view in map_safetensors_files(directory, is_writable=False).items():
+    for file_name, view in map_safetensors_files(directory, is_copy_on_write=False).items():
         is_read = "/" not in file_name if indexed_files is None else file_name in indexed_files
         prefix = "" if is_read else f"{file_name}/"
         for name, dtype, shape, offset, length in decode_header(view, len(view), file_name).tensors:

@@ -1,0 +1,288 @@
+"""Decides which source sends each chunk of one download. No I/O; the caller passes the time.
+
+Every chunk is assigned to its parent, which streams it without further messages. When one parent
+falls behind the others, the receiver asks every source what it has, and moves the late chunks to
+those that have them. See journal/data-path.md.
+"""
+
+import math
+import random
+from collections import deque
+from collections.abc import Collection, Hashable, Mapping
+from dataclasses import dataclass
+from typing import Generic, NamedTuple, TypeVar
+
+from weightcast.broadcast.messages import SourceRank
+from weightcast.broadcast.state.masks import create_stripe, take_highest
+
+SourceT = TypeVar("SourceT", bound=Hashable)
+
+TICK_SECONDS = 0.04
+PACED_TICK_SECONDS = 0.25  # On a saturated core, each wake-up costs as much as a chunk.
+LATE_SECONDS = 0.1
+PACED_LATE_SECONDS = 1.0  # A paced host's parents are usually paced too, and pause at other times.
+RESUBSCRIBE_SECONDS = 2.0  # After this long without a byte, every subscription is repeated.
+# A parent is late if it has this multiple of the share left that the typical one had LATE_SECONDS
+# ago. The typical parent is the slowest of those that deliver the fastest 40% of the chunks.
+LATE_MULTIPLE = 1.125
+TYPICAL_QUANTILE = 0.4
+# A source ranks last while it has owed offered chunks for this many ticks without sending a byte,
+# or once it has sent this many damaged chunks. Paced ticks add up to more than a source's pause.
+HUNG_TICK_COUNT = 12
+MAX_DAMAGED_COUNT = 3
+IN_TRANSIT_CHUNK_COUNT = 2  # That an active parent may have sent since its last offer.
+# The origins may be behind a slow link that the whole zone shares, where a duplicate delays every
+# host. So they replace a source only after this multiple of their own time per chunk, or a parent
+# that has this many more chunks left than they have.
+ORIGIN_TIMEOUT_MULTIPLE = 3
+MAX_ORIGIN_TIMEOUT_SECONDS = 5.0
+ORIGIN_LEAD_CHUNK_COUNT = 6
+
+
+class SubscriptionChange(NamedTuple):
+    """The masks of a SubscribeChunks."""
+
+    assigned: int
+    requested: int
+    raw: int
+    cancelled: int
+    is_query: bool
+
+
+@dataclass(slots=True)
+class _Source:
+    activity_seconds: float  # When it last sent a byte, or was given moved chunks.
+    assigned: int = 0  # It is the parent of these.
+    moved: int = 0  # Taken from their parents and requested from this source.
+    subscribed: int = 0  # As the source was last told.
+    offered: int = 0
+    sent: int = 0  # As of its last offer. Socket buffers can hold dozens of chunks.
+    refused: int = 0  # It cannot read these.
+    failed: int = 0  # It sent these damaged, or too late; any other source is preferred.
+    rank: SourceRank = SourceRank.RELAY
+    is_assignment_declined: bool = False
+    is_queried: bool = False
+    window: int = 1  # Limits `moved`, and doubles each time that all of those have arrived.
+    silent_tick_count: int = 0
+    damaged_count: int = 0
+    longest_wait_seconds: float = 0.0  # For a chunk. It is measured only for origins.
+
+    @property
+    def is_faulty(self) -> bool:
+        return self.silent_tick_count > HUNG_TICK_COUNT or self.damaged_count >= MAX_DAMAGED_COUNT
+
+
+class Schedule(Generic[SourceT]):
+    def __init__(self, chunk_count: int, now_seconds: float, generator: random.Random) -> None:
+        self._all_chunks = self._missing = create_stripe(chunk_count)
+        self.supplied_seconds = now_seconds  # When every late chunk last had a source.
+        self._generator = generator
+        self._sources: dict[SourceT, _Source] = {}
+        self._origins: dict[SourceT, _Source] = {}
+        self._raw_required = 0
+        self._activity_seconds = self._resubscription_seconds = now_seconds
+        self._typical_shares: deque[tuple[float, float]] = deque(
+            [(now_seconds, 1.0)]
+        )  # With times.
+
+    def set_sources(
+        self,
+        assignments: Mapping[SourceT, int],
+        now_seconds: float,
+        origin_keys: Collection[SourceT] = (),
+    ) -> None:
+        """`assignments` has every source. Masks are disjoint or equal, and need not cover all."""
+        self._sources = {key: self._sources.get(key) or _Source(now_seconds) for key in assignments}
+        self._origins = {key: self._sources[key] for key in origin_keys}
+        for key, mask in assignments.items():
+            self._sources[key].assigned = mask
+
+    def handle_offer(
+        self, key: SourceT, mask: int, rank: SourceRank, is_declined: bool, sent: int
+    ) -> None:
+        if (source := self._sources.get(key)) is not None:
+            source.offered, source.rank, source.is_assignment_declined = mask, rank, is_declined
+            source.moved &= mask
+            source.sent = sent
+            if is_declined:  # It sends an assigned chunk only after a request.
+                source.subscribed &= source.moved
+            source.is_queried = False
+
+    def handle_refusal(self, key: SourceT, mask: int) -> None:
+        if (source := self._sources.get(key)) is not None:
+            source.refused |= mask
+            source.moved &= ~mask
+
+    def handle_failure(self, key: SourceT | None, mask: int, is_raw_required: bool) -> None:
+        """Fetch chunks again that `key` sent damaged, or that the receiver has discarded."""
+        for other_key, source in self._sources.items():
+            # The receiver's base is not at fault for a chunk that it requested raw.
+            if other_key == key or (key is None and mask & source.moved & self._raw_required):
+                source.failed |= mask
+                source.damaged_count += 1
+            source.subscribed &= ~mask
+            source.moved &= ~mask
+        if is_raw_required:
+            self._raw_required |= mask
+
+    def is_refused_by_all(self, index: int, keys: Collection[SourceT]) -> bool:
+        """Return whether `keys` have refused the chunk, and no other source may still send it."""
+        return all(
+            (source.refused if key in keys else source.refused | ~source.offered) >> index & 1
+            for key, source in self._sources.items()
+        )
+
+    def plan_subscriptions(
+        self, now_seconds: float, received: int, active_keys: Collection[SourceT], is_paced: bool
+    ) -> dict[SourceT, SubscriptionChange]:
+        """Call it on each tick. `active_keys` have sent bytes since the previous call."""
+        self._missing = self._all_chunks & ~received
+        late_start_seconds = now_seconds - (PACED_LATE_SECONDS if is_paced else LATE_SECONDS)
+        origin_timeout_seconds = self._update_origin_timeout(now_seconds, active_keys)
+        origin_start_seconds = min(late_start_seconds, now_seconds - origin_timeout_seconds)
+        for key, source in self._sources.items():
+            if key in active_keys:
+                self._activity_seconds = source.activity_seconds = now_seconds
+                source.silent_tick_count = 0
+            elif source.subscribed & source.offered & self._missing:
+                source.silent_tick_count += 1
+        if now_seconds - max(self._activity_seconds, self._resubscription_seconds) > (
+            RESUBSCRIBE_SECONDS
+        ):
+            self._resubscription_seconds = now_seconds
+            for source in self._sources.values():
+                source.subscribed = source.refused = 0
+                source.is_queried = False
+        unmoved = self._missing & ~self._update_moved_chunks(
+            late_start_seconds, origin_start_seconds
+        )
+        late_groups = self._find_late_chunks(now_seconds, late_start_seconds, unmoved)
+        awaited = self._find_awaited_chunks(origin_start_seconds) if late_groups else 0
+        unoffered = 0
+        for mask, count in late_groups:
+            unoffered |= mask
+            unmoved &= ~self._move_chunks(now_seconds, mask, count, awaited)
+        for source in self._sources.values():
+            unoffered &= -1 if source.is_faulty else source.failed | ~source.offered
+        if not unoffered:
+            self.supplied_seconds = now_seconds
+        changes = {}
+        for key, source in self._sources.items():
+            assigned = self._get_accepted_chunks(source) & unmoved
+            previous, source.subscribed = source.subscribed & self._missing, assigned | source.moved
+            is_query = bool(late_groups) and not source.is_queried
+            source.is_queried |= is_query
+            requested = source.moved & ~previous
+            change = SubscriptionChange(
+                assigned & ~previous,
+                requested,
+                requested & self._raw_required,
+                previous & ~source.subscribed,
+                is_query,
+            )
+            if any(change):
+                changes[key] = change
+        return changes
+
+    def _get_accepted_chunks(self, source: _Source) -> int:
+        """Return the assigned chunks that `source` is expected to send."""
+        if source.is_assignment_declined or source.damaged_count >= MAX_DAMAGED_COUNT:
+            return 0
+        return source.assigned & ~(source.refused | source.failed | self._raw_required)
+
+    def _update_origin_timeout(self, now_seconds: float, active_keys: Collection[SourceT]) -> float:
+        """Return a multiple of the longest wait for a chunk of the fastest origin."""
+        waits = []
+        for key, source in self._origins.items():
+            if key in active_keys or source.sent & source.subscribed & self._missing:
+                wait_seconds = now_seconds - source.activity_seconds
+                source.longest_wait_seconds = max(source.longest_wait_seconds, wait_seconds)
+            if source.longest_wait_seconds:
+                waits.append(source.longest_wait_seconds)
+        return min(ORIGIN_TIMEOUT_MULTIPLE * min(waits, default=0.0), MAX_ORIGIN_TIMEOUT_SECONDS)
+
+    def _find_awaited_chunks(self, origin_start_seconds: float) -> int:
+        """Return the chunks that their parents will probably deliver before an origin could."""
+        origin_count = sum((s.assigned & self._missing).bit_count() for s in self._origins.values())
+        awaited = 0
+        for source in self._sources.values():
+            mask = self._get_accepted_chunks(source) & self._missing
+            is_far_behind = mask.bit_count() > origin_count + ORIGIN_LEAD_CHUNK_COUNT
+            if source.activity_seconds >= origin_start_seconds and not is_far_behind:
+                awaited |= mask & (source.sent | ~source.offered)
+        return awaited
+
+    def _update_moved_chunks(self, late_start_seconds: float, origin_start_seconds: float) -> int:
+        """Take chunks back from silent sources, and return those that remain moved."""
+        moved = 0
+        for key, source in self._sources.items():
+            start_seconds = origin_start_seconds if key in self._origins else late_start_seconds
+            if source.moved and not source.moved & self._missing:
+                source.window = min(2 * source.window, self._all_chunks.bit_length())
+            source.moved &= self._missing
+            if source.moved and source.activity_seconds < start_seconds:
+                source.failed |= source.moved
+                source.moved, source.window = 0, 1
+            moved |= source.moved
+        return moved
+
+    def _find_late_chunks(
+        self, now_seconds: float, late_start_seconds: float, unmoved: int
+    ) -> list[tuple[int, int]]:
+        """Return masks, each with the number of its chunks to move."""
+        # The ranks of a distributed publisher have equal masks, and count as one parent.
+        parents = {self._get_accepted_chunks(item): item for item in self._sources.values()}
+        parents.pop(0, None)
+        shares = self._typical_shares
+        shares.append((now_seconds, self._compute_typical_share(parents)))
+        while shares[1][0] <= late_start_seconds:
+            shares.popleft()
+        is_stalled = self._activity_seconds < late_start_seconds
+        allowed_share = 0.0 if is_stalled else LATE_MULTIPLE * shares[0][1]
+        groups, orphans = [], unmoved
+        for accepted, source in parents.items():
+            orphans &= ~accepted
+            mask = accepted & unmoved
+            late_count = mask.bit_count() - math.ceil(allowed_share * accepted.bit_count())
+            if late_count > 0 and source.activity_seconds >= late_start_seconds:
+                mask &= ~source.sent  # Of the others, it sends the lowest first.
+                mask = take_highest(mask, mask.bit_count() - IN_TRANSIT_CHUNK_COUNT)
+            if mask and late_count > 0:
+                groups.append((mask, late_count))
+        return [(orphans, orphans.bit_count()), *groups] if orphans else groups
+
+    def _compute_typical_share(self, masks: Collection[int]) -> float:
+        """Return the share of its chunks that the typical parent has yet to deliver."""
+        sizes = [((mask & self._missing).bit_count(), mask.bit_count()) for mask in masks]
+        remaining_count = TYPICAL_QUANTILE * sum(size for _, size in sizes)
+        for share, size in sorted((count / size, size) for count, size in sizes):
+            if (remaining_count := remaining_count - size) <= 0:
+                return share
+        return 1.0
+
+    def _move_chunks(self, now_seconds: float, mask: int, count: int, awaited: int) -> int:
+        """Move up to `count` chunks of `mask` to other sources than their parent; return them.
+
+        No chunk of `awaited` moves to an origin.
+        """
+        sources = list(self._sources.items())
+        self._generator.shuffle(sources)
+        moved = 0
+        for rank in (*SourceRank, None):  # Last come the sources that have failed on a chunk.
+            offered_by_rank = 0
+            for key, source in sources:
+                offered = mask & ~moved & source.offered & ~source.refused
+                offered &= ~awaited if key in self._origins else -1
+                if rank is not None:
+                    offered &= ~source.failed if source.rank is rank and not source.is_faulty else 0
+                offered_by_rank |= offered
+                free_count = min(
+                    source.window - source.moved.bit_count(), count - moved.bit_count()
+                )
+                if chunks := take_highest(offered & ~self._get_accepted_chunks(source), free_count):
+                    if not source.moved:
+                        source.activity_seconds = now_seconds
+                    source.moved |= chunks
+                    moved |= chunks
+            mask &= ~offered_by_rank
+        return moved

@@ -1,0 +1,95 @@
+"""One origin's sessions. No I/O: the caller passes the time."""
+
+import heapq
+import secrets
+import sys
+from collections import Counter
+from typing import NamedTuple
+
+from weightcast.errors import LimitExceededError, ProtocolError
+from weightcast.fleet.messages import ChangeCursor
+from weightcast.sessions.messages import SessionChanges, SessionRecord
+
+MAX_SESSION_COUNT = 4_000_000  # Deleted sessions count until they would have expired.
+MAX_FIELD_LENGTH = 128
+CHANGE_PAGE_SIZE = 8192
+
+
+class _StoredSession(NamedTuple):
+    version: int
+    digest: str
+    creation_seconds: float
+
+
+class SessionStore:
+    """Merging is commutative and idempotent, so origins converge whatever the message order."""
+
+    def __init__(self, max_session_count: int = MAX_SESSION_COUNT) -> None:
+        self.open_counts: Counter[int] = Counter()  # By version.
+        self._max_session_count = max_session_count
+        self._sessions: dict[str, _StoredSession] = {}
+        self._creation_heap: list[tuple[float, str]] = []
+        self._log_id = secrets.token_hex(8)
+        self._changed_ids: list[str] = []
+        self._trimmed_count = 0  # Changes before `_changed_ids[0]`.
+
+    def merge_record(self, record: SessionRecord, now_seconds: float) -> bool:
+        """Return whether `record` changed the store."""
+        session_id = record.session_id
+        is_short = max(len(session_id), len(record.digest)) <= MAX_FIELD_LENGTH
+        if not (is_short and record.version >= 0 and record.age_seconds >= 0):
+            raise ProtocolError(f"invalid session record: {str(record)[:400]}")
+        stored = self._sessions.get(session_id)
+        if stored is None:
+            if len(self._sessions) >= self._max_session_count:
+                raise LimitExceededError(
+                    f"{self._max_session_count} sessions were created within max_pin_seconds"
+                )
+            stored = self._sessions[session_id] = _StoredSession(
+                record.version, sys.intern(record.digest), now_seconds - record.age_seconds
+            )
+            heapq.heappush(self._creation_heap, (stored.creation_seconds, session_id))
+            self._add_open_count(record.version, 1)
+        elif record.version == 0 and stored.version != 0:
+            self._add_open_count(stored.version, -1)
+            self._sessions[session_id] = _StoredSession(0, "", stored.creation_seconds)
+        else:
+            return False
+        self._changed_ids.append(session_id)
+        return True
+
+    def get_record(self, session_id: str, now_seconds: float) -> SessionRecord | None:
+        if (stored := self._sessions.get(session_id)) is None:
+            return None
+        age_seconds = now_seconds - stored.creation_seconds
+        return SessionRecord(session_id, stored.version, stored.digest, age_seconds)
+
+    def read_changes(self, cursor: ChangeCursor, now_seconds: float) -> SessionChanges:
+        """Return one page of the records that changed after `cursor`; all, for another log's."""
+        start_index = max(cursor.sequence - self._trimmed_count, 0)
+        if cursor.log_id != self._log_id:
+            start_index = 0
+        session_ids = self._changed_ids[start_index : start_index + CHANGE_PAGE_SIZE]
+        records = [self.get_record(session_id, now_seconds) for session_id in session_ids]
+        end_index = start_index + len(session_ids)
+        return SessionChanges(
+            [record for record in records if record is not None],
+            ChangeCursor(self._log_id, self._trimmed_count + end_index),
+            has_more=end_index < len(self._changed_ids),
+        )
+
+    def expire_sessions(self, max_age_seconds: float, now_seconds: float) -> None:
+        while self._creation_heap and now_seconds - self._creation_heap[0][0] >= max_age_seconds:
+            _, session_id = heapq.heappop(self._creation_heap)
+            self._add_open_count(self._sessions.pop(session_id).version, -1)
+        # Trimming moves the whole list, so it waits until a share of the list has expired.
+        trim_count = len(self._changed_ids) // 8
+        if not any(self._changed_ids[i] in self._sessions for i in reversed(range(trim_count))):
+            del self._changed_ids[:trim_count]
+            self._trimmed_count += trim_count
+
+    def _add_open_count(self, version: int, increment: int) -> None:
+        if version:
+            self.open_counts[version] += increment
+            if not self.open_counts[version]:
+                del self.open_counts[version]

@@ -1,0 +1,71 @@
+"""The process-wide thread pool for copying, hashing and coding, which all release the GIL."""
+
+import contextlib
+import os
+import threading
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor, wait
+from functools import cache
+from typing import TypeVar
+
+from weightcast.system.control_group import get_core_count
+
+MAX_THREAD_COUNT = 8
+# Hashing and coding release the GIL every few dozen microseconds. With more threads than this,
+# handing it over takes longer than the work. See journal/delta-codec.md.
+MAX_CODING_THREAD_COUNT = 4
+
+ItemT = TypeVar("ItemT")
+
+
+def get_thread_count() -> int:
+    return min(MAX_THREAD_COUNT, get_core_count())
+
+
+@cache
+def get_thread_pool() -> ThreadPoolExecutor:
+    """Return the pool. A task on it must not wait for another task on it."""
+    return ThreadPoolExecutor(get_thread_count(), thread_name_prefix="weightcast-chunk")
+
+
+os.register_at_fork(after_in_child=get_thread_pool.cache_clear)
+
+
+def run_in_parallel(
+    function: Callable[[ItemT], object],
+    items: Iterable[ItemT],
+    max_thread_count: int = MAX_CODING_THREAD_COUNT,
+    pool: ThreadPoolExecutor | None = None,
+) -> None:
+    """Call `function` on each item, starting them in order, on the calling thread and `pool`.
+
+    The first exception cancels the remaining items and is re-raised. No call is still running
+    when this returns or raises. It may be called from a thread of the default pool.
+    """
+    pending_items = list(items)
+    iterator = iter(pending_items)  # A list iterator hands each item to exactly one thread.
+    failed = threading.Event()
+
+    def process_items() -> None:
+        try:
+            for item in iterator:
+                if failed.is_set():
+                    return
+                function(item)
+        except BaseException:
+            failed.set()
+            raise
+
+    if pool is None:
+        pool, max_thread_count = get_thread_pool(), min(get_thread_count(), max_thread_count)
+    futures = []
+    try:
+        with contextlib.suppress(RuntimeError):  # The pool refuses work at interpreter exit.
+            for _ in range(min(max_thread_count, len(pending_items)) - 1):
+                futures.append(pool.submit(process_items))
+        process_items()
+    finally:
+        started_futures = [future for future in futures if not future.cancel()]
+        wait(started_futures)
+    for future in started_futures:
+        future.result()

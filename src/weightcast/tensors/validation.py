@@ -1,0 +1,108 @@
+"""Checks that stop a version which an engine would load wrongly, or only in part."""
+
+import re
+from typing import Any
+
+from weightcast.errors import InvalidWeightsError
+from weightcast.format.model_files import (
+    ADAPTER_CONFIGURATION_NAME,
+    ADAPTER_STEM,
+    CONFIGURATION_NAME,
+    INDEX_SUFFIX,
+    decode_configuration,
+    decode_shard_index,
+    format_names,
+)
+from weightcast.format.safetensors import MAX_HEADER_SIZE, build_schema, get_name_prefix
+from weightcast.tensors.source import Source, SourceFile, read_segment
+
+ADAPTER_PREFIX = "base_model.model."  # PEFT puts it before every name.
+# What torch.compile, activation checkpointing and FSDP add at any depth, and DDP at the start.
+WRAPPER_NAME = re.compile(
+    r"\b_(?:orig_mod|checkpoint_wrapped_module|fsdp_wrapped_module)\.|^module\."
+)
+_UNMERGED_NAME = re.compile(r"^base_model\.model\.|\b_flat_param$")
+_NAMED_ADAPTER_NAME = re.compile(r"\.base_layer\.|\.lora_[AB]\.\w+\.weight$")
+_SHARD_NAME = re.compile(r"(.*)-(\d{5})-of-(\d{5})\.safetensors")
+
+
+def check_model_layout(source: Source) -> None:
+    """Raise if a Hugging Face model or adapter is incomplete, or has names that no loader reads."""
+    if len(source.headers) > 1:
+        build_schema(source.headers)  # Refuses a tensor that is in two shards.
+    for file in source.files:
+        if file.name.endswith(INDEX_SUFFIX):
+            _check_index(file, source)
+        elif file.name.endswith("config.json") and "/" not in file.name and source.headers:
+            read_configuration(file)
+        elif file.name == "tokenizer.json" and source.headers:
+            _check_last_character(file)
+    _check_tensor_names(source)
+    shard_numbers: dict[tuple[str, int], set[int]] = {}
+    for name in source.headers:
+        if match := _SHARD_NAME.fullmatch(name):
+            shard_numbers.setdefault((match[1], int(match[3])), set()).add(int(match[2]))
+    for (stem, shard_count), numbers in shard_numbers.items():
+        if len(numbers) < shard_count:
+            missing_number = min(set(range(1, shard_count + 1)) - numbers)
+            raise InvalidWeightsError(
+                f"shard {stem}-{missing_number:05}-of-{shard_count:05}.safetensors is missing"
+            )
+
+
+def read_configuration(file: SourceFile) -> dict[str, Any]:
+    return decode_configuration(read_segment(file, MAX_HEADER_SIZE), file.name)
+
+
+def _check_last_character(file: SourceFile) -> None:
+    """Detect a JSON object that is still being written, without parsing megabytes."""
+    end = bytearray(min(file.length, 16))
+    file.copy_to(file.length - len(end), memoryview(end))
+    if not end.rstrip().endswith(b"}"):
+        raise InvalidWeightsError(f"{file.name} is not valid JSON: it does not end with a brace")
+
+
+def _check_tensor_names(source: Source) -> None:
+    file_names = {file.name for file in source.files}
+    for file_name, header in source.headers.items():
+        if file_name.startswith(ADAPTER_STEM) and ADAPTER_CONFIGURATION_NAME in file_names:
+            pattern, remedy = _NAMED_ADAPTER_NAME, "publish peft.get_peft_model_state_dict(model)"
+        elif "/" not in file_name and CONFIGURATION_NAME in file_names:
+            pattern = _UNMERGED_NAME
+            remedy = (
+                "publish the state_dict of the plain or merged model, or an adapter with its "
+                f"{ADAPTER_CONFIGURATION_NAME}"
+            )
+        else:
+            continue
+        if names := [
+            tensor.name
+            for tensor in header.tensors
+            if pattern.search(tensor.name) or WRAPPER_NAME.search(tensor.name)
+        ]:
+            raise InvalidWeightsError(
+                f"{file_name} has tensors with a training wrapper's names, which no loader reads: "
+                f"{format_names(names)}; {remedy}"
+            )
+
+
+def read_shard_index(file: SourceFile) -> dict[str, set[str]]:
+    """Return the tensor names that an index assigns to each file of the version."""
+    file_names = decode_shard_index(read_segment(file, MAX_HEADER_SIZE), file.name)
+    names_by_shard: dict[str, set[str]] = {}
+    for tensor_name, shard_name in file_names.items():
+        names_by_shard.setdefault(get_name_prefix(file.name) + shard_name, set()).add(tensor_name)
+    return names_by_shard
+
+
+def _check_index(file: SourceFile, source: Source) -> None:
+    for shard_name, expected_names in read_shard_index(file).items():
+        header = source.headers.get(shard_name)
+        if header is None:
+            raise InvalidWeightsError(f"{file.name} refers to {shard_name!r}, which is missing")
+        missing_names = expected_names - {tensor.name for tensor in header.tensors}
+        if missing_names := missing_names - header.aliases.keys():
+            raise InvalidWeightsError(
+                f"{shard_name} lacks tensors that {file.name} assigns to it: "
+                f"{format_names(missing_names)}"
+            )
