@@ -124,8 +124,7 @@ blocks of 1 to 30 KB, every second one freed, one run each:
 | 0.3 GB | 53 ms | 11 ms |
 | 3 GB | 2.3 s | 110 to 150 ms |
 
-A publisher now trims once, 5 to 10 s after an upload. That one call remains, because glibc would keep
-the freed payloads. Servers own their heaps and still trim in every idle interval.
+Nothing trims a learner's heap any more. Encoder processes and servers trim their own.
 
 ## The log in memory
 
@@ -146,6 +145,30 @@ a seeded test compares every reply with and without it.
 Recovery now stores each page before it asks for the next. An empty origin that stops halfway
 discards those pages at its next start, because it has not yet stored which cluster they belong to.
 Memory is no longer a second copy of old entries, so one that fails its checksum is fetched from a peer.
+
+## Steps of 4 MiB on the second data path
+
+Agents, origins and the publisher rose in steps of one chunk at random times, which failed `quick`
+whenever a step came late. The steps were freed buffers: they go away with a trim, and `tracemalloc`
+found only 6 and 77 KB more in two agents over 90 s.
+
+| Cause | Fix | Cost |
+|---|---|---|
+| A server's heap kept as many chunk buffers as it had ever used at once. Origins never trimmed it, and agents only after 5 s without traffic | A thread trims it every 5 s | CPU per run: origins 1-3% more, agents 3-5% |
+| Without encoder processes, the publisher staged each window in the calling thread's arena. One more thread, at version 737, meant one more arena | That buffer is a mapping | 3 to 4 ms more CPU per publish, of 24. Mapping and filling alone takes 0.3-0.5 ms instead of 0.2 |
+
+Private MiB in the first, third and fifth window of `quick`. One run each, on successive commits at a
+load average of 40 to 80, so the costs above are rough:
+
+| | Agent | Origin | Publisher | Result |
+|---|---|---|---|---|
+| Before | 36.1, 36.7, 37.3 | 45.7, 49.3, 49.6 | 39.0, 39.2, 43.4 | Growth |
+| Periodic trim | 34.8, 35.6, 35.9 | 35.6, 38.3, 35.1 | 39.1, 39.4, 39.5 | Passed |
+| Both fixes | 35.1, 35.5, 35.8 | 37.7, 38.6, 39.0 | 31.9, 32.0, 32.2 | Passed |
+
+An origin's samples now depend on whether it rebuilt a chunk since the last trim, so its window medians
+vary by up to 4 MiB, against a tolerance of about 3. That can report growth where there is none.
+`cadence` has not been run on this data path.
 
 ## What still grows
 
