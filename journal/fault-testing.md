@@ -370,14 +370,73 @@ exit. Seed 4 preceded the rule on a request's end, and had four requests that hu
 | 23 | `0c440b4` | reload, restores, unloadable, no seeds | 40 | 54 | 3,699 | None |
 | 24 | `0c440b4` | transformers, restores, unloadable, no seeds | 42 | 98 | 6,173 | None |
 | 25 | `0c440b4` | standin, 3 ranks, restores, no seeds | 27 | 147 | 5,680 | None |
+
+## Eighth check: the new data path
+
+A model that wrote none of the new data path ported the harness to it and repeated the check.
+
+| Hook | Change |
+|---|---|
+| Corrupt deltas | The publisher proves each delta, so a corruption before the proof never leaves it. There are now three stages: before the proof, between the proof and the payload's digest, and after both. Only the second publishes a version that does not rebuild; the checker excuses the `fetch` and P4 of that version alone, and requires the previous one to keep serving |
+| `verification` | It disables the checks of payloads, rebuilt chunks, tables, packs and stored slots, and the background recheck |
+| Leases | The harness's 2 s is below the minimum, so no run had a lease that follows the cadence. A scenario now uses the defaults, and campaigns take both bounds |
+
+### Faults found
+
+None gave a wrong output. Each was found by a scenario, and is fixed.
+
+| Failure | Cause | Test |
+|---|---|---|
+| `publish` hung until its timeout when the origins ran out of space, or all restarted, in mid-upload | It asked for their state only once it had the digests, but its encoders wait for the origins | `origin_without_space`, `publish_outlasts_a_restart_of_every_origin_in_mid_upload` |
+| Up to 1.86 copies crossed a slow link to a zone | See `late-chunks.md` | `about_one_copy_crosses_to_a_zone_of_eight_hosts` |
+| After a restore, the log had a version that no archive had (P2) | A paused learner's commit taught the origins its lost predecessor | `restore_between_an_upload_and_its_commit` |
+
+A campaign would have excused the first: its publishes time out after 20 s, and the checker accepts a failure
+without 17 unimpaired seconds.
+
+### Changes to the tests
+
+| Change | Verdict |
+|---|---|
+| The simulation's `outpaced_host` got a slower link, a longer interval and 15 s instead of 10 s | Needed to detect its defect, but weaker. The first case passes, and is a schedule again |
+| The process that serves `weightcast.Client` exits without finalizers | It also hid a failed start and leaked tasks. Both now raise |
+| The simulation's model sizes, its renamed defects, and its P3 and P5 checks, which pause for one lease after a restore | As strict for runs without a restore |
+| Rules for ranks, restores, seeds and unloadable versions; damage that keeps a file's metadata | As strict for the earlier modes |
+
+### Results
+
+Measured on a shared 32-core machine at a load average of 25 to 90, with two or three campaigns on 12 cores.
+Every campaign is listed. None had a violation, a traceback or an exit. Three fetches failed, each of a version
+that a restore had removed.
+
+| Seed | Commit | Origins, hosts, model | Options | Faults | Versions | Finished outputs | Longest activation |
+|---|---|---|---|---|---|---|---|
+| 101 | `9da9550` | 3, 20, 8 MiB | One zone | 50 | 84 | 20,524 | 7.7 s |
+| 102 | `9da9550` | 5, 4, 128 MiB | None | 62 | 85 | 21,835 | 10.2 s |
+| 103 | `9da9550` | 3, 6, 4 MiB | TLS, archive of 48 MiB | 57 | 58 | 7,586 | 5.0 s |
+| 104 | `dbe4e8d` | 3, 12, 32 MiB | One zone, 100 Mbit/s, leases of 2-20 s | 53 | 26 | 18,864 | 15.0 s |
+| 105 | `dbe4e8d` | 3, 5, 16 MiB | 3 ranks, restores | 48 | 188 | 22,696 | 4.1 s |
+| 106 | `dbe4e8d` | 3, 3, mock | process, restores, unloadable | 40 | 165 | 4,577 | 3.9 s |
+| 107 | `0c70563` | 3, 4, mock | reload, restores, unloadable | 50 | 160 | 7,291 | 5.4 s |
+| 108 | `f8a0b40` | 3, 4, 64 MiB | Saturating inference | 66 | 64 | 52,470 | 11.2 s |
+| 109 | `f8a0b40` | 3, 10, 24 MiB | 200 Mbit/s, TLS, 3 ranks, archive of 400 MiB | 62 | 100 | 16,333 | 8.2 s |
+| 110 | `f8a0b40` | 5, 24, 12 MiB | 100 Mbit/s, default leases | 75 | 64 | 21,904 | 14.6 s |
+| 111 | `2e0b006` | 3, 3, Llama | transformers, restores, unloadable | 44 | 193 | 5,584 | 3.0 s |
+| 112 | `f360154` | 3, 9, 96 MiB | One zone, 500 Mbit/s, leases of 1-10 s | 61 | 65 | 27,017 | 8.7 s |
+| 113 | `f360154` | 3, 16, 8 MiB | TLS, restores | 52 | 165 | 11,327 | 5.1 s |
+
+In seed 110 a publish timed out after 20 s on the lease of an agent that had restarted on an old directory,
+so that it could not release its predecessor's lease. In seed 108, two publishes with a timeout of 5 s failed.
+Dense uploads took up to 8.7 s there while a campaign with 24 hosts shared the cores, and mostly about 1 s in its last minute.
+
 ## Not covered
 
 - Power loss and clock steps need separate machines, so no automated test has real ones.
 - The harness has no real inference server, no SGLang mock, no adapter mode and no holders. Its ranks share a machine.
-- A backup is taken while no publish runs, and no scenario restores between the two phases of a commit.
+- A backup is taken while no publish runs.
 - A worker that never served the last loadable version may refuse while the head cannot load.
 - With an archive limit, the checker accepts every `InsufficientSpaceError`.
-- Only seeds 44, 52 and 62 had more than 8 hosts in a zone. In the other campaigns every host was a seed host.
+- No campaign had more than 20 hosts in a zone, or a delta that does not rebuild.
 - In campaigns the P8 rule is lenient: a publish every 0.7 s often pins more versions than the fleet
   has slots, and then any abort is accepted.
 
