@@ -65,15 +65,22 @@ async def test_pacing_deadline_counts_from_the_oldest_version_that_is_not_served
         assert relay.node.pacer.is_urgent()  # The host serves nothing.
         head = await install_version(host, 1)
 
-        def is_urgent_at(version, elapsed_share, verified_share):
+        def is_urgent_at(version, elapsed_share, verified_share, start_share=0.0):
             clock = SimpleNamespace(monotonic=lambda: elapsed_share * MAX_PACED_SECONDS)
             monkeypatch.setattr(updater_module, "time", clock)
-            updater._download = SimpleNamespace(verified_share=verified_share)
+            download = SimpleNamespace(
+                verified_share=verified_share, start_seconds=start_share * MAX_PACED_SECONDS
+            )
+            updater._download = None if verified_share is None else download
             updater.set_head(replace(head, version=version, update_id=f"{version:032}"))
             return relay.node.pacer.is_urgent()
 
         assert not is_urgent_at(1, elapsed_share=-5.0, verified_share=0.0)
         assert not is_urgent_at(2, elapsed_share=0.0, verified_share=0.0)
+        assert not is_urgent_at(2, elapsed_share=0.4, verified_share=None)  # It allocates a slot.
+        assert is_urgent_at(2, elapsed_share=0.6, verified_share=None)
+        assert not is_urgent_at(2, elapsed_share=0.45, verified_share=0.0, start_share=0.4)
+        assert is_urgent_at(2, elapsed_share=0.9, verified_share=0.5, start_share=0.4)
         assert not is_urgent_at(3, elapsed_share=0.5, verified_share=0.5)
         assert is_urgent_at(3, elapsed_share=0.5, verified_share=0.25)
         assert is_urgent_at(4, elapsed_share=1.0, verified_share=0.99)

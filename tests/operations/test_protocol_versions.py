@@ -58,7 +58,9 @@ def test_an_origin_of_another_release_is_reported_and_left_out(start_cluster):
 
 def test_a_gateway_names_the_link_version_of_a_worker(start_cluster):
     cluster = start_cluster(origin_count=1, agent_count=1)
-    release = create_release_command("api.link", "PROTOCOL_VERSION", str(OTHER_VERSION))
+    release = create_release_command(
+        "worker.gateway_protocol", "PROTOCOL_VERSION", str(OTHER_VERSION)
+    )
     restart_as_release(cluster.workers[0], release)
     publish_version(1)
     expected = f"protocol_version=99 and refuses protocol_version={link.PROTOCOL_VERSION}"

@@ -41,6 +41,7 @@ FALLBACK_IDLE_SECONDS = 2.0  # Then a download with chunks that no relay has ask
 MAX_ABANDONED_DOWNLOAD_COUNT = 2
 # Pacing yields to the steady rate that catches up within this time of the oldest missed commit.
 MAX_PACED_SECONDS = 22.0
+FIRST_CHUNK_SECONDS = 2.0  # No progress is due in this time: the parents may be pausing.
 REMEMBERED_ENTRY_COUNT = 64
 
 
@@ -229,10 +230,13 @@ class Updater:
         current_version, download = self._host.current_version, self._download
         if not current_version or exceeds_lag(current_version, get_version(self._head)):
             return True
-        late_seconds = time.monotonic() - min(self._commit_times.copy().values(), default=math.inf)
-        # The first tenth of the time is for the slot and the first chunks.
-        due_share = (late_seconds / MAX_PACED_SECONDS - 0.1) / 0.9
-        return due_share > (download.verified_share if download else 0.0)
+        commit_seconds = min(self._commit_times.copy().values(), default=math.inf)
+        remaining_seconds = commit_seconds + MAX_PACED_SECONDS - time.monotonic()
+        if download is None:  # A new slot may take half of the time.
+            return remaining_seconds < MAX_PACED_SECONDS / 2
+        delay_seconds = max(download.start_seconds - commit_seconds, 0.0) + FIRST_CHUNK_SECONDS
+        due_share = 1 - remaining_seconds / max(MAX_PACED_SECONDS - delay_seconds, POLL_SECONDS)
+        return due_share > download.verified_share
 
     def _activate(self, entry: LogEntry) -> None:
         self._host.activate(entry.version)

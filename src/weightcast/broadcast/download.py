@@ -51,7 +51,7 @@ class Download:
         self.sink = sink
         self.transfer = Transfer(sink, is_complete=False)
         self.update_id = sink.manifest.update_id
-        self.progress_seconds = self._start_seconds = time.monotonic()
+        self.progress_seconds = self.start_seconds = time.monotonic()
         self.on_end: Callable[[], object] | None = None
         self.ended = asyncio.Event()  # Every chunk is verified, or `raise_if_failed` raises.
         self._assign_chunks = assign_chunks
@@ -83,7 +83,7 @@ class Download:
 
     @property
     def _is_paced(self) -> bool:
-        return self._pacer.pause_end_seconds > self._start_seconds
+        return self._pacer.pause_end_seconds > self.start_seconds
 
     def raise_if_failed(self) -> None:
         if self._error is not None:
@@ -147,7 +147,7 @@ class Download:
             self.stop(VersionUnavailableError(f"no origin can send {chunk}: {refusal.cause}"))
         elif (
             2 * len(origins) > origin_count
-            and time.monotonic() - self._start_seconds > RESUBSCRIBE_SECONDS  # Time to dial all.
+            and time.monotonic() - self.start_seconds > RESUBSCRIBE_SECONDS  # Time to dial all.
             and all(item.purpose is not LinkPurpose.UPLOAD for item in self._byte_counts)
         ):
             self.stop(
@@ -186,7 +186,7 @@ class Download:
                 "downloaded update_id=%s seconds=%.3f received_bytes=%d moved_count=%d "
                 "duplicate_count=%d paced=%s",
                 self.update_id,
-                time.monotonic() - self._start_seconds,
+                time.monotonic() - self.start_seconds,
                 self._received_bytes,
                 self._moved_count,
                 self._writer.duplicate_count,

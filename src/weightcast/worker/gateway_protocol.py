@@ -22,7 +22,7 @@ from weightcast.errors import AuthenticationError, ConnectionFailedError, Protoc
 
 LINK_PATH = "/internal/link"
 PROTOCOL_HEADER = "X-Weightcast-Link-Protocol"
-PROTOCOL_VERSION = "1"
+PROTOCOL_VERSION = "2"
 MAX_FRAME_BYTES = 96 * MIB  # Over the largest single message that the request limits allow.
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 _TARGET_FRAME_BYTES = MIB
