@@ -222,7 +222,7 @@ def test_healthy_hosts_finish_with_bounded_traffic(faults, target):
         assert sum(copies) / len(copies) <= 1.1, context
         assert max(copies) <= 1.5, context
         assert publisher_copies <= 2, context
-        # While only lying sources offer a chunk, they are asked for it again on each tick.
+        # While only forging sources offer a chunk, they are asked for it again on each tick.
         assert rejected_copies <= (3 if target == "roots" else 0.5), f"{seed=} {rejected_copies=}"
         assert origin_copies <= 4, context
 

@@ -105,9 +105,9 @@ class UploadReceiver:
             elif self._retention.is_named(update_id):
                 is_arriving = upload.download is not None and not upload.download.ended.is_set()
                 if is_arriving and idle_seconds > STALL_TIMEOUT_SECONDS:
-                    self._drop(upload, "no peer sends its chunks")  # A refill provides it.
+                    self._drop_upload(upload, "no peer sends its chunks")  # A refill provides it.
             elif idle_seconds > (IDLE_TIMEOUT_SECONDS if is_connected else STALL_TIMEOUT_SECONDS):
-                self._abandon(upload, "its publisher stopped")
+                self._abandon_upload(upload, "its publisher stopped")
 
     async def _begin_upload(self, connection: Connection, message: BeginUpload) -> None:
         manifest = message.manifest
@@ -128,7 +128,7 @@ class UploadReceiver:
                 if upload.error is None and (is_stored or not upload.task.done()):
                     upload.connections.add(connection)
                     return
-                self._drop(upload, "it is being retried")
+                self._drop_upload(upload, "it is being retried")
             if is_stored:
                 return
             if self._latest_update_id != manifest.update_id:
@@ -139,12 +139,12 @@ class UploadReceiver:
         # The newest earlier upload may be committed without this origin knowing it yet.
         for update_id, upload in list(self.uploads.items())[:-1]:
             if update_id != manifest.base_update_id and not self._retention.is_named(update_id):
-                self._drop(upload, "a later upload superseded it")
+                self._drop_upload(upload, "a later upload superseded it")
         if (base_upload := self.uploads.get(manifest.base_update_id or "")) is not None:
             await asyncio.wait([base_upload.task], timeout=BASE_TIMEOUT_SECONDS)
         await self._retention.free_space(manifest.total_size)
         upload = self.uploads[manifest.update_id] = Upload(manifest, {connection})
-        upload.task = create_logged_task(self._receive(upload))
+        upload.task = create_logged_task(self._receive_upload(upload))
         await asyncio.sleep(0)  # Starts the download before any agent asks for its chunks.
         if upload.error is not None:
             raise upload.error
@@ -152,7 +152,7 @@ class UploadReceiver:
             self._staged = UploadStaged(manifest, get_version(self._log.head))
             self._notify_watchers(self._staged)
 
-    async def _receive(self, upload: Upload) -> None:
+    async def _receive_upload(self, upload: Upload) -> None:
         # No suspension may separate this check from `open_writer`: a refill can start at any.
         if self._store.is_writing(update_id := upload.manifest.update_id):
             upload.error = NotReadyError(f"{update_id=} is being copied from a peer")
@@ -209,7 +209,7 @@ class UploadReceiver:
         stored_digests = self._store.get_pack(message.update_id).summary.digests
         if stored_digests != message.digests:
             if upload is not None and not self._retention.is_named(message.update_id):
-                self._abandon(upload, "its digest is wrong")
+                self._abandon_upload(upload, "its digest is wrong")
             await self._retention.remove_unnamed_pack(message.update_id)
             raise ChecksumMismatchError(
                 f"update_id={message.update_id} has {stored_digests}, expected {message.digests}"
@@ -220,7 +220,7 @@ class UploadReceiver:
     def _abort_upload(self, connection: Connection, message: AbortUpload) -> None:
         upload = self.uploads.get(message.update_id)
         if upload is not None and not self._retention.is_named(message.update_id):
-            self._abandon(upload, "its publisher aborted it")
+            self._abandon_upload(upload, "its publisher aborted it")
 
     def _add_watcher(self, connection: Connection, message: WatchUploads) -> None:
         if connection not in self._watchers:
@@ -233,11 +233,11 @@ class UploadReceiver:
         for connection in self._watchers:
             connection.send(message)
 
-    def _abandon(self, upload: Upload, cause: str) -> None:
-        self._drop(upload, cause)
+    def _abandon_upload(self, upload: Upload, cause: str) -> None:
+        self._drop_upload(upload, cause)
         self._notify_watchers(UploadAbandoned(upload.manifest.update_id))
 
-    def _drop(self, upload: Upload, cause: str) -> None:
+    def _drop_upload(self, upload: Upload, cause: str) -> None:
         """Stop the transfer. A sealed pack stays, in case an entry names it later."""
         update_id = upload.manifest.update_id
         logger.info("dropping upload: update_id=%s cause=%r", update_id, cause)

@@ -47,7 +47,7 @@ _TRANSFER_BATCH_SIZE = 1 * GIB  # Of whole tensors; bounds the host copies of ac
 
 
 class _Inputs(NamedTuple):
-    pieces: list[TensorShard]
+    shards: list[TensorShard]
     required_names: list[str]
 
 
@@ -86,19 +86,19 @@ class DistributedPublisher(Publisher):
             return _ExtraFiles(file_specs, ModelFormat.from_files(extra_source_files))
 
         def open_inputs() -> _Inputs:
-            pieces = local_tensors.describe_pieces(weights, model_format)
-            return _Inputs(pieces, local_tensors.required_names)
+            shards = local_tensors.describe_shards(weights, model_format)
+            return _Inputs(shards, local_tensors.required_names)
 
         def hash_replicas() -> dict[str, bytes]:
-            return local_tensors.compute_digests(find_replicated_names(pieces_by_rank, group.rank))
+            return local_tensors.compute_digests(find_replicated_names(shards_by_rank, group.rank))
 
-        def copy_local_pieces() -> None:
+        def copy_local_shards() -> None:
             required_names = (name for item in inputs for name in item.required_names)
             is_adapter = model_format.is_adapter(
-                piece.name for pieces in pieces_by_rank for piece in pieces
+                shard.name for shards in shards_by_rank for shard in shards
             )
             plans[:], aliases = plan_ownership(
-                pieces_by_rank, digests_by_rank, required_names, is_single_file=is_adapter
+                shards_by_rank, digests_by_rank, required_names, is_single_file=is_adapter
             )
             tensors_by_rank = _assign_tensors(plans, local_tensors, group.rank, group.size)
             if is_adapter:
@@ -118,10 +118,10 @@ class DistributedPublisher(Publisher):
         try:
             extra_specs, model_format = group.run_on_leader(open_extra_files, _ExtraFiles, request)
             inputs = group.run_on_all(open_inputs, _Inputs, request)
-            pieces_by_rank = [rank_inputs.pieces for rank_inputs in inputs]
+            shards_by_rank = [rank_inputs.shards for rank_inputs in inputs]
             digests_by_rank = group.run_on_all(hash_replicas, dict[str, bytes], request)
-            group.run_on_all(copy_local_pieces, None, request)
-            _transfer_pieces(plans, local_tensors, snapshots[0], group, request)
+            group.run_on_all(copy_local_shards, None, request)
+            _transfer_shards(plans, local_tensors, snapshots[0], group, request)
         except BaseException:
             input_files.close()
             for snapshot in snapshots:
@@ -136,7 +136,7 @@ class _LocalTensors:
         self.segments: dict[str, Segment] = {}
         self.required_names: list[str] = []  # Of tensors that only other ranks may hold.
 
-    def describe_pieces(self, weights: Any, model_format: ModelFormat) -> list[TensorShard]:
+    def describe_shards(self, weights: Any, model_format: ModelFormat) -> list[TensorShard]:
         if not isinstance(weights, Mapping):
             raise InvalidWeightsError(
                 f"weights has type {type(weights).__name__}; a distributed publish needs a mapping"
@@ -146,24 +146,24 @@ class _LocalTensors:
             for name, value in weights.items()
         }
         # Redistribution is collective, so it precedes any check that may fail on one rank alone.
-        shards = {
+        row_shards = {
             name: _get_row_shard(value, needs_all_rows=conversions[name].has_view_across_rows())
             for name, value in weights.items()
             if not _is_remote(value)
         }
-        pieces: list[TensorShard] = []
+        shards: list[TensorShard] = []
         for name, _ in iterate_named_tensors(weights) if weights else ():
             conversion = conversions[name]
-            if conversion.is_split or name not in shards:
+            if conversion.is_split or name not in row_shards:
                 self.required_names += [view.name for view in conversion.views]
-            if name in shards:
-                pieces += self._describe_shard(conversion, *shards[name])
+            if name in row_shards:
+                shards += self._describe_shard(conversion, *row_shards[name])
         aliases = find_aliases(list(self.values), list(self.values.values()), model_format.may_tie)
         return [
-            msgspec.structs.replace(piece, stored_name=aliases[piece.name])
-            if piece.name in aliases
-            else piece
-            for piece in pieces
+            msgspec.structs.replace(shard, stored_name=aliases[shard.name])
+            if shard.name in aliases
+            else shard
+            for shard in shards
         ]
 
     def _describe_shard(
@@ -183,13 +183,13 @@ class _LocalTensors:
     def compute_digests(self, names: Sequence[str]) -> dict[str, bytes]:
         digests: dict[str, bytes] = {}
 
-        def hash_piece(name: str) -> None:
+        def hash_shard(name: str) -> None:
             hasher = blake3()
             for block in iterate_blocks(self.segments[name]):
                 hasher.update(block)
             digests[name] = hasher.digest()
 
-        run_in_parallel(hash_piece, names, MAX_THREAD_COUNT)
+        run_in_parallel(hash_shard, names, MAX_THREAD_COUNT)
         return digests
 
 
@@ -223,7 +223,7 @@ def _get_row_shard(value: Any, *, needs_all_rows: bool) -> tuple[Any, int, int]:
 def _assign_tensors(
     plans: Sequence[TensorPlan], local_tensors: _LocalTensors, own_rank: int, rank_count: int
 ) -> list[list[FlatTensor]]:
-    """Return the tensors of each rank's files. The pieces of other ranks are skipped."""
+    """Return the tensors of each rank's files. The shards of other ranks are skipped."""
     tensors_by_rank: list[list[FlatTensor]] = [[] for _ in range(rank_count)]
     for plan in plans:
         segments = [
@@ -252,14 +252,14 @@ def _build_files(
     return files
 
 
-def _transfer_pieces(
+def _transfer_shards(
     plans: Sequence[TensorPlan],
     local_tensors: _LocalTensors,
     snapshot: Snapshot,
     group: GlooGroup,
     request: PublishRequest,
 ) -> None:
-    """Send each piece to its tensor's owner, which receives it straight into its snapshot."""
+    """Send each shard to its tensor's owner, which receives it straight into its snapshot."""
     locations = {
         tensor.name: (file.view, tensor.offset)
         for spec, file in zip(snapshot.data.manifest.files, snapshot.data.files, strict=True)

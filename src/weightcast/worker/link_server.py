@@ -202,7 +202,7 @@ class _LinkSession:
                 self._is_sending = False
 
 
-class LinkServer:
+class GatewayLinkServer:
     def __init__(self, config: ClusterConfig, executor: Executor) -> None:
         self._credentials = link.LinkCredentials(config)
         self._executor = executor

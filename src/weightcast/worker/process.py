@@ -28,7 +28,7 @@ from weightcast.system.runtime import run_until_stopped
 from weightcast.transport.metrics import Metric
 from weightcast.worker.executor import Executor
 from weightcast.worker.gateway_protocol import LINK_PATH
-from weightcast.worker.link_server import LinkServer
+from weightcast.worker.link_server import GatewayLinkServer
 from weightcast.worker.scheduling import request_short_time_slice
 from weightcast.worker.statistics import WorkerStatistics
 
@@ -49,7 +49,7 @@ async def serve_worker(
 ) -> None:
     request_short_time_slice()
     statistics = WorkerStatistics(executor)
-    link_server = LinkServer(config, executor)
+    link_server = GatewayLinkServer(config, executor)
     routes = _WorkerRoutes(config, executor, statistics)
     routes.server.add_route("GET", LINK_PATH, link_server.handle_request, is_public=True)
     drained = asyncio.Event()

@@ -16,9 +16,9 @@ from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.request import derive_seed
 from weightcast.engines.external.server_api import (
     NEUTRAL_SAMPLING,
-    Completion,
     Delta,
     ServerApi,
+    ServerRequest,
     TokenizeReply,
     create_stream_error,
 )
@@ -82,7 +82,7 @@ class _TemplateReply(msgspec.Struct):
 _event_decoder = msgspec.json.Decoder(_Event)
 
 
-def _create_body(completion: Completion) -> dict[str, Any]:
+def _create_body(completion: ServerRequest) -> dict[str, Any]:
     parameters = NEUTRAL_SAMPLING | completion.parameters
     return {
         **_SAMPLER_SETTINGS,
@@ -135,7 +135,7 @@ class LlamaCppApi(ServerApi):
         return await self.tokenize_text(reply.prompt, add_special_tokens=True)
 
     async def stream_completion(
-        self, completion: Completion, confirm_identity: Callable[[], Awaitable[None]]
+        self, completion: ServerRequest, confirm_identity: Callable[[], Awaitable[None]]
     ) -> AsyncGenerator[list[Delta], None]:
         parameters = completion.parameters
         # A grammar's state would not survive a new request.
@@ -183,7 +183,7 @@ class LlamaCppApi(ServerApi):
             )
 
     async def _recover_tokens(
-        self, completion: Completion, streamed: Delta, token_count: int
+        self, completion: ServerRequest, streamed: Delta, token_count: int
     ) -> Delta:
         """Repeat the first `token_count` tokens with the same seed; return those not streamed."""
         body = _create_body(completion) | {"n_predict": token_count}

@@ -20,7 +20,7 @@ from datetime import date
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.output import OutputBuffer
 from weightcast.engines.external.request import ParsedRequest, derive_seed, parse_request
-from weightcast.engines.external.server_api import Completion, ServerApi
+from weightcast.engines.external.server_api import ServerApi, ServerRequest
 from weightcast.engines.interface import GenerationRequest, GenerationSink, Model
 from weightcast.errors import ErrorCode
 from weightcast.system.runtime import wait_for_event
@@ -117,7 +117,7 @@ class ExternalModel(Model):
         """Require one token with its ID, and return its logprob. JSON has no NaN."""
         prompt_ids = await self.api.tokenize_text("Hello", add_special_tokens=True)
         parameters = {"temperature": temperature, "top_p": _PROBE_TOP_P, "ignore_eos": True}
-        probe = Completion(self.model_name, prompt_ids, 1, 0, True, self.name, parameters)
+        probe = ServerRequest(self.model_name, prompt_ids, 1, 0, True, self.name, parameters)
         stream = self.api.stream_completion(probe, self._confirm_identity)
         deltas = [delta async for batch in stream for delta in batch]
         for delta in deltas:
@@ -184,7 +184,7 @@ class ExternalModel(Model):
         if not (max_tokens := request.max_tokens - len(request.token_ids)):
             sink.finish("length", len(prompt_ids))
             return
-        completion = Completion(
+        completion = ServerRequest(
             model_name=self.model_name,
             prompt_ids=[*prompt_ids, *request.token_ids],
             max_tokens=max_tokens,

@@ -26,7 +26,7 @@ NEUTRAL_SAMPLING: dict[str, Any] = {
 }
 
 
-class Completion(msgspec.Struct, frozen=True, gc=False):
+class ServerRequest(msgspec.Struct, frozen=True, gc=False):
     """One request to the server."""
 
     model_name: str | None
@@ -137,7 +137,7 @@ class ServerApi:
         return (await self.client.post("/tokenize", chat, TokenizeReply)).tokens
 
     async def stream_completion(
-        self, completion: Completion, confirm_identity: Callable[[], Awaitable[None]]
+        self, completion: ServerRequest, confirm_identity: Callable[[], Awaitable[None]]
     ) -> AsyncGenerator[list[Delta], None]:
         """Await `confirm_identity` between each response's headers and the use of its content."""
         body = {
