@@ -103,9 +103,11 @@ class LinkSet:
     def accept_link(self, server: Server, connection: Connection, message: OpenLink) -> BulkTicket:
         purpose = message.purpose
         if connection in self.sources or connection in self.receivers:
-            raise ProtocolError("this connection already carries a link")
+            raise ProtocolError(f"the connection of {connection.peer} already carries a link")
         if purpose is LinkPurpose.UPLOAD and connection.role is not Role.PUBLISH:
-            raise AuthenticationError("an upload needs the publish token")
+            raise AuthenticationError(
+                f"an upload needs the publish token; {connection.peer} has {connection.role}"
+            )
         links: Iterable[SourceLink | ReceiverLink] = (
             self.sources.values() if purpose is LinkPurpose.UPLOAD else self.receivers.values()
         )

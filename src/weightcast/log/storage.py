@@ -126,7 +126,10 @@ class LogStorage:
             raise
         accepted = acceptor.accepted
         if accepted is not None and accepted.entry.version != len(evicted) + len(entries) + 1:
-            raise ChecksumMismatchError("the accepted version does not follow the stored ones")
+            raise ChecksumMismatchError(
+                f"the accepted version={accepted.entry.version} does not follow "
+                f"the {len(evicted) + len(entries)} stored ones"
+            )
         return acceptor, evicted, entries
 
     def _scan_entries(self) -> tuple[EvictedEntries, list[LogEntry]]:
@@ -137,7 +140,10 @@ class LogStorage:
         for version, row in enumerate(rows, start=1):
             entries.append(_decode_record(row, LogEntry))
             if entries[-1].version != version:
-                raise ChecksumMismatchError("the stored versions are not consecutive")
+                raise ChecksumMismatchError(
+                    f"the stored versions are not consecutive: found {entries[-1].version}, "
+                    f"expected {version}"
+                )
             if len(entries) > RESIDENT_ENTRY_COUNT:
                 evicted.add_entry(entries.popleft())
         return evicted, list(entries)

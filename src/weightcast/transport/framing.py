@@ -61,6 +61,6 @@ class FrameDecoder(_FrameDirection):
                 return
             body = buffer[_HEADER.size : end]
             if not hmac.compare_digest(self._compute_tag(body), buffer[end : end + _TAG_SIZE]):
-                raise ProtocolError("a frame failed its integrity check")
+                raise ProtocolError(f"a frame with {frame_size=} failed its integrity check")
             del buffer[: end + _TAG_SIZE]
             yield body

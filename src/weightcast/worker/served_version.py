@@ -136,7 +136,7 @@ class ServedVersion:
         if not self.is_loaded:
             await self._load_model()
         await self._model.wait_for_failure()
-        raise WeightcastError("the model stopped")
+        raise WeightcastError(f"the model of version={self.version} stopped")
 
     async def _load_model(self) -> None:
         load_timeout_seconds = self._engine.load_timeout_seconds
