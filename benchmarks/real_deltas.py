@@ -12,7 +12,7 @@ import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from weightcast.codec.chunk_decoder import decode_chunk
-from weightcast.codec.chunk_encoder import encode_chunk
+from weightcast.codec.chunk_encoder import encode_content
 from weightcast.format.manifest import FileSpec, Manifest
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE
@@ -73,7 +73,7 @@ def measure_delta_bytes(words: numpy.ndarray, base_words: numpy.ndarray) -> int:
     base.files[0].view[:] = base_words.view(numpy.uint8)
     payload_size = 0
     for index in range(target.layout.chunk_count):
-        chunk = encode_chunk(target, index, base, compress=False)
+        chunk = encode_content(target.get_chunk(index), base.get_chunk(index), compress=False)
         decode_chunk(chunk, base, index, base)
         payload_size += len(chunk.payload)
     assert numpy.array_equal(numpy.frombuffer(base.files[0].view, numpy.uint16), words)

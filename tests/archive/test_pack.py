@@ -22,6 +22,7 @@ from tests.support.packs import (
     read_payload,
     store_version,
 )
+from tests.support.weights import read_payload_bytes
 from weightcast.archive import pack
 from weightcast.archive.pack import PackFile
 from weightcast.archive.rebuild import PackSource
@@ -88,7 +89,7 @@ async def test_every_flipped_byte_is_detected(tmp_path):
                 with PackFile(path) as file:
                     file.read_table()
                     chunks = [file.open_payload(index, chunk_count=2) for index in range(2)]
-                    digests = [hash_chunk(payload.read_and_close()) for _, payload in chunks]
+                    digests = [hash_chunk(read_payload_bytes(payload)) for _, payload in chunks]
                     if digests == [header.digest for header, _ in chunks]:
                         undetected_offsets.append(offset)
             except ChecksumMismatchError:

@@ -6,10 +6,10 @@ from xxhash import xxh3_128_digest
 from tests.support.cluster import wait_until_async
 from tests.support.forgery import ForgedSource, create_checksum_collision
 from tests.support.swarm import Swarm, assert_downloaded, encode_upload, wait_for_end
+from tests.support.weights import encode_chunk
 from weightcast.broadcast import streams
 from weightcast.broadcast.messages import LinkPurpose, OpenLink
 from weightcast.broadcast.node import NodeKind
-from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.errors import AuthenticationError
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.digest import hash_chunk

@@ -8,9 +8,13 @@ import pytest
 import zstandard
 from xxhash import xxh3_128_digest
 
-from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
+from tests.support.weights import (
+    create_version_data,
+    encode_chunk,
+    generate_bf16_words,
+    perturb_words,
+)
 from weightcast.codec.chunk_decoder import decode_and_checksum_chunk, decode_chunk
-from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.codec.delta_encoder import encode_delta
 from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError

@@ -15,10 +15,10 @@ from tests.simulation.cluster import Cluster, Server
 from tests.simulation.invariants import Invariants, wrap_function
 from tests.simulation.kernel import Machine, Process, kernel
 from tests.simulation.network import MAX_RETRANSMISSION_SECONDS, LinkConditions, network
+from tests.support.weights import read_payload_bytes
 from weightcast.agent.host import Host
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.store.content import ContentStore
-from weightcast.store.interface import FileRange
 
 logger = logging.getLogger(__name__)
 
@@ -222,7 +222,7 @@ class Injector:
             return read(store, *arguments)
         index, base_update_id = arguments
         header, payload = read(store, index, None if forgery == "row" else base_update_id)
-        forged = bytearray(payload.read_and_close() if isinstance(payload, FileRange) else payload)
+        forged = bytearray(read_payload_bytes(payload))
         forged[self._generator.randrange(len(forged))] ^= 1
         row = ChunkRow.from_content(memoryview(forged))
         header = header._replace(digest=row.digest, row=row if forgery == "row" else header.row)

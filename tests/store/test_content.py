@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.swarm import CHUNK_SIZE, Versions, assert_equal_content
+from tests.support.weights import read_payload_bytes
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.digest import hash_chunk
@@ -13,7 +14,6 @@ from weightcast.format.encoding import Encoding
 from weightcast.format.version_data import VersionData
 from weightcast.store.content import ContentStore
 from weightcast.store.deltas import PayloadCache
-from weightcast.store.interface import FileRange
 
 SIZE = 3 * CHUNK_SIZE + 123
 INDEX = 2
@@ -32,7 +32,7 @@ def base(versions):
 
 def read_chunk(store, index, base_update_id):
     header, payload = store.read_payload(index, base_update_id)
-    payload = payload.read_and_close() if isinstance(payload, FileRange) else bytes(payload)
+    payload = read_payload_bytes(payload)
     return header, memoryview(payload)
 
 
@@ -125,7 +125,7 @@ def test_file_without_a_descriptor_is_sent_from_its_mapping(versions, base):
 def test_file_range_outlives_its_version(base):
     expected, (_, file_range) = bytes(base.data.get_chunk(INDEX)), base.read_payload(INDEX, None)
     base.data.files[2].close()
-    assert file_range.read_and_close() == expected
+    assert read_payload_bytes(file_range) == expected
 
 
 @pytest.mark.parametrize("changed_share", [0.0, 0.01])

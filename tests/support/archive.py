@@ -15,7 +15,7 @@ import safetensors.numpy
 import weightcast
 from tests.support.cluster import wait_until
 from tests.support.operations import send_request
-from tests.support.weights import perturb_words
+from tests.support.weights import perturb_words, read_payload_bytes
 from weightcast.archive import messages
 from weightcast.archive.fetch import fetch_version
 from weightcast.archive.pack import PackFile
@@ -134,7 +134,7 @@ class Archive:
             file.read_table()
             count = ChunkLayout(file.read_summary().manifest).chunk_count
             return all(
-                hash_chunk(payload.read_and_close()) == header.digest
+                hash_chunk(read_payload_bytes(payload)) == header.digest
                 for header, payload in (file.open_payload(index, count) for index in range(count))
             )
         return False

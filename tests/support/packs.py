@@ -7,11 +7,15 @@ from pathlib import Path
 
 import numpy
 
-from tests.support.weights import create_version_data, perturb_words
+from tests.support.weights import (
+    create_version_data,
+    encode_chunk,
+    perturb_words,
+    read_payload_bytes,
+)
 from weightcast.archive import messages
 from weightcast.archive.store import ArchiveStore
 from weightcast.broadcast.node import BroadcastNode, NodeKind
-from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.config import ClusterConfig
 from weightcast.format.chunk_table import UploadDigests
 from weightcast.format.digest import hash_chunk
@@ -22,7 +26,7 @@ from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.store.content import ContentStore
 from weightcast.store.deltas import PayloadCache
-from weightcast.store.interface import FileRange, PayloadHeader
+from weightcast.store.interface import PayloadHeader
 from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
@@ -98,7 +102,7 @@ async def store_payloads(store: ArchiveStore, data: VersionData, payloads: list[
 def read_payload(source, index: int, base_update_id: str | None = None) -> Payload:
     """Return what a receiver would get, after the check that it would make."""
     header, payload = source.read_payload(index, base_update_id)
-    content = payload.read_and_close() if isinstance(payload, FileRange) else bytes(payload)
+    content = read_payload_bytes(payload)
     assert hash_chunk(content) == header.digest
     return header, content
 

@@ -8,10 +8,10 @@ import uuid
 import numpy
 
 from tests.support.cluster import wait_until_async
+from tests.support.weights import encode_chunk
 from weightcast.agent.relay import Relay
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.broadcast.state.topology import ORIGINS, Topology
-from weightcast.codec.chunk_encoder import encode_chunk
 from weightcast.config import KIB, ClusterConfig
 from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.format.chunk_table import ChunkRow

@@ -1,12 +1,17 @@
 """Builds in-memory versions for tests of the format."""
 
+import os
 import secrets
 from collections.abc import Mapping
 
 import numpy
 
+from weightcast.codec.base_ranges import read_base_range
+from weightcast.codec.chunk_encoder import encode_content
+from weightcast.format.encoding import EncodedChunk
 from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
 from weightcast.format.version_data import VersionData
+from weightcast.store.interface import FileRange
 from weightcast.system.mapped_file import MappedFile
 
 
@@ -33,3 +38,21 @@ def perturb_words(words: numpy.ndarray, fraction: float, seed: int = 1) -> numpy
     indexes = numpy.flatnonzero(generator.random(words.size, numpy.float32) < fraction)
     result.reshape(-1)[indexes] += generator.choice(numpy.array([1, 65535], "u2"), len(indexes))
     return result
+
+
+def encode_chunk(
+    target: VersionData, index: int, base: VersionData | None, *, compress: bool
+) -> EncodedChunk:
+    byte_range = target.layout.locate_chunk(index)
+    base_content = None if base is None else read_base_range(target.manifest, byte_range, base)
+    return encode_content(target.get_range(byte_range), base_content, compress=compress)
+
+
+def read_payload_bytes(payload: bytes | memoryview | FileRange) -> bytes:
+    """Closes the descriptor of a FileRange."""
+    if not isinstance(payload, FileRange):
+        return bytes(payload)
+    try:
+        return os.pread(payload.descriptor, payload.length, payload.offset)
+    finally:
+        os.close(payload.descriptor)

@@ -6,7 +6,6 @@ import numpy
 from numpy.typing import NDArray
 
 from weightcast.codec import delta_encoder
-from weightcast.codec.base_ranges import read_base_range
 from weightcast.codec.byte_planes import (
     VALUE_TYPES,
     encode_planes,
@@ -15,20 +14,10 @@ from weightcast.codec.byte_planes import (
 )
 from weightcast.config import KIB
 from weightcast.format.encoding import EncodedChunk, Encoding
-from weightcast.format.version_data import VersionData
 
 # A smaller saving does not repay the time that every host spends on decoding.
 _MAX_USEFUL_RATIO = 0.92
 _MIN_COMPRESSED_LENGTH = 4 * KIB
-
-
-def encode_chunk(
-    target: VersionData, index: int, base: VersionData | None, *, compress: bool
-) -> EncodedChunk:
-    """Apply `encode_content` to one chunk of a version."""
-    byte_range = target.layout.locate_chunk(index)
-    base_content = None if base is None else read_base_range(target.manifest, byte_range, base)
-    return encode_content(target.get_range(byte_range), base_content, compress=compress)
 
 
 def encode_content(

@@ -1,6 +1,5 @@
 """How a transfer reads and writes chunks, whether they are in a slot, a pack or a snapshot."""
 
-import os
 from typing import NamedTuple, Protocol
 
 from weightcast.format.chunk_table import ChunkRow, ChunkTable
@@ -14,13 +13,6 @@ class FileRange(NamedTuple):
     descriptor: int
     offset: int
     length: int
-
-    def read_and_close(self) -> bytes:
-        """The result is short if the file was truncated."""
-        try:
-            return os.pread(self.descriptor, self.length, self.offset)
-        finally:
-            os.close(self.descriptor)
 
 
 class PayloadHeader(NamedTuple):
