@@ -21,6 +21,7 @@ from weightcast.broadcast.state.masks import create_stripe
 from weightcast.broadcast.state.topology import ORIGINS
 from weightcast.config import TlsConfig
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError, VersionUnavailableError
+from weightcast.format.digest import hash_chunk
 from weightcast.format.manifest import FileSpec, Manifest
 from weightcast.store.content import ContentStore
 from weightcast.transport.connection import Connection
@@ -182,6 +183,7 @@ async def test_corrupt_stored_chunk_is_rejected_and_reported_to_its_owner(swarm)
     assert reports[0] == (data, "chunk index=4 differs from its checksum")
     healthy_source.serve_upload(upload)
     await assert_downloaded(upload, download)
+    assert receiver.node.rejected_chunk_count >= 1
 
 
 async def test_lagging_node_applies_and_relays_a_chain_of_deltas(swarm):
@@ -246,6 +248,29 @@ async def test_corrupt_delta_falls_back_to_a_raw_chunk(swarm):
     receiver = await swarm.add_peer(parents=[source])
     await assert_downloaded(upload, receiver.start_download(upload, base.data))
     assert receiver.node.rejected_chunk_count >= 1
+    assert receiver.node.downloaded_bytes < CHUNK_SIZE + upload.data.size / 10  # One raw chunk.
+
+
+async def test_delta_arrives_again_before_the_loop_handles_its_rejected_copy(swarm):
+    base = swarm.create_upload(0)
+    upload, source = swarm.create_upload(1, base), await swarm.add_peer()
+    receiver = await swarm.add_peer(parents=[source])
+    download = receiver.start_download(upload, base.data)
+    (link,), writer = receiver.node._links.sources.values(), download._writer
+    header, payload = upload.read_payload(3, upload.base_update_id)
+    is_discarded, is_released = threading.Event(), threading.Event()
+    swarm.callback(is_released.set)
+    on_discard, rebuild_chunk = writer._on_discard, download.sink.rebuild_chunk
+    writer._on_discard = lambda mask: (on_discard(mask), is_discarded.set())
+    download.handle_payload(link, 3, header._replace(digest=hash_chunk(b"corrupt")), b"corrupt")
+    assert is_discarded.wait(120)  # Blocks the loop until that copy is rejected.
+    download.sink.rebuild_chunk = lambda *items: is_released.wait(120) and rebuild_chunk(*items)
+    download.handle_payload(link, 3, header, payload)
+    await wait_until_async(lambda: receiver.node.rejected_chunk_count == 1)
+    is_released.set()
+    await wait_until_async(lambda: download.transfer.verified == 1 << 3)
+    source.serve_upload(upload)
+    await assert_downloaded(upload, download)
 
 
 @pytest.mark.parametrize("early_count", [0, 16])

@@ -52,6 +52,16 @@ def assert_output_is_repeated(cluster, record, **request_options):
         assert response[field] == record["response"][field]
 
 
+def test_new_publisher_downloads_a_head_of_format_1_as_its_base(start_cluster, tmp_path):
+    """The head's rows have no checksums, so the publisher must compute those of its base."""
+    cluster, summary = restore_cluster(start_cluster, tmp_path / "fixture")
+    byte_count, new_version = summary["byte_count"], STORED_VERSION_COUNT + 1
+    with weightcast.Publisher() as publisher:
+        assert publisher.publish(create_tensors(new_version, byte_count)).version == new_version
+        assert 0 < publisher.encoded_bytes < byte_count / 4
+    assert_versions_are_fetched(cluster, new_version, byte_count, tmp_path / "fetched")
+
+
 def test_stored_versions_and_sessions_are_served_and_built_upon(start_cluster, tmp_path):
     cluster, summary = restore_cluster(start_cluster, tmp_path / "fixture")
     byte_count, records = summary["byte_count"], summary["records"]

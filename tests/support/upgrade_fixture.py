@@ -14,7 +14,11 @@ from pathlib import Path
 import numpy as np
 
 import weightcast
-from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
+
+try:
+    from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
+except ImportError:  # Release 0.1.0.
+    from weightcast.cluster.local import ClusterSpec, LocalCluster
 
 STORED_VERSION_COUNT = 4
 DEFAULT_BYTE_COUNT = 32_768
