@@ -62,7 +62,7 @@ spec:
             timeoutSeconds: 10
             failureThreshold: 6
           resources:
-            requests: {cpu: "4", memory: 72Gi}
+            requests: {cpu: "4", memory: 2Gi} # No limit, which would also bound the page cache.
           volumeMounts: [{name: data, mountPath: /data}]
   volumeClaimTemplates:
     - metadata:
@@ -113,7 +113,7 @@ spec:
     metadata:
       labels: {app: weightcast, role: rollout}
     spec:
-      # The agent paces transfers by its workers' scheduler statistics, which it reads from /proc.
+      # The agent reads /proc to find a worker's writable mapping of a version's files.
       shareProcessNamespace: true
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       initContainers:
@@ -132,7 +132,7 @@ spec:
             - name: WEIGHTCAST_FLEET_TOKEN
               valueFrom: {secretKeyRef: {name: weightcast, key: fleet-token}}
           ports: [{name: agent, containerPort: 7001}]
-          resources:
+          resources: # No CPU limit: the agent paces itself by the node's idle time.
             requests: {cpu: "2", memory: 52Gi} # The slots count as the agent's memory.
           volumeMounts: [{name: slots, mountPath: /slots}]
       containers:
