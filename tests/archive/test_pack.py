@@ -16,6 +16,7 @@ import pytest
 from tests.support.log_scenarios import create_log
 from tests.support.packs import (
     count_descriptors,
+    count_live_descriptors,
     create_random_version,
     encode_payloads,
     open_store,
@@ -58,7 +59,7 @@ def assert_chunks_stored(store: ArchiveStore, data: VersionData, indexes) -> Non
 async def test_chunks_from_several_threads_in_any_order_survive_a_restart(tmp_path):
     data = create_random_version(0, 1, 20 * MIB + 5, 4096, 300_000)
     store, payloads = open_store(tmp_path), encode_payloads(data)
-    descriptor_count = count_descriptors()
+    descriptor_count = count_live_descriptors()
     indexes = random.Random(1).sample(range(len(payloads)), len(payloads))
     async with store.open_writer(data.manifest) as writer:
         writer.table = data.table
@@ -327,7 +328,7 @@ async def test_cancelled_writer_leaves_no_file_descriptor_or_reservation(tmp_pat
             await asyncio.Event().wait()
 
     store, data = open_store(tmp_path), create_random_version(MIB)
-    descriptor_count = count_descriptors()
+    descriptor_count = count_live_descriptors()
     task = asyncio.create_task(write_one_chunk())
     await asyncio.sleep(0)
     assert len(list(store.directory.glob("*.partial"))) == 1

@@ -12,6 +12,7 @@ import pytest
 
 from tests.support.packs import (
     count_descriptors,
+    count_live_descriptors,
     create_random_version,
     create_successor,
     encode_payloads,
@@ -69,7 +70,7 @@ def flip_byte(store, data, offset):
 )
 async def test_chain_with_different_chunk_sizes_is_rebuilt(store, chunk_kib):
     chain = await store_chain(store, 9 * MIB + 3, [size * KIB for size in chunk_kib])
-    descriptor_count = count_descriptors()
+    descriptor_count = count_live_descriptors()
 
     for data in chain:
         assert_rebuilt(store, data)
@@ -159,7 +160,7 @@ async def test_partial_upload_is_rebuilt_from_a_base_with_larger_chunks(store):
         sink = PackSink(store, writer, base.update_id)
         sink.table.set_row(5, header.row)
         sink.write_payload(5, header, memoryview(payload))
-        descriptor_count = count_descriptors()
+        descriptor_count = count_live_descriptors()
 
         assert read_payload(sink, 5, base.update_id) == (header, payload)
         assert read_payload(sink, 5)[1] == data.get_chunk(5)

@@ -1,6 +1,7 @@
 """Encodes versions as a publisher would, and stores or uploads them without one."""
 
 import asyncio
+import gc
 import os
 import random
 from pathlib import Path
@@ -40,6 +41,12 @@ def open_store(directory: Path, limit_bytes: int | None = None) -> ArchiveStore:
 
 def count_descriptors(process_id: int | str = "self") -> int:
     return len(os.listdir(f"/proc/{process_id}/fd"))
+
+
+def count_live_descriptors() -> int:
+    """Return a baseline that a later collection of earlier tests' garbage cannot lower."""
+    gc.collect()
+    return count_descriptors()
 
 
 def create_random_version(*file_sizes: int, chunk_size: int = MIN_CHUNK_SIZE) -> VersionData:
