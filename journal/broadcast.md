@@ -1,5 +1,7 @@
 # Broadcast
 
+This is the transfer of 0.1. [data-path.md](data-path.md) has what replaced it, and why.
+
 ## Problem
 
 One source cannot send a version to thousands of hosts, and relays are slow, paused or dead at the
