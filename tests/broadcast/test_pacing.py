@@ -57,17 +57,26 @@ def test_pacer_limits_nothing_before_its_first_load():
 
 def test_process_on_an_idle_host_never_pauses():
     process = Process(core_count=8, available_core_count=8)
-    process.run_work(2, thread_count=int(IDLE_SHARE * 8))
+    process.run_work(2, thread_count=int((1 - IDLE_SHARE) * 8))
     assert process.pacer.pause_end_seconds == 0
     assert Process().pacer.is_saturated and not process.pacer.is_saturated
 
 
 def test_process_takes_the_idle_cores_and_yields_when_inference_returns():
     process = Process(core_count=4, available_core_count=2)
-    assert process.run_work(3, thread_count=4)[-1] == pytest.approx(IDLE_SHARE * 2, rel=0.1)
+    assert process.run_work(3, thread_count=4)[-1] == pytest.approx(2 - IDLE_SHARE * 4, rel=0.1)
     for _ in range(30):  # No core is idle now, so only the process's own time is available.
         process.pacer.set_load(4, process.run_work(1, thread_count=4)[-1])
     assert process.run_work(2, thread_count=4)[-1] <= 4 * MAX_LOSS_SHARE
+
+
+@pytest.mark.parametrize("idle_share", [0.02, 0.05, 0.15])
+def test_idle_time_that_the_process_cannot_fill_does_not_raise_its_rate(idle_share):
+    process, cpu_share = Process(), 0.0
+    for _ in range(10):
+        process.pacer.set_load(1, idle_share + cpu_share)
+        cpu_share = process.run_work(1.1)[-1]
+    assert cpu_share == pytest.approx(CPU_SHARE, abs=2 * BURST_SECONDS)
 
 
 def test_unpaced_work_causes_one_bounded_pause_for_every_thread():

@@ -173,7 +173,7 @@ SIMULATED_DEFECTS = {
         [Defect(monitor_cpu_load, "MAX_OWN_RATIO * unused_seconds", "1e9")],
     ),
     "pacing_ignores_idle_time": SimulatedDefect(
-        "returning_inference", "P4", [Defect(Pacer.set_load, "IDLE_SHARE *", "0 *")]
+        "returning_inference", "P4", [Defect(Pacer.set_load, "IDLE_SHARE *", "1 *")]
     ),
     "pacing_ignores_its_deadline": SimulatedDefect(
         "paced_deadline",

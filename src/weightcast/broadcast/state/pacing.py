@@ -1,7 +1,7 @@
 """Limits the CPU time of a process's transfers and background work, so that inference keeps P7.
 
-The rule: the process may use the cores that are idle, and CPU_SHARE of the host in any case. A
-token bucket holds CPU seconds, and threads pause while it is empty. See journal/pacing.md.
+The rule: the process may use what leaves IDLE_SHARE of the host idle, and CPU_SHARE in any case.
+A token bucket holds CPU seconds, and threads pause while it is empty. See journal/pacing.md.
 """
 
 import threading
@@ -9,8 +9,8 @@ import time
 from collections.abc import Callable
 
 CPU_SHARE = 0.07  # It includes the 1-2% that an agent needs between updates.
-# Of the cores that others leave idle. Below 1, so that the rate falls back when inference returns.
-IDLE_SHARE = 0.8
+# Inference that waits between its steps leaves some idle time however much this process delays it.
+IDLE_SHARE = 0.2
 BURST_SECONDS = 0.01  # Per core. With CPU_SHARE, this bounds the loss in a window of 1 s.
 # Work that is not paced, such as an urgent update, is repaid by a pause of at most this long.
 MAX_DEBT_SECONDS = 0.5
@@ -21,7 +21,7 @@ class Pacer:
 
     def __init__(self) -> None:
         self.is_urgent: Callable[[], bool] = lambda: False  # Then activation outranks throughput.
-        self.is_saturated = False  # Other processes leave no core idle.
+        self.is_saturated = False  # Other processes leave too little idle time to exceed CPU_SHARE.
         self.pause_end_seconds = 0.0  # Of the latest pause.
         self._rate = self._burst_seconds = self._balance_seconds = 0.0
         self._sample_seconds = self._sample_cpu_seconds = 0.0
@@ -29,7 +29,7 @@ class Pacer:
 
     def set_load(self, core_count: float, available_core_count: float) -> None:
         """`available_core_count` is the recent idle time plus this process's own CPU time."""
-        self._rate = max(CPU_SHARE * core_count, IDLE_SHARE * available_core_count)
+        self._rate = max(CPU_SHARE * core_count, available_core_count - IDLE_SHARE * core_count)
         self.is_saturated = self._rate == CPU_SHARE * core_count
         self._burst_seconds = BURST_SECONDS * core_count
 
