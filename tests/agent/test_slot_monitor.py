@@ -191,5 +191,5 @@ async def test_failure_to_prepare_a_spare_slot_only_delays_its_allocation(host, 
 
     with monkeypatch.context() as patch:
         patch.setattr(Slot, "allocate", fail_allocation)
-        await host.prepare_free_slot(create_manifest(FILES))
+        await host.prepare_free_slots(create_manifest(FILES))
     await install_version(host, 2, FILES)

@@ -37,7 +37,7 @@ async def test_slots_are_bounded_and_refilled(tmp_path, slot_count):
             assert await host.acquire_slot(create_manifest(create_files(0))) is None
             await host.evict(version - slot_count, 0)
             await install_version(host, version)
-            await host.prepare_free_slot(create_manifest(create_files(0)))
+            await host.prepare_free_slots(create_manifest(create_files(0)))
         assert list_weight_inodes(tmp_path) == inodes
         assert host.get_versions() == list(range(10 - slot_count, 10))
 
@@ -74,13 +74,15 @@ async def test_slot_is_not_reused_before_release_data_returns(tmp_path):
     await host.close()
 
 
-async def test_prepared_slot_is_the_one_acquired(tmp_path):
-    async with open_host(tmp_path) as host:
+@pytest.mark.parametrize(("max_slot_count", "expected_count"), [(2, 2), (3, 3), (6, 3)])
+async def test_prepared_slots_are_the_ones_acquired(tmp_path, max_slot_count, expected_count):
+    async with open_host(tmp_path, max_slot_count) as host:
         await install_version(host, 1)
-        await host.prepare_free_slot(create_manifest(create_files(0)))
+        await host.prepare_free_slots(create_manifest(create_files(0)))
         inodes = list_weight_inodes(tmp_path)
-        await install_version(host, 2)
-        assert len(inodes) == 2
+        for version in range(2, expected_count + 1):
+            await install_version(host, version)
+        assert len(inodes) == expected_count
         assert list_weight_inodes(tmp_path) == inodes
 
 

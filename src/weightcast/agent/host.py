@@ -242,10 +242,10 @@ class Host:
         finally:
             self._announce_change()
 
-    async def prepare_free_slot(self, manifest: Manifest) -> None:
-        """Map and prefault a free slot for a version like `manifest`. `acquire_slot` ends this."""
+    async def prepare_free_slots(self, manifest: Manifest) -> None:
+        """Map and prefault free slots for versions like `manifest`. `acquire_slot` ends this."""
         try:
-            await self._pool.prepare_spare_slot(manifest)
+            await self._pool.prepare_spare_slots(manifest)
         except (OSError, RuntimeError, MemoryError) as error:  # `acquire_slot` allocates instead.
             logger.warning("cannot prepare a spare slot: error=%r", error)
 

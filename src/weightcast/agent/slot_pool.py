@@ -20,6 +20,8 @@ from weightcast.versions.layout import SLOTS_DIRECTORY, VERSIONS_DIRECTORY
 
 logger = logging.getLogger(__name__)
 
+STEADY_SLOT_COUNT = 3  # The current version, its predecessor, and the next download.
+
 
 class SlotPool:
     """Spare slots keep their mappings, because refilling one is ten times faster than a new one."""
@@ -98,23 +100,27 @@ class SlotPool:
                     return slot, data
         return None
 
-    async def prepare_spare_slot(self, manifest: Manifest) -> None:
-        """Allocate and prefault a spare slot, if the bound and the file system permit one."""
+    async def prepare_spare_slots(self, manifest: Manifest) -> None:
+        """Allocate and prefault a spare slot, and more until there are STEADY_SLOT_COUNT slots.
+
+        The bound and the file system may permit fewer. `acquire_slot` ends it.
+        """
         if self._allocation_lock.locked():
             return
         async with self._allocation_lock:
-            if (slot := self._select_slot(manifest)) is None:
-                return
-            if slot.has_files(manifest):
-                return
             self._stop_prefault.clear()
             try:
-                await self._allocate_slot(slot, manifest)
-                await asyncio.wrap_future(
-                    self._allocator.submit(slot.prefault, self._stop_prefault)
-                )
+                slot = self._select_slot(manifest)
+                while slot is not None and not slot.has_files(manifest):
+                    await self._allocate_slot(slot, manifest)
+                    await asyncio.wrap_future(
+                        self._allocator.submit(slot.prefault, self._stop_prefault)
+                    )
+                    if self._stop_prefault.is_set() or len(self._slots) >= STEADY_SLOT_COUNT:
+                        return
+                    slot = self._add_slot()
             except InsufficientSpaceError as error:
-                self._spare_slots.remove(slot)
+                self._spare_slots = [item for item in self._spare_slots if item in self._slots]
                 logger.debug("no spare slot cause=%s", error)
             finally:
                 self._stop_prefault.set()
@@ -132,12 +138,18 @@ class SlotPool:
 
     def _select_slot(self, manifest: Manifest) -> Slot | None:
         """Return the spare slot that fits `manifest` best, adding one if there is none."""
-        if not self._spare_slots and self.can_add_slot:
-            slot = Slot(self._directory, self._wait_for_budget)
-            self._slots.add(slot)
-            self._spare_slots.append(slot)
+        if not self._spare_slots:
+            return self._add_slot()
         candidates = reversed(self._spare_slots)  # Among equals, the last released is prefaulted.
-        return max(candidates, key=lambda slot: slot.has_files(manifest), default=None)
+        return max(candidates, key=lambda slot: slot.has_files(manifest))
+
+    def _add_slot(self) -> Slot | None:
+        if not self.can_add_slot:
+            return None
+        slot = Slot(self._directory, self._wait_for_budget)
+        self._slots.add(slot)
+        self._spare_slots.append(slot)
+        return slot
 
     async def _allocate_slot(self, slot: Slot, manifest: Manifest) -> VersionData:
         try:

@@ -62,6 +62,9 @@ class Updater:
         self._commit_times: dict[int, float] = {}  # By version: when this agent learned of it.
         self._download: Download | None = None
         self._abandoned_download_count = 0
+        # Until the first version serves and the slots are allocated, which costs as much CPU time
+        # as a dense update and would otherwise push the next two to their deadline.
+        self._is_starting = True
         self._node.pacer.is_urgent = self._is_update_urgent
         host.add_change_callback(self._changed.set)
 
@@ -228,7 +231,8 @@ class Updater:
     def _is_update_urgent(self) -> bool:
         """Runs on any thread. A host that refuses work has no throughput to protect."""
         current_version, download = self._host.current_version, self._download
-        if not current_version or exceeds_lag(current_version, get_version(self._head)):
+        is_refusing = not current_version or exceeds_lag(current_version, get_version(self._head))
+        if is_refusing or self._is_starting:
             return True
         commit_seconds = min(self._commit_times.copy().values(), default=math.inf)
         remaining_seconds = commit_seconds + MAX_PACED_SECONDS - time.monotonic()
@@ -244,7 +248,11 @@ class Updater:
         self._abandoned_download_count = 0
         logger.info("activated version=%d", entry.version)
         if (data := self._host.get_data(entry.version)) is not None:
-            self._background_tasks.create_task(self._host.prepare_free_slot(data.manifest))
+            self._background_tasks.create_task(self._prepare_slots(data.manifest))
+
+    async def _prepare_slots(self, manifest: Manifest) -> None:
+        await self._host.prepare_free_slots(manifest)
+        self._is_starting = False
 
     async def _reload_version(self, version: int) -> None:
         entry = await self._log.read_entry(version, timeout_seconds=ORIGIN_TIMEOUT_SECONDS)

@@ -91,7 +91,9 @@ class BenchDriver:
             path = self._directory / f"part{index}.jsonl"
             message = StartLoad(workload.load, index, list(target.gateways), str(path))
             await generator.call(message, type(None), LEARNER_TIMEOUT_SECONDS)
-        await self._idle_until(time.monotonic() + workload.warmup_seconds)
+        # The agents now allocate two more slots, each in less time than the cold version took.
+        allocation_seconds = 2 * cold_version.activation_seconds
+        await self._idle_until(time.monotonic() + workload.warmup_seconds + allocation_seconds)
         baseline_start_seconds = time.monotonic()
         await self._idle_until(baseline_start_seconds + workload.baseline_seconds)
         try:
