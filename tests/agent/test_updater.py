@@ -64,6 +64,8 @@ async def test_pacing_deadline_counts_from_the_oldest_version_that_is_not_served
         updater = Updater(MagicMock(config=config), relay, host)
         assert relay.node.pacer.is_urgent()  # The host serves nothing.
         head = await install_version(host, 1)
+        assert relay.node.pacer.is_urgent()  # Its first slots are not allocated yet.
+        await updater._prepare_slots(create_manifest(create_files(1)))
 
         def is_urgent_at(version, elapsed_share, verified_share, start_share=0.0):
             clock = SimpleNamespace(monotonic=lambda: elapsed_share * MAX_PACED_SECONDS)

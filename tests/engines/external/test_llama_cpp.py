@@ -27,6 +27,8 @@ COMMAND = f"{LLAMA_SERVER} -m {{directory}}/model.gguf --alias {{name}} {ARGUMEN
 SOCKET_COMMAND = f"{COMMAND} --host {{socket}}"
 PROMPT = [1, *(260 + index % 80 for index in range(299))]
 
+pytestmark = pytest.mark.skipif(LLAMA_SERVER is None, reason="llama-server is not installed")
+
 
 async def compute_reference(directory: Path, prompt: list[int], token_count: int, **fields):
     """Return the reply of a freshly started server, without weightcast."""
