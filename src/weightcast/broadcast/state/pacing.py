@@ -8,7 +8,9 @@ import threading
 import time
 from collections.abc import Callable
 
-CPU_SHARE = 0.07  # It includes the 1-2% that an agent needs between updates.
+# It includes the 1-2% that an agent needs between updates. Inference loses over twice as much in a
+# dense update, because interrupts and cache misses are not charged to this process.
+CPU_SHARE = 0.05
 # Inference that waits between its steps leaves some idle time however much this process delays it.
 IDLE_SHARE = 0.2
 BURST_SECONDS = 0.01  # Per core. With CPU_SHARE, this bounds the loss in a window of 1 s.
