@@ -4,15 +4,15 @@
 default settings. Old is `bffed30`, run by the new scripts with aliases for the moved modules. No run was
 dropped or repeated. "Wait" is the seconds for which the virtual CPUs waited for the physical ones.
 
-## Against the targets of issue 13
+## Against the targets
 Medians of the runs below. An old figure in brackets is the issue's or the manual's, not measured again.
 
 | Measure | Old | New | Target | Result |
 |---|---|---|---|---|
 | Agent CPU, dense, over the relay | 3.19x | 1.71x | 1.5x | Missed |
 | Agent CPU, sparse, over one memcpy | 20.3x | 8.8x | 4x | Missed |
-| Saturated hosts: worst and median share | 88.1%, 93.1% | 81.7%, 85.7% | 85%, 92% | Missed, and worse than old |
-| Saturated hosts: dense | 22.5 s | 5.9 s, at most 7.1 | 8 s | Met |
+| Saturated hosts: worst and median share | 88.1%, 93.1% | 82.3%, 89.3% | 85%, 92% | Missed: 1 of 18 is below 85% |
+| Saturated hosts: dense | 22.5 s | 9.0 s, at most 12.0 | 8 s | Missed |
 | Sparse 2 GiB, over one memcpy | 7.1x | 3.2x | 1.25x | Missed |
 | Sparse 1 GiB, against ModelExpress | [0.6x] | 1.33x | 2x | Missed |
 | 32 namespaces: sparse | 0.61 s | 0.54 s | 0.25 s | Missed |
@@ -28,8 +28,9 @@ Compare old and new within this page only.
 
 ## `saturated`
 Two updates of each kind per run: the range of their times, then each one's worst 1 s in percent. The
-first six runs alternated. The last three ran on another machine after pacing was changed to leave a
-fifth of a host idle, and after agents began to allocate three slots at their start.
+first six runs alternated. The next three ran on another machine after pacing was changed to leave a
+fifth of a host idle, and after agents began to allocate three slots at their start. The last three
+ran on a third machine, with a share of 5% in place of 7%. No other case was repeated with 5%.
 
 | Commit | Wait | Dense | Incompressible | Sparse | Without updates |
 |---|---|---|---|---|---|
@@ -42,8 +43,11 @@ fifth of a host idle, and after agents began to allocate three slots at their st
 | `9569965` | 0.7 | 7.06-7.10 s; 82.3, 85.1 | 6.27-7.25 s; 85.1, 82.4 | 1.66-1.95 s; 93.4, 93.8 | 97.3 |
 | `9569965` | 0.2 | 5.45-6.40 s; 83.6, 86.2 | 4.97-5.31 s; 84.1, 86.7 | 1.17-1.68 s; 94.6, 94.3 | 97.1 |
 | `9569965` | 1.1 | 5.09-5.30 s; 81.7, 87.0 | 5.08-5.90 s; 82.5, 83.8 | 1.19-1.75 s; 88.8, 89.2 | 98.5 |
+| `4220af0` | 0.4 | 10.91-11.98 s; 90.5, 82.3 | 8.95-8.99 s; 89.7, 93.0 | 2.29-2.58 s; 99.4, 98.7 | 99.3 |
+| `4220af0` | 0.1 | 8.28-8.68 s; 87.8, 90.1 | 8.16-8.95 s; 88.8, 90.6 | 2.20-2.95 s; 96.3, 95.5 | 98.4 |
+| `4220af0` | 0.7 | 8.95-9.03 s; 88.8, 85.2 | 9.24-9.39 s; 86.6, 88.4 | 2.20-2.50 s; 88.5, 88.4 | 98.0 |
 
-Of 18 updates, 0 were below 85% on `bffed30`, 6 on `4cb19a3` and 7 on `9569965`. On the first two
+Of 18 updates, 0 were below 85% on `bffed30`, 6 on `4cb19a3`, 7 on `9569965` and 1 on `4220af0`. On the first two
 commits the baseline overlapped the paced allocation of a spare slot, which can inflate their shares.
 That effect was not quantified.
 

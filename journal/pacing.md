@@ -6,8 +6,8 @@ A transfer competes with inference for a host's cores, and P7 permits a loss of 
 
 ## Design
 
-One token bucket holds the agent's CPU time. It refills at 7% of the host's cores, or at 80% of the
-idle ones if that is more, and holds 10 ms per core. Every thread that moves or rebuilds bytes sleeps
+One token bucket holds the agent's CPU time. It refills at 5% of the host's cores, or at the rate that
+leaves a fifth of them idle if that is more, and holds 10 ms per core. Every thread that moves or rebuilds bytes sleeps
 while it is empty. Idle time comes from `/proc/stat` and the cgroup, so no process needs to be known.
 
 ## The design of 0.1, which missed P7
@@ -21,7 +21,7 @@ ones took 22 s. What we kept from it:
 - **Every cost must pass the limit.** A slot's `fallocate` takes 0.175 CPU seconds per 256 MiB, and
   ticks and offers doubled the cost of a long transfer. A paced host therefore ticks 4 times a second.
 - **A busy worker loses more than the agent's CPU time shows,** because interrupts count as its own run
-  time. Hence 7%, for a promise of 15%.
+  time. Hence 5%, for a promise of 15%.
 - **One deadline per host, from the oldest commit that it lacks.** With 22 s per download, a host that
   was two versions behind could take 44 s.
 
@@ -36,6 +36,15 @@ Measured on 8 saturated one-core hosts at 1 Gbit/s, with 256 MiB.
 | Only receivers pause | Worst second 71-78%: a host that had the chunks sent them at full speed | Senders pause too |
 | The agent's own CPU time always counted as available | Its rate fed back into its allowance | It counts only in proportion to the idle time |
 | The 22 s schedule also ran while a new slot was allocated | One worst second of 57.5%: the host was behind before its first chunk | Allocation gets half of the time |
+| The second and third slots were allocated, paced, after versions 1 and 2 | On fresh memory that outlasted its half; the rest ran unpaced, at 80% | An agent allocates three slots at its start |
+| The rate was 80% of idle plus own time | A few idle percent, which waiting inference always leaves, could raise the agent's share to 16% | A fifth of the host must stay idle |
+| A share of 7% | 7 of 18 updates below 85%; dense in 5.9 s | 5%: 1 of 18; dense in 9.0 s |
 
-Pacing cannot make a transfer cheaper. At 7% of one core, a dense update that costs 0.7 CPU seconds
-takes 10 s. [data-path.md](data-path.md) has what lowered that cost.
+## What is left
+
+P7 is not yet kept in every update ([data-path-results.md](data-path-results.md)). On a noisy machine the workers
+ran 92-93% of each second of a dense update, against 97-98% outside one, while their token rate fell to 70-84% in the
+worst second. The rest of the loss is not in CPU time: cache and memory contention, sibling hyperthreads and the machine's
+noise are the candidates, and we have not separated them. The first second of a transfer is the costliest, at about 10%
+for the agent with a share of 7%, because debt beyond half a second is forgiven. A controller on the workers' own step rate
+would see all of these, but not on external servers.
