@@ -20,7 +20,7 @@ Medians of the runs below. An old figure in brackets is the issue's or the manua
 | 32 namespaces: incompressible | 2.54 s | 2.68 s | 2.35 s | Missed |
 | 10 Gbit/s, against the Gloo chain | [0.45x] | 0.44x | 1x | Missed |
 | 64 machines, against libtorrent | [1.0x] | 1.22x | 1.5x | Missed |
-| An origin's memory | [3 copies] | No result | 0.25 copies | Not measured here |
+| An origin's memory | [3 copies] | 45 MiB, or 0.04 copies of 1 GiB; one run on a shared machine | 0.25 copies | Met at that size |
 | Delay by a dead host, from [leases.md](leases.md) | 48-51 s | 0-0.53 s | 2 s | Met |
 
 The issue's 10x and 3.0x for the old sparse figures and its 69% were not reproduced by these cases.
