@@ -48,3 +48,8 @@ worst second. The rest of the loss is not in CPU time: cache and memory contenti
 noise are the candidates, and we have not separated them. The first second of a transfer is the costliest, at about 10%
 for the agent with a share of 7%, because debt beyond half a second is forgiven. A controller on the workers' own step rate
 would see all of these, but not on external servers.
+
+Two of our steps were mistakes. We took the idle-time feedback and the slot allocation for the causes of the misses, but with
+both changed, 7 of 18 updates failed where 6 had. And after `--only-updates` failed at 56%, we delayed its first update by 8 s and
+dropped the start from its baseline. It still failed, at 70-84%. That edit is reverted, because it hid a real cost: the unpaced
+allocation halves a saturated host's throughput for about 5 s, and an update in that time misses P7. `weightcast bench` does wait for it.

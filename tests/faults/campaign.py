@@ -85,7 +85,7 @@ class Campaign:
     def run_updates(self, version_count: int) -> None:
         """Alternate steady state with dense and sparse updates, without faults, and enforce P7."""
         recorder = self._harness.recorder
-        time.sleep(3 * STEADY_SECONDS)  # The agents first allocate their slots.
+        time.sleep(STEADY_SECONDS)
         for index in range(version_count):
             recorder.wait_until_served(recorder.publish_versions(1, is_dense=index % 2 == 0))
             time.sleep(STEADY_SECONDS)

@@ -23,7 +23,6 @@ ACTIVATION_LIMIT_SECONDS = 30.0
 MIN_THROUGHPUT_RATIO = 0.85
 THROUGHPUT_WINDOW_SECONDS = 1.0
 MIN_STEADY_WINDOW_COUNT = 10
-BASELINE_SECONDS = 4.0  # Before the first update.
 # An abort is decided before its client receives it, from heartbeats that are up to 0.5 s old, and
 # a gateway reuses that decision for 1 s. So a pin that ended shortly before it still counts.
 PLANNING_DELAY_SECONDS = 1.0
@@ -88,11 +87,8 @@ def measure_throughput(
     history: History, update_spans: dict[int, Interval], timeline: FaultTimeline
 ) -> Throughput | None:
     """Compare the fault-free windows during each update with those during none."""
-    # The load starts before version 1 is served, and the agents then allocate their slots. That
-    # time must not lower the steady rate.
-    first_start = min((span[0] for span in update_spans.values()), default=0.0) - BASELINE_SECONDS
-    records = history.get_records(TokenCount)
-    samples = list(dropwhile(lambda item: not item.count or item.start < first_start, records))
+    # The load starts before version 1 is served. That time must not lower the steady rate.
+    samples = list(dropwhile(lambda sample: not sample.count, history.get_records(TokenCount)))
     ends = [sample.end for sample in samples]
     totals = [0, *accumulate(sample.count for sample in samples)]
     steady_rates: list[float] = []
