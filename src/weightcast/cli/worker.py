@@ -25,6 +25,19 @@ def run_worker(
     step_read_bytes: Annotated[
         int, typer.Option(min=1, help="Stand-in engine: bytes of weights that each step reads.")
     ] = 65536,
+    load_seconds: Annotated[
+        float, typer.Option(min=0, help="Stand-in engine: minimum time to load a version.")
+    ] = 0.0,
+    prefill_seconds_per_token: Annotated[
+        float,
+        typer.Option(
+            min=0, help="Stand-in engine: how long each prompt or resumed token stops all steps."
+        ),
+    ] = 0.0,
+    max_loaded_versions: Annotated[
+        int | None,
+        typer.Option(min=1, help="Versions that the engine holds. With 1, it reloads in place."),
+    ] = None,
     max_concurrent_requests: Annotated[
         int, typer.Option(min=1, help="Requests beyond this are refused with `overloaded`.")
     ] = 4096,
@@ -47,9 +60,6 @@ def run_worker(
     server_timeout_seconds: Annotated[
         float, _create_server_option("A server without a reply or a token has failed.", min=0.1)
     ] = 120.0,
-    max_loaded_versions: Annotated[
-        int | None, _create_server_option("Limits the server processes or adapters.", min=1)
-    ] = None,
     load_timeout_seconds: Annotated[
         float, _create_server_option("A longer load has failed and is retried.", min=0.1)
     ] = 600.0,
@@ -87,6 +97,9 @@ def run_worker(
     options = EngineOptions(
         step_interval_seconds=step_interval_seconds,
         step_read_bytes=step_read_bytes,
+        load_seconds=load_seconds,
+        prefill_seconds_per_token=prefill_seconds_per_token,
+        max_loaded_versions=max_loaded_versions,
         server=ServerOptions(
             server_type=server_type,
             command=server_command,

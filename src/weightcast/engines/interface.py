@@ -88,6 +88,8 @@ class Engine(ABC):
     # At the limit, the oldest model's requests are handed off before a newer version is opened.
     # An engine that reloads in place sets 1. None: the host's slots are the only limit.
     max_loaded_versions: int | None = None
+    # True: once `load` has returned, a model reads no file, so its version needs no slot.
+    copies_weights: bool = False
     # These hand-offs start after a random delay, so that a fleet does not reload all at once.
     max_handoff_delay_seconds: float = 0.0
     handoff_window_seconds: float = 5.0

@@ -40,6 +40,9 @@ class EngineOptions:
 
     step_interval_seconds: float = 0.0
     step_read_bytes: int = 65536
+    load_seconds: float = 0.0
+    prefill_seconds_per_token: float = 0.0
+    max_loaded_versions: int | None = None
     server: ServerOptions = ServerOptions()
 
 

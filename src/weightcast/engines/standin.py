@@ -36,6 +36,7 @@ _TIME_SLICE_SECONDS = 0.002  # Of stepping, between two iterations of the event 
 _UNPACED_BATCH_BYTES = 512 * KIB  # Read by one unpaced request before the next takes its turn.
 _MAX_BATCH_STEP_COUNT = 64
 _TIMER_RESOLUTION_SECONDS = 0.001
+_MAX_DURATION_SECONDS = 3600
 
 
 class _SamplingOptions(msgspec.Struct, frozen=True):
@@ -96,6 +97,12 @@ class StandinWeights:
     def from_directory(cls, directory: Path) -> Self:
         return cls(map_safetensors_files(directory, is_copy_on_write=False))
 
+    def copy_segments(self) -> None:
+        """Move the bytes to private memory, as an accelerator's engine does."""
+        import numpy  # It copies without the GIL.
+
+        self._segments = [numpy.array(segment).data for segment in self._segments]
+
     def compute_step(self, context: bytes, step_read_bytes: int) -> tuple[int, bytes]:
         """Return the next token ID and the next context."""
         offset = int.from_bytes(context[:8], "little") % self._size
@@ -151,6 +158,12 @@ def _check_step_read_bytes(step_read_bytes: object) -> int:
     return step_read_bytes
 
 
+def _check_duration(name: str, seconds: float) -> float:
+    if not 0 <= seconds <= _MAX_DURATION_SECONDS:
+        raise ConfigurationError(f"{name}={seconds} is not from 0 to {_MAX_DURATION_SECONDS}")
+    return seconds
+
+
 def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
     step_read_bytes = _check_step_read_bytes(parameters.get("step_read_bytes"))
     weights = StandinWeights.from_directory(directory)
@@ -200,12 +213,26 @@ class StandinEngine(Engine):
     """
 
     def __init__(
-        self, step_interval_seconds: float = 0.0, step_read_bytes: int = DEFAULT_STEP_READ_BYTES
+        self,
+        step_interval_seconds: float = 0.0,
+        step_read_bytes: int = DEFAULT_STEP_READ_BYTES,
+        load_seconds: float = 0.0,
+        prefill_seconds_per_token: float = 0.0,
+        max_loaded_versions: int | None = None,
     ) -> None:
-        if not 0 <= step_interval_seconds <= 3600:
-            raise ConfigurationError(f"{step_interval_seconds=} is not from 0 to 3600")
+        self._step_interval_seconds = _check_duration(
+            "step_interval_seconds", step_interval_seconds
+        )
         self.step_read_bytes = _check_step_read_bytes(step_read_bytes)
-        self._step_interval_seconds = step_interval_seconds
+        self.load_seconds = _check_duration("load_seconds", load_seconds)
+        self.load_timeout_seconds += load_seconds
+        self.max_loaded_versions = max_loaded_versions
+        self.copies_weights = max_loaded_versions == 1
+        self.has_slow_load = self.copies_weights or load_seconds > 0
+        self._prefill_seconds_per_token = _check_duration(
+            "prefill_seconds_per_token", prefill_seconds_per_token
+        )
+        self._total_prefill_seconds = 0.0
         unpaced_step_count = min(_UNPACED_BATCH_BYTES // step_read_bytes, _MAX_BATCH_STEP_COUNT)
         self._batch_step_count = 1 if step_interval_seconds else max(1, unpaced_step_count)
         self._new_sequences: deque[_Sequence] = deque()  # Their first step has no delay.
@@ -221,13 +248,21 @@ class StandinEngine(Engine):
             self._scheduled_call.cancel()
 
     def add_sequence(self, sequence: _Sequence, is_resumed: bool) -> None:
-        if is_resumed and self._step_interval_seconds:  # Its previous step may have been just now.
-            sequence.due_seconds = time.monotonic() + self._step_interval_seconds
+        token_count = sequence.prompt_token_count + len(sequence.request.token_ids)
+        prefill_seconds = token_count * self._prefill_seconds_per_token
+        # The previous step of a resumed sequence may have been just now.
+        if prefill_seconds or (is_resumed and self._step_interval_seconds):
+            sequence.due_seconds = self._read_step_clock() + self._step_interval_seconds
+            self._total_prefill_seconds += prefill_seconds
             self._sequences.append(sequence)
         else:
             self._new_sequences.append(sequence)
         if self._scheduled_call is None or (self._is_waiting_for_timer and self._new_sequences):
             self._schedule_steps()
+
+    def _read_step_clock(self) -> float:
+        """Due times are on a clock that omits prefills, so a prefill delays every sequence."""
+        return time.monotonic() - self._total_prefill_seconds
 
     def _schedule_steps(self) -> None:
         if self._scheduled_call is not None:
@@ -235,8 +270,8 @@ class StandinEngine(Engine):
             self._scheduled_call = None
         if not (self._new_sequences or self._sequences):
             return
-        loop = asyncio.get_running_loop()
-        delay = 0.0 if self._new_sequences else self._sequences[0].due_seconds - time.monotonic()
+        loop, now = asyncio.get_running_loop(), self._read_step_clock()
+        delay = 0.0 if self._new_sequences else self._sequences[0].due_seconds - now
         self._is_waiting_for_timer = delay > 0
         if self._is_waiting_for_timer:
             delay = max(delay, _TIMER_RESOLUTION_SECONDS)  # uvloop rounds less than this to 0.
@@ -245,7 +280,7 @@ class StandinEngine(Engine):
             self._scheduled_call = loop.call_soon(self._run_steps)
 
     def _run_steps(self) -> None:
-        now = time.monotonic()
+        now = self._read_step_clock()
         end_seconds = now + _TIME_SLICE_SECONDS
         try:
             while now < end_seconds:
@@ -257,14 +292,14 @@ class StandinEngine(Engine):
                     self._step_sequence(self._new_sequences.popleft(), 1)
                 if has_due_step:
                     self._step_sequence(self._sequences.popleft(), self._batch_step_count)
-                now = time.monotonic()
+                now = self._read_step_clock()
         finally:
             self._schedule_steps()
 
     def _step_sequence(self, sequence: _Sequence, max_step_count: int) -> None:
         if (weights := sequence.weights) is None:
             return
-        sequence.due_seconds = time.monotonic() + self._step_interval_seconds
+        sequence.due_seconds = self._read_step_clock() + self._step_interval_seconds
         token_ids = []
         for _ in range(min(max_step_count, sequence.remaining_count)):
             token_id, sequence.context = weights.compute_step(
@@ -287,6 +322,12 @@ class _StandinModel(Model):
         self._engine = engine
         self._weights = [weights]  # Emptied by `close`.
 
+    async def load(self) -> None:
+        end_seconds = time.monotonic() + self._engine.load_seconds
+        if self._engine.copies_weights:
+            await asyncio.to_thread(self._weights[0].copy_segments)
+        await asyncio.sleep(end_seconds - time.monotonic())
+
     def start(self, request: GenerationRequest, sink: GenerationSink) -> Callable[[], None]:
         if request.parameters:
             applied_fields = _SamplingOptions.__struct_fields__
@@ -303,4 +344,10 @@ class _StandinModel(Model):
 
 
 def create_engine(options: EngineOptions) -> Engine:
-    return StandinEngine(options.step_interval_seconds, options.step_read_bytes)
+    return StandinEngine(
+        options.step_interval_seconds,
+        options.step_read_bytes,
+        options.load_seconds,
+        options.prefill_seconds_per_token,
+        options.max_loaded_versions,
+    )

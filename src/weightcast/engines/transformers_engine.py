@@ -65,8 +65,10 @@ class TransformersEngine(Engine):
 
     has_slow_load = True
 
-    def __init__(self) -> None:
-        self.loader = ModelLoader()
+    def __init__(self, max_loaded_versions: int | None = None) -> None:
+        self.max_loaded_versions = max_loaded_versions
+        self.copies_weights = max_loaded_versions == 1
+        self.loader = ModelLoader(self.copies_weights)
         self.running_limit = asyncio.Semaphore(MAX_RUNNING_REQUEST_COUNT)
         self._thread = ThreadPoolExecutor(1, thread_name_prefix="weightcast-transformers")
 
@@ -133,7 +135,7 @@ class _TransformersModel(Model):
 
 
 def create_engine(options: EngineOptions) -> Engine:
-    return TransformersEngine()
+    return TransformersEngine(options.max_loaded_versions)
 
 
 def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:

@@ -36,7 +36,8 @@ class LoadedModel(NamedTuple):
 class ModelLoader:
     """Loads version directories. It never runs their code or unpickles their files."""
 
-    def __init__(self) -> None:
+    def __init__(self, copies_weights: bool = False) -> None:
+        self._copies_weights = copies_weights
         self._tokenizer_key = b""
         self._tokenizer: Any = None
         transformers.utils.logging.disable_progress_bar()  # type: ignore[no-untyped-call]
@@ -56,7 +57,7 @@ class ModelLoader:
         try:
             if (key := _hash_other_files(directory)) != self._tokenizer_key:
                 self._tokenizer, self._tokenizer_key = _load_tokenizer(directory), key
-            return LoadedModel(_load_network(directory), self._tokenizer)
+            return LoadedModel(_load_network(directory, self._copies_weights), self._tokenizer)
         except InvalidWeightsError:
             raise
         except Exception as error:  # transformers has no base class for its exceptions.
@@ -82,8 +83,9 @@ def _load_tokenizer(directory: Path) -> Any:
     return tokenizer
 
 
-def _load_network(directory: Path) -> Any:
-    published = {name: _align(view.to_torch()) for name, view in map_tensors(directory).items()}
+def _load_network(directory: Path, copies_weights: bool) -> Any:
+    prepare = torch.clone if copies_weights else _align
+    published = {name: prepare(view.to_torch()) for name, view in map_tensors(directory).items()}
     for dtype in _select_dtypes(published):
         network, report = _create_network(directory, published, dtype)
         unused_names = {n for n in report["unexpected_keys"] if not _is_ignorable(network, n)}

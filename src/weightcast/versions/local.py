@@ -198,7 +198,8 @@ class LocalVersions:
     def _create_report(self) -> WorkerReport:
         pin_counts: Counter[int] = Counter()
         for pin in self._pins.copy():  # Atomic; the link's lock is held, so ours must not be taken.
-            pin_counts[pin.version] += pin.request_count
+            if not pin.is_copied:
+                pin_counts[pin.version] += pin.request_count
         report = self._worker_report
         return WorkerReport(dict(pin_counts), report.lease_version, report.state)
 
@@ -209,6 +210,8 @@ class LocalVersions:
                 self._agent_id, self._sequence_number = agent_id, 0
                 # An agent's first lease covers only the log's head, which a restore can lower.
                 self._highest_admitted_version = 0
+                for pin in self._pins:
+                    pin.revoke_if_detached()
             record = self.read_admission_record()
             for pin, announced_eviction in self._pins.items():
                 if (eviction := pin.get_eviction()) and eviction != announced_eviction:

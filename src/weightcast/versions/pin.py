@@ -48,6 +48,8 @@ class VersionPin:
         self.version = version
         self.directory = path / layout.FILES_DIRECTORY
         self.request_count = 1  # How many requests the pin stands for; guides retention.
+        self.is_copied = False
+        self._is_detached = False  # The slot was given up, and the pin stands for the copy alone.
         self._agent_directory = agent_directory
         self._record_path = path / layout.RECORD_FILE
         self._on_release = on_release
@@ -75,7 +77,9 @@ class VersionPin:
     def is_valid(self) -> bool:
         """Return whether everything read from this version so far was intact. One syscall."""
         with self._lock:
-            return self._descriptor >= 0 and layout.is_content_intact(self._descriptor)
+            if self._descriptor < 0:
+                return self._is_detached
+            return layout.is_content_intact(self._descriptor)
 
     def check(self) -> None:
         if not self.is_valid():
@@ -97,12 +101,30 @@ class VersionPin:
             message = f"version={self.version} has digest={self.digest} here, expected {digest}"
             raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
 
+    def mark_copied(self) -> None:
+        """Declare that the caller has its own copy of the weights, and reads the files no more.
+
+        The pin then answers an eviction by giving up the slot, and stays valid.
+        """
+        self.is_copied = True
+
+    def revoke_if_detached(self) -> None:
+        """A new agent checks only its slots against the log, which may have lost this version."""
+        with self._lock:
+            if self._is_detached:
+                self._is_detached = False
+                self._orphan_eviction = Eviction(self.version, 0.0, is_urgent=True)
+
     def get_eviction(self) -> Eviction | None:
         """Return the host's request to release this pin, or None."""
         with self._lock:
             if self._descriptor < 0:
-                return None
+                return self._orphan_eviction
             state, deadline = layout.read_header(self._descriptor)
+            if self.is_copied and state in (SlotState.EVICTING, SlotState.REVOKING):
+                self._unlock_slot()
+                self._is_detached = True
+                return None
             if state != SlotState.RESIDENT:
                 return Eviction(self.version, deadline, is_urgent=state != SlotState.EVICTING)
             if self._orphan_eviction is None and not self._is_in_agent_directory():
@@ -123,11 +145,10 @@ class VersionPin:
 
     def release(self) -> None:
         with self._lock:
-            descriptor, self._descriptor = self._descriptor, -1
-        if descriptor >= 0:
-            fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
-            os.close(descriptor)
-            self._on_release(self)
+            self._is_detached, self._orphan_eviction = False, None
+            if self._descriptor >= 0:
+                self._unlock_slot()
+        self._on_release(self)
 
     def __enter__(self) -> Self:
         return self
@@ -143,6 +164,11 @@ class VersionPin:
                 self.check()
         finally:
             self.release()
+
+    def _unlock_slot(self) -> None:
+        descriptor, self._descriptor = self._descriptor, -1
+        fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
+        os.close(descriptor)
 
     def _is_in_agent_directory(self) -> bool:
         """False if the directory was deleted or replaced, so that no agent manages this copy."""
