@@ -123,6 +123,40 @@ async def test_restarted_worker_never_admits_a_version_loaded_for_a_resumption(t
             assert executor.get_refusal().code == "not_ready"
 
 
+def create_ungated_engine(*invalid_versions: int) -> GatedEngine:
+    engine = GatedEngine()
+    engine.invalid_versions.update(invalid_versions)
+    for version in (1, 2):
+        engine.load_gates[version].set()
+    return engine
+
+
+async def fail_second_version(host, engine, executor) -> None:
+    await serve_version(host, engine, executor, 1)
+    await install_version(host, 2)
+    await wait_until_async(lambda: all(item.engine_error for item in host.get_state().workers))
+
+
+async def test_restarted_worker_returns_to_its_version_if_the_head_fails(tmp_path, host):
+    async with run_executor(tmp_path, engine := create_ungated_engine(2)) as executor:
+        await fail_second_version(host, engine, executor)
+    for _ in range(2):
+        await wait_until_async(lambda: not host.get_state().workers)
+        async with run_executor(tmp_path, create_ungated_engine(2)) as executor:
+            await wait_for_serving_version(executor, 1)
+
+
+async def test_restarted_worker_never_returns_below_a_version_that_it_admitted(tmp_path, host):
+    async with run_executor(tmp_path, engine := create_ungated_engine(2)) as executor:
+        await fail_second_version(host, engine, executor)
+        host._admission.update = lambda **changes: None  # The agent misses the next reports.
+        engine.invalid_versions.clear()
+        await wait_for_serving_version(executor, 2)
+    async with run_executor(tmp_path, engine := create_ungated_engine(2)) as executor:
+        await wait_until_async(lambda: len(engine.loaded_versions) >= 2)
+        assert (set(engine.loaded_versions), executor.get_refusal().code) == ({2}, "not_ready")
+
+
 async def test_eviction_waits_for_the_engine_to_load_the_next_version(tmp_path, host):
     engine = GatedEngine()
     async with run_executor(tmp_path, engine) as executor:

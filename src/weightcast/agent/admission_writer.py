@@ -40,6 +40,9 @@ class AdmissionWriter:
         self._highest_activated_version = 0
         self._newest_known_version = 0
         self._has_admitted = False
+        # By address: the version that a worker serves because a newer one fails. It outlives the
+        # worker, so that the version is still resident and leased for its successor.
+        self.fallback_versions: dict[str, int] = {}
         if self.descriptor >= 0:
             write_admission_record(self.descriptor, self.record)
 
@@ -59,6 +62,7 @@ class AdmissionWriter:
         if self.descriptor < 0:
             return  # Closed: another agent may own the directory.
         previous = self.record
+        self._update_fallback_versions()
         record = replace(previous, **changes, lease_version=self._select_lease_version())
         if record != previous:
             record = replace(record, sequence_number=previous.sequence_number + 1)
@@ -76,15 +80,27 @@ class AdmissionWriter:
         if has_changed or record.current_version != previous.current_version:
             self._on_change()
 
+    def _update_fallback_versions(self) -> None:
+        versions = self.fallback_versions
+        for state in (report.state for report in self._get_reports() if report.state):
+            has_failed = state.engine_error and state.refusal_code != ErrorCode.WORKER_LOST
+            if has_failed and 0 < state.serving_version < self.record.current_version:
+                versions[state.address] = state.serving_version
+            elif state.loaded_version:
+                versions.pop(state.address, None)
+        self.fallback_versions = {
+            address: version
+            for address, version in versions.items()
+            if version >= self.record.lease_version
+        }
+
     def _select_lease_version(self) -> int:
         """Trail the current version for slow engines, as far as P5 allows."""
         if not self._has_admitted:  # The first lease must cover the head that was read at start.
             return self._highest_activated_version
         head_version = max(self._newest_known_version, self._highest_activated_version)
-        versions = [
-            version
-            for report in self._get_reports()
-            for version in report.get_needed_versions()
-            if not exceeds_lag(version, head_version)
-        ]
+        needed_versions = set(self.fallback_versions.values()).union(
+            *(report.get_needed_versions() for report in self._get_reports())
+        )
+        versions = [item for item in needed_versions if not exceeds_lag(item, head_version)]
         return max(min([self._highest_activated_version, *versions]), self.record.lease_version)

@@ -2,6 +2,7 @@
 
     admission            the admission record
     agent.sock           change notices to workers, load reports from them
+    fallback-ADDRESS     the version that a worker serves while a newer one fails to load
     slots/ID/            a spare or downloading slot, which no worker opens
     versions/VERSION/    a committed slot:
         files/           the version's files

@@ -22,6 +22,7 @@ from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.link import REPORT_INTERVAL_SECONDS
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.state import WorkerState, truncate_cause
+from weightcast.worker.fallback_file import Fallback, FallbackFile
 from weightcast.worker.generation import Generation, GenerationCounters
 from weightcast.worker.load_failures import LoadFailure, LoadFailures
 from weightcast.worker.served_version import ServedVersion
@@ -58,6 +59,7 @@ class Executor:
         self._failures = LoadFailures()
         # The last that new requests got. No other old version can return to service (P3).
         self._admitted_version, self._admitted_digest = 0, ""
+        self._fallback_file = FallbackFile(agent_directory, address)
         self._load_seconds = 0.0  # Of the version that was last in service.
         self._agent_id = ""
         self._restored_failure: LoadFailure | None = None  # After which it was last loaded again.
@@ -191,6 +193,8 @@ class Executor:
         """Return the version for a new request, and the host's current version."""
         serving = self._get_serving_version()
         if serving is not None and serving.pin.is_valid():
+            if serving.version != self._admitted_version:
+                self._fallback_file.remove_fallback()
             try:
                 version = self._versions.check_admission(serving.version)
                 self._admitted_version, self._admitted_digest = serving.version, serving.pin.digest
@@ -246,6 +250,9 @@ class Executor:
         if record.agent_id not in ("", self._agent_id):
             self._agent_id = record.agent_id
             self._failures.forget_all_failures()  # A restored log gives numbers to other weights.
+            fallback = self._fallback_file.read_fallback(record.agent_id)
+            if fallback is not None and not self._admitted_version:
+                self._admitted_version, self._admitted_digest = fallback.version, fallback.digest
         if record.max_pin_seconds is not None and record.max_pin_seconds != self.max_pin_seconds:
             self.max_pin_seconds = record.max_pin_seconds
             for served in self._served:
@@ -303,6 +310,7 @@ class Executor:
         failure = self._failures.get_failure(current_version)
         if failure is None or not max(record.lease_version, 1) <= version < current_version:
             return
+        self._fallback_file.write_fallback(Fallback(self._agent_id, version, self._admitted_digest))
         if failure is self._restored_failure and self._failures.is_retry_due(current_version):
             return  # The two versions alternate.
         has_replacement = any(
