@@ -14,8 +14,15 @@ from weightcast.broadcast import streams
 from weightcast.transport import framing
 from weightcast.transport.handshake import PROTOCOL_VERSION
 
-FINGERPRINTS = {2: "de015e5023091be7", 3: "3a6633c5d96ebd89"}  # By protocol version.
-OTHER_MODULES = ("format.manifest", "log.entry", "versions.state", "transport.bulk")
+# By protocol version.
+FINGERPRINTS = {2: "de015e5023091be7", 3: "3a6633c5d96ebd89", 4: "4bd91d027da50292"}
+OTHER_MODULES = (
+    "format.manifest",
+    "format.partition",
+    "log.entry",
+    "versions.state",
+    "transport.bulk",
+)
 
 
 def describe_messages():

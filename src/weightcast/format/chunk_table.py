@@ -2,12 +2,14 @@
 
 from typing import NamedTuple
 
+import msgspec
 from blake3 import blake3
 from xxhash import xxh3_128_digest
 
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.digest import DIGEST_SIZE, compute_version_digest, hash_chunk
 from weightcast.format.manifest import ChunkLayout, Manifest
+from weightcast.format.partition import WHOLE_VERSION, Partition
 
 CHECKSUM_SIZE = 16
 ROW_SIZE = 2 * DIGEST_SIZE + CHECKSUM_SIZE
@@ -44,7 +46,7 @@ class ChunkRow(NamedTuple):
 
 class UploadDigests(NamedTuple):
     digest: str  # Of the version's file names and bytes.
-    table_digest: str  # Of every row; empty for an upload of format 1.
+    table_digest: str  # Of every row and the partition map; empty for an upload of format 1.
 
 
 class ChunkTable:
@@ -64,15 +66,29 @@ class ChunkTable:
     def set_row(self, index: int, row: ChunkRow) -> None:
         self.rows[index * ROW_SIZE : (index + 1) * ROW_SIZE] = row.encode()
 
-    def compute_digests(self) -> UploadDigests:
-        """Each file's rows are hashed apart, so a holder of some files can verify only those."""
-        rows = bytes(self.rows)
+    def compute_digests(self, partition: Partition = WHOLE_VERSION) -> UploadDigests:
+        """Only the rows of the files of `partition` count."""
+        rows, manifest = bytes(self.rows), self._manifest
         chunk_digests = [rows[i : i + DIGEST_SIZE] for i in range(0, len(rows), ROW_SIZE)]
-        digest = compute_version_digest(self._manifest, chunk_digests)
-        if rows == b"".join(item.ljust(ROW_SIZE, b"\0") for item in chunk_digests):
+        digest = compute_version_digest(manifest, chunk_digests, partition)
+        is_partitioned = manifest.partition_count > 1
+        if not is_partitioned and rows == b"".join(
+            item.ljust(ROW_SIZE, b"\0") for item in chunk_digests
+        ):
             return UploadDigests(digest, "")
         hasher = blake3(key=_TABLE_KEY)
-        for file_index in range(len(self._manifest.files)):
+        for file_index, file in enumerate(manifest.files):
+            if not file.is_in_partition(partition):
+                continue
             indexes = self._layout.get_file_chunks(file_index)
             hasher.update(blake3(rows[indexes.start * ROW_SIZE : indexes.stop * ROW_SIZE]).digest())
+        if is_partitioned:
+            partition_map = [manifest.partition_count, *(file.partition for file in manifest.files)]
+            hasher.update(msgspec.json.encode(partition_map))
         return UploadDigests(digest, hasher.hexdigest())
+
+    def compute_partition_digests(self) -> tuple[UploadDigests, ...]:
+        """Return the `partition_digests` of the upload's log entry."""
+        if (count := self._manifest.partition_count) == 1:
+            return ()
+        return tuple(self.compute_digests(Partition(index, count)) for index in range(count))

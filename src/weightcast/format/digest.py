@@ -7,6 +7,7 @@ aligned chunk of any power-of-two size is a subtree. The version digest then cos
 from blake3 import blake3
 
 from weightcast.format.manifest import MIN_CHUNK_SIZE, ChunkLayout, Manifest
+from weightcast.format.partition import WHOLE_VERSION, Partition
 
 DIGEST_SIZE = 32
 LEAF_SIZE = MIN_CHUNK_SIZE
@@ -46,11 +47,15 @@ def hash_chunk(content: bytes | memoryview) -> bytes:
     return ChunkHasher(memoryview(content)).compute_digest()
 
 
-def compute_version_digest(manifest: Manifest, chunk_digests: list[bytes]) -> str:
-    """Combine file names, sizes and the chunk digests into the version digest."""
+def compute_version_digest(
+    manifest: Manifest, chunk_digests: list[bytes], partition: Partition = WHOLE_VERSION
+) -> str:
+    """Combine the names, sizes and chunk digests of the files of `partition`."""
     layout = ChunkLayout(manifest)
     hasher = blake3(key=_VERSION_KEY)
     for file_index, file in enumerate(manifest.files):
+        if not file.is_in_partition(partition):
+            continue
         name = file.name.encode()
         indexes = layout.get_file_chunks(file_index)
         root = _compute_root(chunk_digests[indexes.start : indexes.stop])

@@ -9,14 +9,16 @@ import msgspec
 
 from weightcast.config import GIB, KIB, MIB
 from weightcast.errors import InvalidWeightsError, LimitExceededError
+from weightcast.format.partition import MAX_PARTITION_COUNT, Partition
 
-MANIFEST_FORMAT_VERSION = 1
+MANIFEST_FORMAT_VERSION = 2  # Format 1 has no partitions and no ranks.
 MIN_CHUNK_SIZE = 256 * KIB
 MAX_CHUNK_SIZE = 16 * MIB
 MAX_CHUNK_COUNT = 1 << 19
 MAX_FILE_COUNT = 4096
 MAX_FILE_NAME_BYTES = 255
 MAX_EXTENT_COUNT = 65536
+MAX_RANK_COUNT = 1 << 20
 MAX_VERSION_SIZE = 4096 * GIB
 UPDATE_ID_LENGTH = 32
 
@@ -24,6 +26,11 @@ UPDATE_ID_LENGTH = 32
 class FileSpec(msgspec.Struct, frozen=True, array_like=True):
     name: str  # Relative POSIX path.
     size: int
+    partition: int | None = None  # None: every host holds the file.
+    rank: int = 0  # The publisher's rank that encodes it.
+
+    def is_in_partition(self, partition: Partition) -> bool:
+        return partition.is_whole or self.partition in (None, partition.index)
 
 
 class Extent(msgspec.Struct, frozen=True, array_like=True):
@@ -47,10 +54,15 @@ class Manifest(msgspec.Struct, frozen=True):
     # Otherwise ascending and disjoint; bytes outside every extent have a base of zeros.
     base_extents: tuple[Extent, ...] | None = None
     format_version: int = MANIFEST_FORMAT_VERSION
+    partition_count: int = 1
 
     @property
     def total_size(self) -> int:
         return sum(file.size for file in self.files)
+
+    def select_files(self, partition: Partition) -> tuple[FileSpec, ...]:
+        """Return the files that a host of `partition` holds."""
+        return tuple(file for file in self.files if file.is_in_partition(partition))
 
 
 class ChunkRange(NamedTuple):
@@ -74,6 +86,15 @@ class ChunkLayout:
 
     def get_file_chunks(self, file_index: int) -> range:
         return range(self._first_indexes[file_index], self._first_indexes[file_index + 1])
+
+    def list_chunks(self, partition: Partition) -> list[int]:
+        """Return the indexes of the chunks that a host of `partition` holds."""
+        return [
+            index
+            for file_index, file in enumerate(self._files)
+            if file.is_in_partition(partition)
+            for index in self.get_file_chunks(file_index)
+        ]
 
     def find_chunks(self, byte_range: ChunkRange) -> range:
         """Return the indexes of the chunks that overlap `byte_range`."""
@@ -115,10 +136,10 @@ def validate_files(files: tuple[FileSpec, ...]) -> None:
 
 def validate_manifest(manifest: Manifest) -> None:
     """Raise unless `manifest` is safe to allocate and index. Call it on every one received."""
-    if manifest.format_version != MANIFEST_FORMAT_VERSION:
+    if not 1 <= manifest.format_version <= MANIFEST_FORMAT_VERSION:
         raise InvalidWeightsError(
             f"manifest format_version={manifest.format_version} is not supported; "
-            f"this release reads {MANIFEST_FORMAT_VERSION}"
+            f"this release reads 1 to {MANIFEST_FORMAT_VERSION}"
         )
     for update_id in (manifest.update_id, manifest.base_update_id):
         if update_id is not None and (
@@ -126,6 +147,11 @@ def validate_manifest(manifest: Manifest) -> None:
         ):
             raise InvalidWeightsError(f"update_id={update_id[:64]!r} is not 32 hexadecimal digits")
     validate_files(manifest.files)
+    if not 1 <= (partition_count := manifest.partition_count) <= MAX_PARTITION_COUNT:
+        raise LimitExceededError(f"{partition_count=} is not from 1 to {MAX_PARTITION_COUNT}")
+    for file in manifest.files:
+        if not (0 <= (file.partition or 0) < partition_count and 0 <= file.rank < MAX_RANK_COUNT):
+            raise InvalidWeightsError(f"{file} is outside {partition_count=} or {MAX_RANK_COUNT=}")
     chunk_size = manifest.chunk_size
     if not MIN_CHUNK_SIZE <= chunk_size <= MAX_CHUNK_SIZE or chunk_size.bit_count() != 1:
         raise InvalidWeightsError(

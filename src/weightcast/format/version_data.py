@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.chunk_table import ChunkRow, ChunkTable
 from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
+from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.system.mapped_file import MappedFile
 from weightcast.system.parallel import run_in_parallel
 
@@ -13,12 +14,16 @@ class VersionData:
     """A manifest, one mapped file per entry of `manifest.files`, and the chunk table.
 
     It does not own the files: a slot or a publisher reuses them for later versions.
+    The files outside `partition` are empty, and their rows may be unset.
     """
 
-    def __init__(self, manifest: Manifest, files: Sequence[MappedFile]) -> None:
+    def __init__(
+        self, manifest: Manifest, files: Sequence[MappedFile], partition: Partition = WHOLE_VERSION
+    ) -> None:
         self.manifest = manifest
         self.files = files
-        self.size = manifest.total_size
+        self.partition = partition
+        self.size = sum(file.size for file in manifest.select_files(partition))
         self.layout = ChunkLayout(manifest)
         self.table = ChunkTable(manifest)
 
@@ -36,8 +41,8 @@ class VersionData:
         return self.get_range(self.layout.locate_chunk(index))
 
     def compute_digest(self) -> str:
-        """Return the version digest that the chunk table implies; reads no content."""
-        return self.table.compute_digests().digest
+        """Return the digest of `partition` that the chunk table implies; reads no content."""
+        return self.table.compute_digests(self.partition).digest
 
 
 def hash_all_chunks(data: VersionData) -> None:
@@ -46,4 +51,4 @@ def hash_all_chunks(data: VersionData) -> None:
     def hash_one_chunk(index: int) -> None:
         data.table.set_row(index, ChunkRow.from_content(data.get_chunk(index)))
 
-    run_in_parallel(hash_one_chunk, range(data.layout.chunk_count))
+    run_in_parallel(hash_one_chunk, data.layout.list_chunks(data.partition))

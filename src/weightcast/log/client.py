@@ -12,6 +12,7 @@ from weightcast.errors import (
     VersionUnavailableError,
     WeightcastError,
 )
+from weightcast.format.chunk_table import UploadDigests
 from weightcast.log import proposer, reads
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import (
@@ -103,6 +104,7 @@ class LogClient:
         request_id: str,
         metadata: Mapping[str, Any] | None,
         table_digest: str = "",
+        partition_digests: tuple[UploadDigests, ...] = (),
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> LogEntry:
         """Publish the version after `expected_head`, or return the entry that has `request_id`.
@@ -119,6 +121,7 @@ class LogClient:
             request_id=request_id,
             metadata=normalize_metadata(metadata),
             table_digest=table_digest,
+            partition_digests=partition_digests,
         )
         start_time = time.monotonic()
         quorum = Quorum(await self.read_settings(timeout_seconds=timeout_seconds))

@@ -7,14 +7,18 @@ import msgspec
 from blake3 import blake3
 
 from weightcast.config import DEFAULT_MIN_LEASE_SECONDS, KIB
-from weightcast.errors import InvalidMetadataError, LimitExceededError
+from weightcast.errors import ConfigurationError, InvalidMetadataError, LimitExceededError
 from weightcast.format.chunk_table import UploadDigests
+from weightcast.format.partition import MAX_PARTITION_COUNT, Partition
 
 MAX_METADATA_BYTES = 64 * KIB
 MAX_METADATA_DEPTH = 32
 MAX_REQUEST_ID_LENGTH = 256
+_PARTITION_DIGESTS_BYTES = 133
 # In MessagePack. Floats grow most: the 4 bytes of "0.0," in JSON become 9.
-MAX_ENTRY_BYTES = MAX_METADATA_BYTES * 9 // 4 + 2 * KIB
+MAX_ENTRY_BYTES = (
+    MAX_METADATA_BYTES * 9 // 4 + MAX_PARTITION_COUNT * _PARTITION_DIGESTS_BYTES + 2 * KIB
+)
 
 
 class LogEntry(msgspec.Struct, frozen=True):
@@ -27,10 +31,27 @@ class LogEntry(msgspec.Struct, frozen=True):
     metadata: dict[str, Any]
     # Fields after format 1 have a default, and count in the entry's digest only if they differ.
     table_digest: str = ""  # Of the upload's chunk table.
+    # Of the files that each partition's hosts hold. Empty for an unpartitioned version.
+    partition_digests: tuple[UploadDigests, ...] = ()
 
     @property
     def digests(self) -> UploadDigests:
         return UploadDigests(self.digest, self.table_digest)
+
+    @property
+    def partition_count(self) -> int:
+        return len(self.partition_digests) or 1
+
+    def get_digests(self, partition: Partition) -> UploadDigests:
+        """Return what a host of `partition` verifies, or raise if it cannot hold this version."""
+        if partition.is_whole:
+            return self.digests
+        if partition.count != self.partition_count:
+            raise ConfigurationError(
+                f"version={self.version} was published with partition_count="
+                f"{self.partition_count}, but this agent runs with --partition {partition}"
+            )
+        return self.partition_digests[partition.index]
 
 
 _LATER_FIELDS = [field for field in msgspec.structs.fields(LogEntry) if not field.required]
@@ -44,6 +65,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     max_pin_seconds: float
     origin_count: int = 3  # A process with a shorter origin list would miscount a majority.
     min_lease_seconds: float = DEFAULT_MIN_LEASE_SECONDS
+    archive_url: str = ""  # Empty if the archive is on the origins' disks.
 
 
 def get_version(entry: LogEntry | None) -> int:

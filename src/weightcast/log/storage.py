@@ -26,7 +26,7 @@ from weightcast.system.directories import sync_directory
 
 logger = logging.getLogger(__name__)
 
-LOG_FORMAT_VERSION = 2  # Format 1 has the same tables, and no entry with a `table_digest`.
+LOG_FORMAT_VERSION = 3  # Earlier formats have the same tables, and entries with fewer fields.
 LOG_FILE_NAME = "log.sqlite3"
 _SCHEMA = """
 CREATE TABLE acceptor (

@@ -70,6 +70,7 @@ class LogWriter:
                     expected_head=head,
                     digest=digests.digest,
                     table_digest=digests.table_digest,
+                    partition_digests=snapshot.data.table.compute_partition_digests(),
                     update_id=snapshot.data.update_id,
                     request_id=request.request_id,
                     metadata=request.metadata,

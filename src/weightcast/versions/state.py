@@ -3,6 +3,7 @@
 import msgspec
 
 from weightcast.errors import ErrorCode
+from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.log.lease_table import exceeds_lag
 
 MAX_CAUSE_LENGTH = 500  # Every origin and gateway holds the causes of the whole fleet.
@@ -60,6 +61,8 @@ class HostState(msgspec.Struct, frozen=True, array_like=True):
     workers: tuple[WorkerState, ...] = ()
     update_error: str = ""  # Why the agent's last attempt to update failed; empty after a success.
     local_client_count: int = 0  # Other processes that use `LocalVersions`.
+    partition: Partition = WHOLE_VERSION  # The part of each version that the host holds.
+    replica: str = ""  # Shared by the hosts that together hold every partition.
 
     def get_service_refusal_code(self) -> str:
         """Return why nothing on this host takes new requests, or an empty string."""
