@@ -13,6 +13,7 @@ from tests.support.log_origins import Appender, LogOrigins, run_log_origins
 from weightcast.agent.log_follower import LogDivergedError, LogFollower
 from weightcast.errors import AuthenticationError, PublishOutcomeUnknownError
 from weightcast.log.driver import MIN_ROUND_TIMEOUT_SECONDS
+from weightcast.log.lease_file import LEASE_FILE_NAME
 from weightcast.log.messages import LogNotice
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.transport import persistent
@@ -117,12 +118,29 @@ async def test_rolling_restart_keeps_leases_and_does_not_delay_other_publishes(t
                 await appender.append("blocked", timeout_seconds=3)
 
 
-async def test_cluster_restart_defers_publishes_but_not_reads_or_leases(tmp_path):
+async def test_clean_cluster_restart_keeps_leases_and_delays_no_other_publish(tmp_path):
+    async with run_log_origins(tmp_path) as origins:
+        appender = await Appender(origins).take_over()
+        await appender.append_until(5)
+        async with run_host(origins) as host:
+            await host.serve_version(5)
+            host.connections.close()
+            for index in range(3):
+                await origins.stop_origin(index)
+            for index in range(3):
+                await origins.start_origin(index)
+            await appender.append_until(8)
+            with pytest.raises(PublishOutcomeUnknownError, match="leases of silent hosts"):
+                await appender.append("blocked", timeout_seconds=3)
+
+
+async def test_cluster_restart_after_a_crash_defers_publishes_but_not_reads_or_leases(tmp_path):
     async with run_log_origins(tmp_path) as origins:
         appender = await Appender(origins).take_over()
         await appender.append_until(5)
         for index in range(3):
             await origins.stop_origin(index)
+        (origins.directories[0] / LEASE_FILE_NAME).unlink()  # As after SIGKILL.
         for index in range(3):
             await origins.start_origin(index)
         async with run_host(origins) as host:

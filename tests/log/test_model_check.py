@@ -41,6 +41,9 @@ DETECTING_SCENARIOS = {
     "late_release_ends_newer_lease": "lease_release",
     "recovery_skips_leases": "lease_and_restart",
     "cluster_restart_forgets_leases": "lease_and_cluster_restart",
+    "clean_stop_saves_no_lease": "lease_and_clean_restart",
+    "own_crash_is_ignored": "lease_and_one_crash",
+    "crash_of_a_peer_is_ignored": "lease_and_one_crash",
 }
 
 

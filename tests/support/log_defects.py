@@ -139,5 +139,10 @@ DEFECTS = {
     "cluster_restart_forgets_leases": Defect(
         Replica.merge_states, "self.leases.assume_unknown_leases()", "pass"
     ),
+    "clean_stop_saves_no_lease": Defect(Replica.stop_voting, "self.leases.get_records()", "()"),
+    "own_crash_is_ignored": Defect(
+        Recovery._has_every_lease, "self._replica.has_saved_leases", "True"
+    ),
+    "crash_of_a_peer_is_ignored": Defect(Recovery._has_every_lease, "and all(", "and any("),
     "host_ignores_head_at_start": Defect(LeaseHolder.__init__, "max(floor_version, 1)", "1"),
 }

@@ -79,6 +79,8 @@ class Scenario:
     restarts_together: bool = False  # Whether a restart hits every replica at once.
     # Whether it also gives each one the initial disk, which has the weights of no later entry.
     restores_backup: bool = False
+    # The replicas that save their leases when they stop. Their initial disk has an empty table.
+    clean_stop_indexes: tuple[int, ...] = ()
     tick_count: int = 0
     has_content: Callable[[int, LogEntry], bool] = lambda index, entry: True
 
@@ -191,11 +193,16 @@ class ModelChecker:
             return replica_id, NO_REPLY
         return self._intern_replica(replica), self._intern_message(reply)
 
-    def restart_replica(self, index: int, replica_id: int, disk_kind: str, number: int) -> int:
+    def restart_replica(
+        self, index: int, replica_id: int, disk_kind: str, number: int, tick_count: int
+    ) -> int:
+        self.now_seconds = tick_count * TICK_SECONDS
         stored_id = replica_id if disk_kind == "current" else self.initial_replica_ids[index]
         stored = self.replicas.values[stored_id]
         disk = (AcceptorState(), []) if disk_kind == "empty" else (stored.acceptor, stored.entries)
-        return self._intern_replica(self._create_replica(index, number, *disk))
+        has_leases = index in self.scenario.clean_stop_indexes and disk_kind != "empty"
+        saved_leases = copy.deepcopy(stored).stop_voting() if has_leases else None
+        return self._intern_replica(self._create_replica(index, number, *disk, saved_leases))
 
     def resume_process(
         self, source: Any, process_id: int | None, reply_ids: tuple[int, ...], tick_count: int
@@ -351,7 +358,9 @@ class ModelChecker:
                 for index in indexes if self.scenario.restarts_together else [chosen_index]:
                     is_affected = index == chosen_index or self.scenario.restores_backup
                     kind = disk_kind if is_affected else "current"
-                    replica_id = self.restart_replica(index, state.replica_ids[index], kind, number)
+                    replica_id = self.restart_replica(
+                        index, state.replica_ids[index], kind, number, state.tick_count
+                    )
                     replica_ids = replace_item(successor.replica_ids, index, replica_id)
                     process_id = self.resume_process(
                         (index, replica_id), None, (), state.tick_count
@@ -361,7 +370,12 @@ class ModelChecker:
                 yield (f"restart with {disk_kind} disk", chosen_index), successor
 
     def _create_replica(
-        self, index: int, restart_number: int, acceptor: AcceptorState, entries: list[LogEntry]
+        self,
+        index: int,
+        restart_number: int,
+        acceptor: AcceptorState,
+        entries: list[LogEntry],
+        saved_leases: tuple[messages.LeaseRecord, ...] | None = None,
     ) -> Replica:
         is_restored = self.scenario.restores_backup and restart_number > 0
         return Replica(
@@ -371,6 +385,7 @@ class ModelChecker:
             entries,
             lambda: self.now_seconds,
             lambda entry: not is_restored and self.scenario.has_content(index, entry),
+            saved_leases=saved_leases,
         )
 
     def _create_initial(self, index: int) -> int:

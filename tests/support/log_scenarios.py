@@ -195,6 +195,14 @@ SHORTENED_LEASE = replace(
     tick_count=1,
     is_goal=lambda facts, *_: bool(facts[1].get("chosen")),
 )
+RESTARTED_LEASE = replace(
+    LEASE,
+    programs=(
+        LEASE.programs[0],
+        replace(LEASE.programs[1], can_start=lambda facts: "deadline_seconds" in facts[0]),
+    ),
+    restarts_together=True,
+)
 SCENARIOS = {
     "first_round_against_ballot": replace(FIRST_ROUND, disk_kinds=("initial",)),
     "two_ballots": replace(BALLOTS, restart_count=0),
@@ -261,16 +269,10 @@ SCENARIOS = {
         restores_backup=True,
     ),
     "lease_and_restart": LEASE,
-    "lease_and_cluster_restart": replace(
-        LEASE,
-        programs=(
-            LEASE.programs[0],
-            replace(LEASE.programs[1], can_start=lambda facts: "deadline_seconds" in facts[0]),
-        ),
-        restarts_together=True,
-        disk_kinds=("current",),
-        tick_count=1,
-    ),
+    "lease_and_cluster_restart": replace(RESTARTED_LEASE, disk_kinds=("current",), tick_count=1),
+    # In these two, origin 0 returns with an outdated table.
+    "lease_and_clean_restart": replace(RESTARTED_LEASE, clean_stop_indexes=(0, 1, 2)),
+    "lease_and_one_crash": replace(RESTARTED_LEASE, clean_stop_indexes=(0, 2)),
     "lease_expiry": replace(
         LEASE,
         restart_count=0,

@@ -140,6 +140,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
     acceptor: AcceptorState
     page: EntryPage
     leases: tuple[LeaseRecord, ...]
+    has_saved_leases: bool = False  # `leases` includes the whole table of its previous process.
 
 
 class InitializeReplica(msgspec.Struct, frozen=True):

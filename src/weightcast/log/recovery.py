@@ -42,7 +42,7 @@ class Recovery:
                 for entry in peer.page.entries:
                     replica.learn_entry(entry)
             if all(peer.page.head_version <= replica.head_version for peer in peers):
-                replica.merge_states(settings, peers, self._has_active_quorum(peers))
+                replica.merge_states(settings, peers, self._has_every_lease(peers))
                 return
 
     def _wait_for_peers(self) -> Operation[dict[int, str]]:
@@ -92,6 +92,16 @@ class Recovery:
         return (
             len(peers) == len(self._peer_indexes)
             and self._count_empty_disks(peers) < self._majority_count
+        )
+
+    def _has_every_lease(self, peers: list[ReplicaState]) -> bool:
+        """A majority granted each lease, and the saved tables of a minority may be outdated.
+
+        So the only copy can be in any one table, and no table may be missing.
+        """
+        return self._has_active_quorum(peers) or (
+            self._replica.has_saved_leases
+            and all(peer.is_active or peer.has_saved_leases for peer in peers)
         )
 
     def _count_empty_disks(self, peers: Iterable[ReplicaState]) -> int:

@@ -36,12 +36,16 @@ class Replica:
         clock: Callable[[], float],
         can_accept: Callable[[LogEntry], bool],
         evicted: EvictedEntries | None = None,
+        saved_leases: Iterable[messages.LeaseRecord] | None = None,
     ) -> None:
+        """`saved_leases` is the table of the previous process, if that stopped cleanly."""
         self.origin_count = origin_count
         self.incarnation = incarnation
         self.acceptor = acceptor
         self.entries = list(entries)  # Chosen; they follow the evicted ones.
         self.leases = LeaseTable(0.0, clock)  # Recovery replaces it.
+        self.leases.merge(saved_leases or ())
+        self.has_saved_leases = saved_leases is not None
         # A current disk cannot be told from an old one, so every start begins with recovery.
         self.is_active = False
         self.inactive_reason = "the origin is recovering its log from its peers"
@@ -148,7 +152,14 @@ class Replica:
             self.acceptor,
             page,
             self.leases.get_records(),
+            self.has_saved_leases,
         )
+
+    def stop_voting(self) -> tuple[messages.LeaseRecord, ...] | None:
+        """Return `saved_leases` for the next process."""
+        has_whole_table = self.is_active or self.has_saved_leases
+        self.is_active, self.inactive_reason = False, "the origin is stopping"
+        return self.leases.get_records() if has_whole_table else None
 
     def merge_states(
         self, settings: ClusterSettings, states: Sequence[ReplicaState], has_every_lease: bool
@@ -163,7 +174,9 @@ class Replica:
             promised=max(acceptor.promised for acceptor in acceptors),
             accepted=max(proposals, key=lambda proposal: proposal.ballot, default=None),
         )
+        own_leases = self.leases.get_records()
         self.leases = LeaseTable(settings.lease_seconds, self._clock)
+        self.leases.merge(own_leases)
         for state in states:
             self.leases.merge(state.leases)
         if not has_every_lease and self.accepted_version > 0:  # An empty log had no holders.

@@ -15,6 +15,7 @@ from weightcast.log import messages
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import ClusterSettings, LogEntry
 from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT, EvictedEntriesError
+from weightcast.log.lease_file import consume_leases, save_leases
 from weightcast.log.reads import read_page
 from weightcast.log.recovery import Recovery, catch_up, resolve_next_version
 from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
@@ -55,6 +56,8 @@ class LogService:
         self.can_accept: Callable[[LogEntry], bool] = lambda _: False
         self._own_index = peers.config.origins.index(address)
         self._peers = peers
+        self._data_directory = data_directory
+        saved_leases = consume_leases(data_directory)
         self._storage = storage = LogStorage(data_directory)
         if (settings := storage.acceptor.settings) and settings.origin_count != len(peers):
             storage.close()
@@ -70,6 +73,7 @@ class LogService:
             clock=get_boot_seconds,
             can_accept=lambda entry: self.can_accept(entry),
             evicted=storage.evicted,
+            saved_leases=saved_leases,
         )
         self._storage_thread = ThreadPoolExecutor(1, thread_name_prefix="log-storage")
         self._storage_lock = asyncio.Lock()
@@ -149,6 +153,8 @@ class LogService:
     def close(self) -> None:
         self._storage_thread.shutdown()
         self._storage.close()
+        if (leases := self._replica.stop_voting()) is not None:
+            save_leases(self._data_directory, leases)
 
     def _handle_read_request(
         self, _: Connection, request: msgspec.Struct

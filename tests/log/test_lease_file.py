@@ -1,0 +1,36 @@
+"""Saved leases count only once, and only beside the log file that they were saved with."""
+
+import shutil
+
+import pytest
+
+from weightcast.log.lease_file import LEASE_FILE_NAME, consume_leases, save_leases
+from weightcast.log.messages import LeaseRecord
+from weightcast.log.storage import LogStorage
+
+RECORDS = (LeaseRecord("holder", 3, 5, 7.5),)
+
+
+@pytest.fixture
+def directory(tmp_path):
+    (directory := tmp_path / "origin").mkdir()
+    LogStorage(directory).close()
+    save_leases(directory, RECORDS)
+    return directory
+
+
+def test_leases_are_returned_once(directory):
+    assert [consume_leases(directory), consume_leases(directory)] == [RECORDS, None]
+
+
+def test_restored_backup_has_no_leases(directory, tmp_path):
+    shutil.copytree(directory, tmp_path / "backup")
+    shutil.rmtree(directory)
+    assert consume_leases((tmp_path / "backup").rename(directory)) is None
+
+
+@pytest.mark.parametrize("length", [0, 32, -1])
+def test_truncated_file_has_no_leases(directory, length):
+    path = directory / LEASE_FILE_NAME
+    path.write_bytes(path.read_bytes()[:length])
+    assert consume_leases(directory) is None
