@@ -120,8 +120,12 @@ class SessionDeletion(msgspec.Struct, tag=True, kw_only=True):
 
 
 # When a learner's deltas are damaged: before it has proved that they rebuild; after that but before
-# it has hashed them, so that only receivers can tell; or after both.
-CorruptionStage = Literal["before_proof", "before_digest", "after_digest"]
+# it has hashed them, so that only receivers can tell; or after both. The last stage damages
+# compressed payloads instead.
+CorruptionStage = Literal[
+    "before_proof", "before_digest", "after_digest", "compressed_before_digest"
+]
+COMMITTED_CORRUPTION_STAGES = ("before_digest", "compressed_before_digest")
 
 
 class Publish(msgspec.Struct, tag=True, kw_only=True):

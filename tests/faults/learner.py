@@ -21,7 +21,7 @@ import msgspec
 import numpy as np
 
 import weightcast
-from tests.faults.history import CorruptionStage, Setup
+from tests.faults.history import COMMITTED_CORRUPTION_STAGES, CorruptionStage, Setup
 from tests.faults.models import create_model
 from tests.faults.reference import Content
 
@@ -67,8 +67,10 @@ def corrupt_deltas(stage: CorruptionStage) -> Iterator[None]:
     from weightcast.format.digest import hash_chunk
     from weightcast.format.encoding import Encoding
     from weightcast.publisher.encoder_pool import EncoderPool
+    from weightcast.publisher.upload_buffer import UploadBuffer
 
     encode_delta, run_job = delta_encoder.encode_delta, EncoderPool.run_job
+    encoding = Encoding.COMPRESSED if stage == "compressed_before_digest" else Encoding.DELTA
     payloads: list[bytes] = []
     lock = threading.Lock()
 
@@ -88,10 +90,10 @@ def corrupt_deltas(stage: CorruptionStage) -> Iterator[None]:
         return payload and corrupt_payload(payload)
 
     def corrupt_result(result):
-        if result.encoding is not Encoding.DELTA or not result.payload:
+        if result.encoding is not encoding or not result.payload:
             return result
         payload, row = corrupt_payload(result.payload), result.row
-        if stage == "before_digest":
+        if stage in COMMITTED_CORRUPTION_STAGES:
             row = row._replace(payload_digest=hash_chunk(payload))
         return result._replace(payload=payload, row=row)
 
@@ -102,6 +104,12 @@ def corrupt_deltas(stage: CorruptionStage) -> Iterator[None]:
         with (
             mock.patch.object(delta_encoder, "encode_delta", encode_corrupt_delta),
             mock.patch.object(EncoderPool, "_take_process", lambda _: None),  # They lack the patch.
+        ):
+            yield
+    elif encoding is Encoding.COMPRESSED:
+        with (
+            mock.patch.object(UploadBuffer, "is_limited_by_link", lambda _: True),
+            mock.patch.object(EncoderPool, "run_job", run_corrupting_job),
         ):
             yield
     else:

@@ -16,6 +16,7 @@ from typing import Any
 import msgspec
 
 from tests.faults.history import (
+    COMMITTED_CORRUPTION_STAGES,
     LEARNER_DIED,
     LEARNER_HUNG,
     CorruptionStage,
@@ -114,7 +115,7 @@ class Learner:
                 content=content,
                 start=start,
                 end=get_time(),
-                has_invalid_deltas=request["corruption_stage"] == "before_digest",
+                has_invalid_deltas=request["corruption_stage"] in COMMITTED_CORRUPTION_STAGES,
                 **(json.loads(line) if line.endswith("\n") else failure),
             )
 
@@ -164,6 +165,7 @@ class TrainingRun:
 
     def __init__(self, seed: int, start_learner: Callable[[], Learner]) -> None:
         self.head_version = 0
+        self.has_uniform_updates = False
         self.learner = start_learner()
         self._start_learner = start_learner
         self._generator = random.Random(f"training-{seed}")
@@ -181,7 +183,10 @@ class TrainingRun:
         elif is_dense is None and draw > 0.93:
             content = self._generator.choice(self._contents)
         else:
-            content = Content(self._contents[-1].dense_seed, self._contents[-1].sparse_count + 1)
+            previous = self._contents[-1]
+            content = Content(
+                previous.dense_seed, previous.sparse_count + 1, is_uniform=self.has_uniform_updates
+            )
         self._contents.append(content)
         return f"seed-{self._seed}-step-{index}", content
 
@@ -189,6 +194,15 @@ class TrainingRun:
         """Make the next update one that lacks a tensor. No publish may be pending."""
         request_id, content = self.draw_update(is_dense=True)
         self._pending = request_id, msgspec.structs.replace(content, is_unloadable=True)
+
+    def prepare_compressible_update(self) -> None:
+        """Make the next update dense and compressible. No publish may be pending."""
+        while self._pending is None or self._pending[1].dense_seed % 2 == 0:
+            self._pending = self.draw_update(is_dense=True)
+
+    def replace_learner(self) -> None:
+        self.learner.close()
+        self.learner = self._start_learner()
 
     def attempt_publish(
         self, is_dense: bool | None = None, timeout_seconds: float = PUBLISH_TIMEOUT_SECONDS
@@ -201,6 +215,5 @@ class TrainingRun:
                 self._pending = None
                 self.head_version = publish.version
             elif publish.error in FATAL_ERRORS:
-                self.learner.close()
-                self.learner = self._start_learner()
+                self.replace_learner()
             return publish

@@ -19,6 +19,7 @@ class Content(msgspec.Struct, frozen=True, order=True, array_like=True):
     dense_seed: int
     sparse_count: int = 0
     is_unloadable: bool = False  # Lacks a tensor that the engine needs.
+    is_uniform: bool = False  # Each sparse update changes 1% of the elements, and no shape.
 
 
 class WeightsBuilder:
@@ -52,7 +53,8 @@ class WeightsBuilder:
 
     def _count_omitted_elements(self, content: Content) -> int:
         """Some contents have a shorter first tensor, which resizes files and shifts offsets."""
-        is_reshaped = content.dense_seed % 8 == 7 or content.sparse_count % 4 == 3
+        is_reshaped = content.dense_seed % 8 == 7
+        is_reshaped |= content.sparse_count % 4 == 3 and not content.is_uniform
         is_reshaped &= self._may_reshape
         return self._element_count * TENSOR_SHARES[0] // 200 if is_reshaped else 0
 

@@ -150,6 +150,7 @@ class Cluster:
         self.learner_machine = add_machine("10.0.4.0")
         self.learners: list[Learner] = []
         self.weight_hashes: dict[str, str] = {}  # By request ID.
+        self.extra_files: Path | None = None
         self.config = ClusterConfig(
             origins=tuple(origin.address for origin in self.origins),
             fleet_token="simulated-fleet-token",
@@ -206,6 +207,7 @@ class Learner:
 
     def __init__(self, name: str, cluster: Cluster) -> None:
         self.name = name
+        self.has_invalid_deltas = False
         self.process = Process(name, cluster.learner_machine)
         self._cluster = cluster
         self._requests: queue.SimpleQueue[tuple[Publish, float]] = queue.SimpleQueue()
@@ -217,7 +219,11 @@ class Learner:
         self, request_id: str, content: Content, *, timeout_seconds: float = PUBLISH_TIMEOUT_SECONDS
     ) -> Publish:
         publish = Publish(
-            publisher=self.name, request_id=request_id, content=content, start=get_time()
+            publisher=self.name,
+            request_id=request_id,
+            content=content,
+            start=get_time(),
+            has_invalid_deltas=self.has_invalid_deltas,
         )
         self._cluster.history.add_record(publish)
         if self.process.is_alive:
@@ -245,6 +251,7 @@ class Learner:
             try:
                 published = publisher.publish(
                     builder.build_tensors(publish.content),
+                    extra_files=self._cluster.extra_files,
                     metadata={"request_id": publish.request_id},
                     allow_schema_change=True,
                     request_id=publish.request_id,

@@ -22,6 +22,7 @@ MIN_RETRANSMISSION_SECONDS = 0.2
 MAX_RETRANSMISSION_SECONDS = 1.0
 DEFAULT_USER_TIMEOUT_SECONDS = 900.0
 KEEPALIVE_INTERVAL_SECONDS = 10.0
+MAX_PACKET_BYTES = 1500
 FIRST_DESCRIPTOR = 1 << 20  # Above every real one.
 _TCP_INFO = struct.Struct("=120xQ40xQQ")  # tcpi_bytes_acked, tcpi_busy_time, tcpi_rwnd_limited.
 
@@ -49,6 +50,8 @@ class Network:
         self.listeners: dict[tuple[str, object], Socket] = {}
         self.blocked_counts: Counter[tuple[Machine, Machine]] = Counter()  # By source, destination.
         self.conditions: dict[Machine, LinkConditions] = {}
+        self.download_rates: dict[Machine, float] = {}  # Bytes per second, of all connections.
+        self._download_end_seconds: Counter[Machine] = Counter()
         self.client_machine: Machine | None = None  # HTTP relies on TCP's checksum.
         self.descriptors = itertools.count(FIRST_DESCRIPTOR)
         self._default_conditions = LinkConditions()
@@ -58,6 +61,15 @@ class Network:
             return self._default_conditions
         conditions = self.conditions.get(source) or self.conditions.get(destination)
         return conditions or self._default_conditions
+
+    def schedule_download(self, machine: Machine, byte_count: int) -> float:
+        """Return when the link has carried the bytes. With fair queuing, one packet never waits."""
+        if machine not in self.download_rates or byte_count <= MAX_PACKET_BYTES:
+            return 0.0
+        end_seconds = max(self._download_end_seconds[machine], kernel.now_seconds)
+        end_seconds += byte_count / self.download_rates[machine]
+        self._download_end_seconds[machine] = end_seconds
+        return end_seconds
 
     def is_reachable(self, source: Machine, destination: Machine) -> bool:
         return destination.is_powered and not self.blocked_counts.get((source, destination))
@@ -337,6 +349,8 @@ class Socket:
             arrival_seconds = max(arrival_seconds, self._outbox[-1][0])
         if isinstance(segment, bytes):
             arrival_seconds += (busy_seconds := len(segment) / conditions.bytes_per_second)
+            download_seconds = network.schedule_download(self._peer_machine, len(segment))
+            arrival_seconds = max(arrival_seconds, download_seconds)
             self._sent_bytes += len(segment)
             self._busy_seconds += busy_seconds
             if kernel.generator.random() < conditions.corruption_probability:

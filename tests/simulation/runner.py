@@ -19,6 +19,7 @@ import pytest
 from tests.faults import models
 from tests.faults.checker import check_history
 from tests.simulation.cluster import add_machine
+from tests.simulation.convergence import CONVERGENCE_SCENARIOS
 from tests.simulation.defects import inject_defect
 from tests.simulation.invariants import wrap_function
 from tests.simulation.kernel import Process, kernel
@@ -93,7 +94,7 @@ def _simulate(run: Run, is_verbose: bool) -> Result:
     random.seed(f"processes-{run.seed}")
     if run.defect is not None:
         inject_defect(run.defect, pytest.MonkeyPatch())
-    scenario = SCENARIOS[run.scenario]
+    scenario = (SCENARIOS | CONVERGENCE_SCENARIOS)[run.scenario]
     world = World(scenario.get_shape(run.seed), run.seed, scenario.timeout_seconds)
     counts = world.invariants.counts
     _count_payloads(counts)

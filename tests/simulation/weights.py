@@ -14,7 +14,8 @@ class MixedWeightsBuilder(WeightsBuilder):
 
     def build_elements(self, content: Content) -> np.ndarray:
         elements = super().build_elements(content)
-        if elements.nbytes > MIB and (rewrite_count := (content.sparse_count + 1) // 3):
+        rewrite_count = (content.sparse_count + 1) // 3
+        if elements.nbytes > MIB and rewrite_count and not content.is_uniform:
             elements = elements.copy()
             elements[-self._element_count * 2 // 5 :] *= np.uint16(2 * rewrite_count + 1)
         return elements
