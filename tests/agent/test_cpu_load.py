@@ -1,6 +1,8 @@
 """The load that the pacer is told, from mock kernel files and from a real busy process."""
 
 import asyncio
+import functools
+import math
 import os
 import subprocess
 import sys
@@ -10,6 +12,7 @@ import pytest
 
 from tests.support.cluster import wait_until_async
 from weightcast.agent import cpu_load
+from weightcast.broadcast.state.pacing import MIN_SPARE_SHARE, compute_spare_rate
 from weightcast.system import control_group
 from weightcast.system.tasks import cancel_tasks
 
@@ -36,15 +39,17 @@ GROUP_FILES = {
 
 
 @pytest.fixture
-def measure_loads(tmp_path, monkeypatch):
-    """Return the arguments of `set_load`, with one affinity mask for each sample."""
+def measure_rates(tmp_path, monkeypatch):
+    """Return the spare rates, with one affinity mask for each sample."""
     monkeypatch.setattr(cpu_load, "STAT_PATH", tmp_path / "stat")
     monkeypatch.setattr(control_group, "PROCESS_DIRECTORY", tmp_path)
-    read_uncached_quotas = control_group._find_cpu_quotas.__wrapped__
-    monkeypatch.setattr(control_group, "_find_cpu_quotas", read_uncached_quotas)
+    find_cpu_groups = functools.cache(control_group._find_cpu_groups.__wrapped__)
+    monkeypatch.setattr(control_group, "_find_cpu_groups", find_cpu_groups)
 
-    async def measure(affinities, group="none", has_stat_file=True):
-        loads, remaining, clock = [], list(affinities), SimpleNamespace()
+    async def measure(
+        affinities, group="none", has_stat_file=True, steal_share=0.0, has_inference=True
+    ):
+        rates, remaining, clock = [], list(affinities), SimpleNamespace()
 
         async def advance_clock(_):
             if not remaining:
@@ -53,8 +58,13 @@ def measure_loads(tmp_path, monkeypatch):
             clock.monotonic, clock.process_time = lambda: seconds, lambda: OWN_CORE_COUNT * seconds
             monkeypatch.setattr(os, "sched_getaffinity", lambda process_id: affinity)
             files = GROUP_FILES[group](GROUP_CORE_COUNT * seconds)
-            ticks = [int(share * seconds * os.sysconf("SC_CLK_TCK") / 2) for share in IDLE_SHARES]
-            rows = [f"cpu{i} 1 2 3 {count} {count} 6 7 8\n" for i, count in enumerate(ticks)]
+            total_count = int((1 - steal_share) * seconds * os.sysconf("SC_CLK_TCK"))
+            steal_count = int(steal_share * seconds * os.sysconf("SC_CLK_TCK"))
+            idle_counts = [int(share * total_count / 2) for share in IDLE_SHARES]
+            rows = [
+                f"cpu{index} {total_count - 2 * count} 2 3 {count} {count} 6 7 {steal_count}\n"
+                for index, count in enumerate(idle_counts)
+            ]
             if has_stat_file:
                 files["stat"] = "".join(["cpu  1 2 3 4 5 6 7 8\n", *rows, "ctxt 9\n"])
             for name, content in files.items():
@@ -64,53 +74,75 @@ def measure_loads(tmp_path, monkeypatch):
         monkeypatch.setattr(cpu_load, "time", clock)
         monkeypatch.setattr(cpu_load, "asyncio", SimpleNamespace(sleep=advance_clock))
         await advance_clock(0)
-        pacer = SimpleNamespace(set_load=lambda *load: loads.append(load))
+        pacer = SimpleNamespace(set_spare_rate=lambda rate, is_saturated: rates.append(rate))
         with pytest.raises(StopAsyncIteration):
-            await cpu_load.monitor_cpu_load(pacer)
-        return loads
+            await cpu_load.monitor_cpu_load(pacer, lambda: has_inference)
+        return rates
 
     return measure
 
 
-@pytest.mark.parametrize("affinity", [{0}, {1, 2}, {0, 1, 2, 3}])
-async def test_available_time_is_the_idle_time_of_its_cores_and_its_own(measure_loads, affinity):
-    available_core_count = sum(IDLE_SHARES[index] for index in affinity) + OWN_CORE_COUNT
-    expected = pytest.approx((len(affinity), available_core_count))
-    assert await measure_loads([affinity] * 3) == [expected] * 2
+@pytest.mark.parametrize("affinity", [{1}, {0, 1}, {0, 1, 2, 3}])
+@pytest.mark.parametrize("steal_share", [0.0, 0.5])
+async def test_load_is_what_other_processes_use_of_its_cores(measure_rates, affinity, steal_share):
+    used_core_count = sum(1 - IDLE_SHARES[index] for index in affinity)
+    load_share = (used_core_count - OWN_CORE_COUNT / (1 - steal_share)) / len(affinity)
+    expected = pytest.approx(compute_spare_rate(len(affinity), load_share))
+    assert await measure_rates([affinity] * 3, steal_share=steal_share) == [expected] * 2
 
 
 @pytest.mark.parametrize("group", ["version 1", "version 2"])
 @pytest.mark.parametrize("has_stat_file", [True, False])
-async def test_quota_applies_on_a_machine_with_idle_cores(measure_loads, group, has_stat_file):
-    expected = pytest.approx((1.5, 1.5 - GROUP_CORE_COUNT + OWN_CORE_COUNT))
-    assert await measure_loads([{0, 3}] * 2, group, has_stat_file) == [expected]
+async def test_quota_applies_on_a_machine_with_idle_cores(measure_rates, group, has_stat_file):
+    assert await measure_rates([{0, 3}] * 2, group, has_stat_file) == [1.5 * MIN_SPARE_SHARE]
+
+
+async def test_resized_quota_is_read_again(measure_rates, tmp_path):
+    await measure_rates([{0}], "version 2")
+    (tmp_path / "job/cpu.max").write_text("50000 100000\n")
+    assert [core_count for core_count, _ in control_group.read_cpu_quotas()] == [0.5]
 
 
 @pytest.mark.parametrize("group", ["none", "version 2"])
-async def test_own_time_is_not_available_on_a_core_without_idle_time(measure_loads, group):
-    assert await measure_loads([{2}] * 2, group) == [(1, 0.0)]
+async def test_own_time_is_not_available_on_a_core_without_idle_time(measure_rates, group):
+    assert await measure_rates([{2}] * 2, group) == [MIN_SPARE_SHARE]
 
 
-async def test_sample_across_a_change_of_the_core_count_is_skipped(measure_loads):
-    loads = await measure_loads([{2}, {0, 2}, {0, 2}])
-    assert loads == [pytest.approx((2, 1 + OWN_CORE_COUNT))]
+async def test_load_is_ignored_on_a_host_without_inference(measure_rates):
+    assert await measure_rates([{2}] * 2, has_inference=False) == [math.inf] * 2
 
 
-async def test_load_stays_unset_without_any_statistics(measure_loads):
-    assert await measure_loads([{0}] * 3, has_stat_file=False) == []
+async def test_constant_counters_show_no_load(measure_rates):
+    assert await measure_rates([{2}] * 2, steal_share=1.0) == [1.0]
+
+
+async def test_renumbered_cores_are_all_counted(measure_rates):
+    expected = await measure_rates([{0, 1, 2, 3}] * 2)
+    assert await measure_rates([{2, 3, 4, 5}] * 2) == expected
+
+
+async def test_sample_across_a_change_of_the_core_count_is_skipped(measure_rates):
+    rates = await measure_rates([{2}, {0, 2}, {0, 2}])
+    assert rates == [pytest.approx(compute_spare_rate(2, (1 - OWN_CORE_COUNT) / 2))]
+
+
+async def test_load_stays_unset_without_any_statistics(measure_rates):
+    assert await measure_rates([{0}] * 3, has_stat_file=False) == []
 
 
 async def test_busy_unrelated_process_leaves_no_idle_time(monkeypatch):
-    core, loads = {max(os.sched_getaffinity(0))}, []
+    core, states = {max(os.sched_getaffinity(0))}, []
     command = [sys.executable, "-c", "while True: pass"]
     with subprocess.Popen(command) as process:
         try:
             os.sched_setaffinity(process.pid, core)
             monkeypatch.setattr(os, "sched_getaffinity", lambda process_id: core)
-            pacer = SimpleNamespace(set_load=lambda *load: loads.append(load))
-            task = asyncio.create_task(cpu_load.monitor_cpu_load(pacer))
-            await wait_until_async(lambda: any(load[1] < 0.25 for load in loads))
+            pacer = SimpleNamespace(
+                set_spare_rate=lambda rate, is_saturated: states.append((rate, is_saturated))
+            )
+            task = asyncio.create_task(cpu_load.monitor_cpu_load(pacer, lambda: True))
+            await wait_until_async(lambda: (MIN_SPARE_SHARE, True) in states)
             await cancel_tasks([task])
         finally:
             process.kill()
-    assert {load[0] for load in loads} == {1}
+    assert max(rate for rate, _ in states) <= 1

@@ -186,10 +186,10 @@ async def test_corrupt_chunk_revokes_the_version_before_any_write(host, versions
 
 
 async def test_failure_to_prepare_a_spare_slot_only_delays_its_allocation(host, monkeypatch):
-    def fail_allocation(slot, manifest):
+    def fail_allocation(slot, manifest, reserved_bytes):
         raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
 
     with monkeypatch.context() as patch:
-        patch.setattr(Slot, "allocate", fail_allocation)
+        patch.setattr(Slot, "create_files", fail_allocation)
         await host.prepare_free_slots(create_manifest(FILES))
     await install_version(host, 2, FILES)

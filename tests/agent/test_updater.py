@@ -1,18 +1,14 @@
 """The updater, with a real host and broadcast node, and a mock origin."""
 
 import asyncio
-from types import SimpleNamespace
 from unittest.mock import MagicMock
-
-from msgspec.structs import replace
 
 from tests.support.cluster import wait_until_async
 from tests.support.host import create_files, create_manifest, install_version, open_host
 from tests.support.swarm import FLEET_TOKEN, PUBLISH_TOKEN
-from weightcast.agent import updater as updater_module
 from weightcast.agent.relay import Relay
 from weightcast.agent.staging import StagedUploads
-from weightcast.agent.updater import MAX_PACED_SECONDS, Updater
+from weightcast.agent.updater import Updater
 from weightcast.archive.messages import UploadStaged, WatchUploads
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
@@ -53,41 +49,6 @@ async def test_lagging_origin_announces_a_resident_version_as_staged(tmp_path):
                 1
             )
             await cancel_tasks([task])
-
-
-async def test_pacing_deadline_counts_from_the_oldest_version_that_is_not_served(
-    tmp_path, monkeypatch
-):
-    config = ClusterConfig(("127.0.0.1:1",), FLEET_TOKEN, PUBLISH_TOKEN)
-    relay = create_relay(config)
-    async with open_host(tmp_path) as host:
-        updater = Updater(MagicMock(config=config), relay, host)
-        assert relay.node.pacer.is_urgent()  # The host serves nothing.
-        head = await install_version(host, 1)
-        assert relay.node.pacer.is_urgent()  # Its first slots are not allocated yet.
-        await updater._prepare_slots(create_manifest(create_files(1)))
-
-        def is_urgent_at(version, elapsed_share, verified_share, start_share=0.0):
-            clock = SimpleNamespace(monotonic=lambda: elapsed_share * MAX_PACED_SECONDS)
-            monkeypatch.setattr(updater_module, "time", clock)
-            download = SimpleNamespace(
-                verified_share=verified_share, start_seconds=start_share * MAX_PACED_SECONDS
-            )
-            updater._download = None if verified_share is None else download
-            updater.set_head(replace(head, version=version, update_id=f"{version:032}"))
-            return relay.node.pacer.is_urgent()
-
-        assert not is_urgent_at(1, elapsed_share=-5.0, verified_share=0.0)
-        assert not is_urgent_at(2, elapsed_share=0.0, verified_share=0.0)
-        assert not is_urgent_at(2, elapsed_share=0.4, verified_share=None)  # It allocates a slot.
-        assert is_urgent_at(2, elapsed_share=0.6, verified_share=None)
-        assert not is_urgent_at(2, elapsed_share=0.45, verified_share=0.0, start_share=0.4)
-        assert is_urgent_at(2, elapsed_share=0.9, verified_share=0.5, start_share=0.4)
-        assert not is_urgent_at(3, elapsed_share=0.5, verified_share=0.5)
-        assert is_urgent_at(3, elapsed_share=0.5, verified_share=0.25)
-        assert is_urgent_at(4, elapsed_share=1.0, verified_share=0.99)
-        assert not is_urgent_at(4, elapsed_share=0.6, verified_share=0.99)
-        assert is_urgent_at(5, elapsed_share=0.6, verified_share=0.99)  # It refuses new work.
 
 
 def test_staged_upload_is_dismissed_when_the_head_skips_it():

@@ -1,113 +1,134 @@
-"""The token bucket, with a simulated clock and a process that always has more work."""
+"""The pacing rule with a simulated clock, and the pacer with real threads."""
 
+import math
 import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
 
-from weightcast.broadcast.state import pacing
-from weightcast.broadcast.state.pacing import BURST_SECONDS, CPU_SHARE, IDLE_SHARE, Pacer
-
-MAX_LOSS_SHARE = 0.15  # P7.
-STEP_SECONDS = 0.001
-
-
-class Process:
-    """Asks the pacer before each piece of work, and records its CPU time in each step."""
-
-    def __init__(self, core_count=1, available_core_count=0.0):
-        self.pacer = Pacer()
-        self.pacer.set_load(core_count, available_core_count)
-        self.cpu_seconds, self.steps = 0.0, []
-
-    def compute_delay(self):
-        return self.pacer.compute_delay(1000 + len(self.steps) * STEP_SECONDS, self.cpu_seconds)
-
-    def pass_time(self, seconds, busy_core_count=0):
-        steps = [busy_core_count * STEP_SECONDS] * round(seconds / STEP_SECONDS)
-        self.steps += steps
-        self.cpu_seconds += sum(steps)
-
-    def run_work(self, seconds, get_cost_seconds=lambda: 0.002, thread_count=1):
-        """Return the CPU time of each window of 1 s."""
-        start = len(self.steps)
-        while (len(self.steps) - start) * STEP_SECONDS < seconds:
-            self.pass_time(self.compute_delay())
-            self.pass_time(get_cost_seconds(), thread_count)
-        ends = range(start + 1000, len(self.steps) + 1, 5)
-        return [sum(self.steps[end - 1000 : end]) for end in ends]
+from tests.support.cluster import wait_until
+from weightcast.broadcast import pacer as pacer_module
+from weightcast.broadcast.pacer import Pacer
+from weightcast.broadcast.state.pacing import (
+    BURST_SECONDS,
+    MAX_UPDATE_SECONDS,
+    MIN_SPARE_SHARE,
+    TokenBucket,
+    compute_deadline,
+    compute_required_rate,
+    compute_spare_rate,
+)
 
 
-@pytest.mark.parametrize("core_count", [1, 4])
-@pytest.mark.parametrize("max_cost_seconds", [0.001, 0.005, 0.02])
-def test_loss_in_any_second_stays_within_the_promise(core_count, max_cost_seconds):
-    process, generator = Process(core_count), random.Random(1)
-    process.compute_delay()
-    process.pass_time(60.0)  # Idle time earns no more than the burst.
-    losses = process.run_work(10, lambda: generator.uniform(0.001, max_cost_seconds), core_count)
-    assert max(losses) / core_count <= CPU_SHARE + 2 * (BURST_SECONDS + max_cost_seconds)
-    assert max(losses) / core_count <= MAX_LOSS_SHARE
-    assert process.cpu_seconds / core_count >= 0.9 * CPU_SHARE * 10
-
-
-def test_pacer_limits_nothing_before_its_first_load():
-    pacer = Pacer()
-    assert [pacer.compute_delay(index, 8.0 * index) for index in range(10)] == [0.0] * 10
-
-
-def test_process_on_an_idle_host_never_pauses():
-    process = Process(core_count=8, available_core_count=8)
-    process.run_work(2, thread_count=int((1 - IDLE_SHARE) * 8))
-    assert process.pacer.pause_end_seconds == 0
-    assert Process().pacer.is_saturated and not process.pacer.is_saturated
-
-
-def test_process_takes_the_idle_cores_and_yields_when_inference_returns():
-    process = Process(core_count=4, available_core_count=2)
-    assert process.run_work(3, thread_count=4)[-1] == pytest.approx(2 - IDLE_SHARE * 4, rel=0.1)
-    for _ in range(30):  # No core is idle now, so only the process's own time is available.
-        process.pacer.set_load(4, process.run_work(1, thread_count=4)[-1])
-    assert process.run_work(2, thread_count=4)[-1] <= 4 * MAX_LOSS_SHARE
-
-
-@pytest.mark.parametrize("idle_share", [0.02, 0.05, 0.15])
-def test_idle_time_that_the_process_cannot_fill_does_not_raise_its_rate(idle_share):
-    process, cpu_share = Process(), 0.0
-    for _ in range(10):
-        process.pacer.set_load(1, idle_share + cpu_share)
-        cpu_share = process.run_work(1.1)[-1]
-    assert cpu_share == pytest.approx(CPU_SHARE, abs=2 * BURST_SECONDS)
-
-
-def test_unpaced_work_causes_one_bounded_pause_for_every_thread():
-    process = Process()
-    process.compute_delay()
-    process.pass_time(30.0, busy_core_count=1)
-    delay_seconds = process.compute_delay()
-    assert 0 < delay_seconds < 1
-    process.pass_time(0.01)
-    assert process.compute_delay() == pytest.approx(delay_seconds - 0.01)
-    process.pass_time(delay_seconds)
-    assert process.compute_delay() == 0
-
-
-def test_urgent_update_is_not_paced_and_leaves_no_debt():
-    process = Process()
-    process.pacer.is_urgent = lambda: True
-    assert min(process.run_work(5)) == pytest.approx(1.0)
-    process.pacer.is_urgent = lambda: False
-    losses = process.run_work(3)
-    assert 0 < min(losses) <= max(losses) <= MAX_LOSS_SHARE
-
-
-def test_thread_sleeps_for_the_delay(monkeypatch):
-    delays, cpu_times = [], iter([0.0, 1.0])
-    clock = SimpleNamespace(
-        monotonic=lambda: 1000.0, process_time=lambda: next(cpu_times), sleep=delays.append
+def run_update(costs, spare_rate, start_seconds=60.0):
+    """Return the update's duration, and its highest CPU time in a window of 1 s."""
+    bucket, now_seconds, steps = TokenBucket(), start_seconds, []
+    bucket.set_rate(0.0, spare_rate)  # Idle time earns no more than the burst.
+    for index, cost_seconds in enumerate(costs):
+        remaining_seconds = start_seconds + MAX_UPDATE_SECONDS - now_seconds
+        rate = compute_required_rate(sum(costs[:index]), index / len(costs), remaining_seconds)
+        bucket.set_rate(now_seconds, max(rate, spare_rate))
+        now_seconds += cost_seconds
+        steps.append((now_seconds, cost_seconds))
+        ticket = bucket.add_charge(now_seconds, cost_seconds)
+        now_seconds += bucket.compute_delay(now_seconds, ticket)
+    peak_seconds = max(
+        sum(cost for seconds, cost in steps if end - 1 < seconds <= end) for end, _ in steps
     )
-    monkeypatch.setattr(pacing, "time", clock)
-    pacer = Process().pacer
-    pacer.wait_for_budget()
-    assert delays == []
-    pacer.wait_for_budget()
-    assert delays == [pytest.approx(pacer.pause_end_seconds - 1000.0)]
+    return steps[-1][0] - start_seconds, peak_seconds
+
+
+def draw_costs(total_seconds):
+    generator = random.Random(1)
+    return [generator.uniform(0.001, 0.003) for _ in range(round(total_seconds / 0.002))]
+
+
+@pytest.mark.parametrize("total_seconds", [0.6, 1.0, 2.0])
+def test_update_runs_at_an_even_rate_until_its_deadline(total_seconds):
+    duration_seconds, peak_seconds = run_update(draw_costs(total_seconds), MIN_SPARE_SHARE)
+    assert duration_seconds == pytest.approx(MAX_UPDATE_SECONDS, abs=0.3)
+    assert peak_seconds < 1.3 * total_seconds / MAX_UPDATE_SECONDS
+
+
+def test_small_update_runs_at_the_spare_rate():
+    duration_seconds, peak_seconds = run_update(draw_costs(0.1), MIN_SPARE_SHARE)
+    assert duration_seconds == pytest.approx(0.1 / MIN_SPARE_SHARE, rel=0.1)
+    assert peak_seconds <= MIN_SPARE_SHARE * (1 + BURST_SECONDS) + 2 * 0.003
+
+
+@pytest.mark.parametrize(("core_count", "load_share"), [(1, 0.0), (8, 0.5)])
+def test_thread_on_a_host_with_idle_cores_never_pauses(core_count, load_share):
+    costs = draw_costs(2.0)
+    duration_seconds, _ = run_update(costs, compute_spare_rate(core_count, load_share))
+    assert duration_seconds == pytest.approx(sum(costs))
+
+
+@pytest.mark.parametrize("idle_share", [0.0, 0.02, 0.05, 0.15])
+def test_agent_yields_to_inference_that_leaves_idle_time_between_its_steps(idle_share):
+    rate = (1 - idle_share) / 2  # The kernel's division.
+    for _ in range(5):
+        rate = compute_spare_rate(1, 1 - idle_share - rate)
+    assert rate == MIN_SPARE_SHARE
+
+
+@pytest.mark.parametrize(
+    ("current_version", "commit_times", "expected_seconds"),
+    [
+        pytest.param(0, {}, 100, id="no version serves"),
+        pytest.param(1, {}, 100 + MAX_UPDATE_SECONDS, id="the upload is not committed"),
+        pytest.param(1, {2: 95}, 95 + MAX_UPDATE_SECONDS, id="one version behind"),
+        pytest.param(1, {3: 95}, 95 + MAX_UPDATE_SECONDS, id="a notice was skipped"),
+        pytest.param(1, {2: 85, 3: 99}, 85 + MAX_UPDATE_SECONDS, id="a long interval"),
+        pytest.param(1, {2: 97, 3: 99}, 101, id="a short interval"),
+        pytest.param(1, {2: 90, 3: 98, 4: 99}, 100, id="at the lag limit"),
+        pytest.param(1, {5: 99}, 100, id="beyond the lag limit"),
+    ],
+)
+def test_deadline_follows_from_the_versions_that_are_not_served(
+    current_version, commit_times, expected_seconds
+):
+    assert compute_deadline(100, current_version, commit_times) == expected_seconds
+
+
+@pytest.fixture
+def blocked_pacer(monkeypatch):
+    """Each call finds that its thread has used 10 ms, which takes hours at the spare rate."""
+    thread_state = threading.local()
+
+    def advance_thread_time():
+        thread_state.cpu_seconds = getattr(thread_state, "cpu_seconds", 0.0) + 0.01
+        return thread_state.cpu_seconds
+
+    clock = SimpleNamespace(monotonic=time.monotonic, thread_time=advance_thread_time)
+    monkeypatch.setattr(pacer_module, "time", clock)
+    pacer = Pacer()
+    pacer.wait_for_budget()  # It limits nothing yet.
+    pacer.set_spare_rate(1e-6, is_saturated=True)
+    with ThreadPoolExecutor(2) as threads:
+        yield pacer, threads
+        pacer.set_spare_rate(math.inf, is_saturated=False)
+
+
+def test_passed_deadline_resumes_a_paused_thread_only_during_its_update(blocked_pacer):
+    pacer, threads = blocked_pacer
+    for _ in range(2):
+        step = threads.submit(pacer.wait_for_budget)
+        wait_until(lambda: pacer.pause_end_seconds == math.inf)
+        with pacer.track_update() as report_progress:
+            report_progress(0.5, time.monotonic())
+            step.result(timeout=30)
+        assert pacer.pause_end_seconds <= time.monotonic()
+
+
+def test_background_step_does_not_delay_a_transfer():
+    bucket = TokenBucket()
+    bucket.set_rate(0.0, 0.02)
+    ticket = bucket.add_charge(0.0, 0.01)
+    assert bucket.compute_delay(0.0, ticket) == pytest.approx(0.5)
+    assert bucket.compute_delay(0.0, None) == pytest.approx(0.5 + BURST_SECONDS)
+    ticket = bucket.add_charge(0.5, 0.01)
+    assert bucket.compute_delay(0.5, ticket) == pytest.approx(0.5)
+    assert bucket.compute_delay(0.5, None) == pytest.approx(0.5 + BURST_SECONDS)

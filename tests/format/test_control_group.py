@@ -38,8 +38,8 @@ def test_limits_of_an_ancestor_group_apply(tmp_path, monkeypatch, files):
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(content.format(directory=tmp_path))
     monkeypatch.setattr(control_group, "PROCESS_DIRECTORY", tmp_path)
-    read_uncached_quotas = control_group._find_cpu_quotas.__wrapped__
-    monkeypatch.setattr(control_group, "_find_cpu_quotas", read_uncached_quotas)
+    for name in ("_find_cpu_groups", "_read_initial_core_counts"):
+        monkeypatch.setattr(control_group, name, getattr(control_group, name).__wrapped__)
     monkeypatch.setattr(os, "sched_getaffinity", lambda process_id: set(range(32)))
 
     assert read_available_memory_bytes() == 3 * MIB

@@ -6,7 +6,6 @@ import pytest
 
 from tests.support import log_defects
 from tests.support.log_defects import Defect
-from weightcast.agent.cpu_load import monitor_cpu_load
 from weightcast.agent.host import Host
 from weightcast.agent.log_follower import LogFollower
 from weightcast.agent.slot import Slot
@@ -17,7 +16,7 @@ from weightcast.api.trajectory import Trajectory
 from weightcast.archive import retention
 from weightcast.broadcast.chunk_writer import ChunkWriter
 from weightcast.broadcast.link_set import LinkSet
-from weightcast.broadcast.state.pacing import Pacer
+from weightcast.broadcast.state.pacing import compute_deadline, compute_spare_rate
 from weightcast.broadcast.state.schedule import Schedule
 from weightcast.broadcast.streams import ReceivingStream
 from weightcast.fleet.eviction import HandoffWindow
@@ -170,15 +169,15 @@ SIMULATED_DEFECTS = {
     "own_cpu_time_counts_as_idle_time": SimulatedDefect(
         "inference_during_update",
         "P7",
-        [Defect(monitor_cpu_load, "MAX_OWN_RATIO * unused_seconds", "1e9")],
+        [Defect(compute_spare_rate, "LOAD_MARGIN_MULTIPLE *", "1 *")],
     ),
     "pacing_ignores_idle_time": SimulatedDefect(
-        "returning_inference", "P4", [Defect(Pacer.set_load, "IDLE_SHARE *", "1 *")]
+        "returning_inference", "P4", [Defect(compute_spare_rate, "1 - LOAD", "0 - LOAD")]
     ),
     "pacing_ignores_its_deadline": SimulatedDefect(
         "paced_deadline",
         "P4",
-        [Defect(Updater._is_update_urgent, "return due_share >", "return 0 >")],
+        [Defect(compute_deadline, "+ MAX_UPDATE_SECONDS", "+ 1e9")],
     ),
     # Slots and pins.
     "download_is_not_counted_as_a_slot": SimulatedDefect(

@@ -63,6 +63,12 @@ class Process:
         machine.processes.append(self)
 
 
+class ThreadState:
+    """Of one simulated thread. It also replaces the pacer's `threading.local`."""
+
+    cpu_seconds = charged_seconds = 0.0
+
+
 class Thread:
     """One real thread. It carries successive simulated threads, because an exit would race."""
 
@@ -71,7 +77,7 @@ class Thread:
         self.function: Callable[[], object] | None = None
         self.identity: object = None  # What `threading.current_thread` returns.
         self.wait_id = 0  # A wakeup that names an earlier wait is ignored.
-        self.cpu_seconds = 0.0
+        self.state = ThreadState()
         self.gate = _thread.allocate_lock()
         self.gate.acquire()
 
@@ -136,6 +142,7 @@ class Kernel:
             thread = Thread()
             _thread.start_new_thread(self._carry_threads, (thread,))
         thread.process, thread.function, thread.identity = process, function, identity
+        thread.state = ThreadState()
         self.wake(thread)
 
     def wake(self, thread: Thread, delay_seconds: float = 0.0) -> None:
@@ -183,9 +190,11 @@ class Kernel:
         thread, machine = self.thread, self.process.machine
         machine.update_idle_seconds(self.now_seconds)
         start_seconds = max(machine.busy_end_seconds, self.now_seconds)
-        machine.busy_end_seconds = start_seconds + cpu_seconds / machine.core_count
-        self.sleep(start_seconds + cpu_seconds - self.now_seconds)
-        thread.cpu_seconds += cpu_seconds
+        # The scheduler gives saturating inference half of each core.
+        run_seconds = cpu_seconds * (2 if start_seconds >= machine.saturation_start_seconds else 1)
+        machine.busy_end_seconds = start_seconds + run_seconds / machine.core_count
+        self.sleep(start_seconds + run_seconds - self.now_seconds)
+        thread.state.cpu_seconds += cpu_seconds
         thread.process.cpu_seconds += cpu_seconds
 
     def enter_system_call(self) -> None:

@@ -11,26 +11,30 @@ from typing import Any
 from tests.simulation.invariants import wrap_function
 from tests.simulation.kernel import Process, kernel
 from tests.simulation.network import Socket
-from weightcast.agent.updater import Updater
-from weightcast.broadcast.state.pacing import Pacer
+from weightcast.broadcast import pacer
+from weightcast.broadcast.pacer import Pacer
+from weightcast.broadcast.state.pacing import TokenBucket
 from weightcast.config import MIB
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.store.content import ContentStore
+from weightcast.system.mapped_file import ALLOCATION_STEP_BYTES, LazyMappedFile
 
 # CPU seconds per byte, rounded from measurements on an AMD EPYC; see journal/simulation.md.
 RECEIVE_COST = 1.2e-3 / MIB  # With the hash and the copy to the slot.
 SEND_COST = 0.3e-3 / MIB
 REBUILD_COST = 0.2e-3 / MIB
+ALLOCATION_COST = 0.5e-3 / MIB
 CHECKSUM_COST = 0.04e-3 / MIB
 WINDOW_SECONDS = 1.0
 MAX_CPU_SHARE = 0.15  # What P7 leaves to the agent.
-DETECTION_SECONDS = 1.1  # Two samples of the load.
+MAX_REQUIRED_SHARE = 0.075  # If a deadline requires more, P4 and P5 outrank P7.
+DETECTION_SECONDS = 1.1  # Four samples of the load.
 
 
 @dataclass
 class _Usage:
     charges: deque[tuple[float, float]] = field(default_factory=deque)  # Time, and CPU seconds.
-    paced_start_seconds: float = inf  # Since the first sample, and the last urgent update.
+    paced_start_seconds: float = inf  # Since the first sample, and since P7 last yielded.
 
 
 class ProcessorModel:
@@ -41,9 +45,10 @@ class ProcessorModel:
         wrap_function(os, "sendfile", self._send_file)
         wrap_function(ContentStore, "rebuild_chunk", self._rebuild_chunk)
         wrap_function(ChunkRow, "matches_content", self._compare_checksum)
-        wrap_function(Pacer, "set_load", self._record_sample)
-        wrap_function(Pacer, "compute_delay", self._count_pause)
-        wrap_function(Updater, "_is_update_urgent", self._record_urgency)
+        wrap_function(LazyMappedFile, "_reserve_step", self._reserve_step)
+        wrap_function(Pacer, "set_spare_rate", self._record_sample)
+        wrap_function(TokenBucket, "compute_delay", self._count_pause)
+        wrap_function(pacer, "compute_required_rate", self._record_required_rate)
 
     def _receive_bytes(
         self, receive: Callable, target: Socket, buffer: Any, max_length: int = 0, flags: int = 0
@@ -67,21 +72,32 @@ class ProcessorModel:
         self._charge_process(len(content) * CHECKSUM_COST)
         return compare(row, content)
 
-    def _record_sample(self, set_load: Callable, *arguments: Any) -> None:
+    def _reserve_step(self, reserve_step: Callable, file: LazyMappedFile, offset: int) -> None:
+        self._charge_process(min(ALLOCATION_STEP_BYTES, file.size - offset) * ALLOCATION_COST)
+        reserve_step(file, offset)
+
+    def _record_sample(
+        self, set_spare_rate: Callable, target: Pacer, rate: float, **options: bool
+    ) -> None:
         usage = self._usages[kernel.process]
-        usage.paced_start_seconds = min(usage.paced_start_seconds, kernel.now_seconds)
-        set_load(*arguments)
+        has_workers = rate < inf
+        usage.paced_start_seconds = (
+            min(usage.paced_start_seconds, kernel.now_seconds) if has_workers else inf
+        )
+        set_spare_rate(target, rate, **options)
 
     def _count_pause(self, compute_delay: Callable, *arguments: Any) -> float:
         self._counts["pacer_pause"] += (delay_seconds := compute_delay(*arguments)) > 0
         return delay_seconds
 
-    def _record_urgency(self, is_update_urgent: Callable, updater: Updater) -> bool:
-        if is_urgent := is_update_urgent(updater):
+    def _record_required_rate(self, compute_required_rate: Callable, *arguments: float) -> float:
+        rate = compute_required_rate(*arguments)
+        if rate > MAX_REQUIRED_SHARE * kernel.process.machine.core_count:
+            self._counts["deadline_outranks_throughput"] += 1
             self._usages[kernel.process].paced_start_seconds = (
                 kernel.now_seconds + DETECTION_SECONDS
             )
-        return is_urgent
+        return rate
 
     def _charge_process(self, cpu_seconds: float) -> None:
         process = kernel.process

@@ -483,6 +483,7 @@ def pace_only_saturated_host(world: World) -> None:
     machine.update_idle_seconds(kernel.now_seconds)
     machine.saturation_start_seconds = kernel.now_seconds
     kernel.sleep(DETECTION_SECONDS + WINDOW_SECONDS)
+    world.timeout_seconds = ACTIVATION_TIMEOUT_SECONDS
     world.advance_fleet()
     require_events(world, "paced_window")
 
@@ -506,7 +507,7 @@ def update_at_pacing_deadline(world: World) -> None:
 
 @add_schedule("inference_during_update", host_core_count=1, model_bytes=28 * MIB)
 def saturate_host_during_update(world: World) -> None:
-    """The agent has used most of the idle core, and must give it back within two samples."""
+    """The agent has used most of the idle core, and must give it back within a few samples."""
     machine = world.cluster.agents[0].machine
     machine.cpu_time_multiplier = 66.0
     kernel.sleep(1.0)

@@ -48,16 +48,18 @@ def _replace_clocks() -> None:
     time.clock_gettime = lambda clock_id: kernel.get_boot_seconds()
     time.time = lambda: EPOCH_UNIX_SECONDS + kernel.now_seconds
     time.process_time = lambda: kernel.process.cpu_seconds if kernel.thread else 0.0
-    time.thread_time = lambda: kernel.thread.cpu_seconds if kernel.thread else 0.0
+    time.thread_time = lambda: kernel.thread.state.cpu_seconds if kernel.thread else 0.0
     time.sleep = kernel.sleep
 
 
 def _format_processor_times() -> str:
-    """Return the machine's /proc/stat, with only the column of idle time."""
+    """Return the machine's /proc/stat, with only the columns of user and idle time."""
     machine = kernel.process.machine
     idle_seconds = machine.update_idle_seconds(kernel.now_seconds) / machine.core_count
-    tick_count = int(idle_seconds * os.sysconf("SC_CLK_TCK"))
-    return "".join(f"cpu{index} 0 0 0 {tick_count} 0\n" for index in range(machine.core_count))
+    idle_tick_count = int(idle_seconds * os.sysconf("SC_CLK_TCK"))
+    user_tick_count = int(kernel.now_seconds * os.sysconf("SC_CLK_TCK")) - idle_tick_count
+    row = f"{user_tick_count} 0 0 {idle_tick_count} 0"
+    return "".join(f"cpu{index} {row}\n" for index in range(machine.core_count))
 
 
 def _replace_randomness() -> None:
@@ -217,6 +219,7 @@ def _import_weightcast() -> None:
     from weightcast.agent import cpu_load
     from weightcast.agent.write_watcher import WriteWatcher
     from weightcast.archive import pack_writer
+    from weightcast.broadcast import pacer
     from weightcast.system import available_memory, control_group, reaper, runtime
 
     def get_boot_id() -> str:
@@ -228,6 +231,7 @@ def _import_weightcast() -> None:
     available_memory.read_available_memory_bytes = lambda: DISK_BYTES
     control_group.PROCESS_DIRECTORY = Path(os.devnull)  # No machine has a control group.
     cpu_load.STAT_PATH = SimpleNamespace(read_text=_format_processor_times)
+    pacer.Pacer._thread_state = property(lambda _: kernel.thread.state, lambda *arguments: None)
     pack_writer._sync_file_range = lambda *arguments: kernel.enter_system_call()
     importlib.import_module("tests.simulation.cluster")
     from weightcast.api import resume_token

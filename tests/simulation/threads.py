@@ -10,7 +10,7 @@ from concurrent.futures import Executor, Future
 from functools import partial
 from typing import Any
 
-from tests.simulation.kernel import Process, Thread, kernel
+from tests.simulation.kernel import Process, Thread, ThreadState, kernel
 from tests.simulation.polling import Selector
 
 DEFAULT_POOL_SIZE = 8
@@ -101,6 +101,8 @@ class ThreadPool(Executor):
         self._initializer = initializer
         self._queues: defaultdict[Process, deque[tuple[Future, Callable]]] = defaultdict(deque)
         self._thread_counts: Counter[Process] = Counter()
+        # A real pool keeps its idle threads, with their CPU time.
+        self._idle_states: defaultdict[Process, list[ThreadState]] = defaultdict(list)
         self._unfinished: dict[Future, None] = {}
 
     def submit(self, fn: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Future:
@@ -120,6 +122,8 @@ class ThreadPool(Executor):
                 concurrent.futures.wait([future])
 
     def _run_tasks(self, process: Process) -> None:
+        if self._idle_states[process]:
+            kernel.thread.state = self._idle_states[process].pop()
         if self._initializer is not None:
             self._initializer()
         while self._queues[process]:
@@ -134,6 +138,7 @@ class ThreadPool(Executor):
             del self._unfinished[future]
             future = function = result = None  # A traceback keeps this frame, and so its locals.
         self._thread_counts[process] -= 1
+        self._idle_states[process].append(kernel.thread.state)
 
 
 class _Task(asyncio.Task):

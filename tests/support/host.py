@@ -63,8 +63,8 @@ async def install_version(
     files = files or create_files(version)
     data = await host.acquire_slot(create_manifest(files))
     assert data is not None, f"no free slot for {version=}"
-    for spec, file in zip(data.manifest.files, data.files, strict=True):
-        file.view[:] = files[spec.name]
+    for index, spec in enumerate(data.manifest.files):
+        data.files[index].get_range(0, spec.size)[:] = files[spec.name]
     hash_all_chunks(data)
     entry = LogEntry(version, data.compute_digest(), data.update_id, "", 1, "", {"step": version})
     host.commit(data, entry)

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import textwrap
+import threading
 from pathlib import Path
 
 import pytest
@@ -18,6 +19,7 @@ from tests.support.host import (
     open_host,
 )
 from weightcast.agent.host import Host
+from weightcast.broadcast.pacer import Pacer
 from weightcast.errors import ConfigurationError, PinRevokedError
 from weightcast.versions.local import LocalVersions
 
@@ -203,9 +205,10 @@ FULL_FILE_SYSTEM_SCRIPT = """
             # The file system fills up during a download.
             files = create_files(2, 3 << 20)
             data = await host.acquire_slot(create_manifest(files))
+            view = data.files[0].get_range(0, data.size)
             with contextlib.suppress(OSError):
                 (directory / "filler").write_bytes(bytes(8 << 20))
-            data.files[0].view[:] = files["model.safetensors"]
+            view[:] = files["model.safetensors"]
             hash_all_chunks(data)
             host.commit(data, LogEntry(2, data.compute_digest(), data.update_id, "", 1, "", {}))
             host.activate(2)
@@ -224,17 +227,100 @@ FULL_FILE_SYSTEM_SCRIPT = """
 """
 
 
-def test_full_tmpfs_gives_an_error_and_no_sigbus(tmp_path):
+def run_on_small_tmpfs(tmp_path, script):
     mount = ["unshare", "--map-root-user", "--mount", "sh", "-c"]
     mount += ['mount -t tmpfs -o size=8m tmpfs "$0" && exec "$@"', str(tmp_path)]
     if subprocess.run([*mount, "true"], capture_output=True).returncode:
         pytest.skip("cannot mount a tmpfs in a private namespace")
     result = subprocess.run(
-        [*mount, sys.executable, "-c", textwrap.dedent(FULL_FILE_SYSTEM_SCRIPT), str(tmp_path)],
+        [*mount, sys.executable, "-c", textwrap.dedent(script), str(tmp_path)],
         cwd=Path(__file__).parents[2],
         capture_output=True,
         text=True,
     )
     assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def test_full_tmpfs_gives_an_error_and_no_sigbus(tmp_path):
+    output = run_on_small_tmpfs(tmp_path, FULL_FILE_SYSTEM_SCRIPT)
     for expected in (str(tmp_path), "required_bytes=21", "available_bytes="):
-        assert expected in result.stdout
+        assert expected in output
+
+
+UNALLOCATED_SLOT_SCRIPT = """
+    import asyncio, contextlib, pathlib, sys
+    import pytest
+    from tests.support.host import *
+    from weightcast.agent.slot_pool import SlotPool
+    from weightcast.errors import InsufficientSpaceError
+
+    async def main(directory):
+        SlotPool._allocate_pages = lambda self: None
+        async with open_host(directory) as host:
+            files = create_files(1, 3 << 20)
+            data = await host.acquire_slot(create_manifest(files))
+            with contextlib.suppress(OSError):
+                (directory / "filler").write_bytes(bytes(8 << 20))
+            with pytest.raises(InsufficientSpaceError, match="model.safetensors"):
+                data.get_chunk(0)
+            await host.discard_download(data)
+            (directory / "filler").unlink()
+            await install_version(host, 1, files)
+
+    asyncio.run(main(pathlib.Path(sys.argv[1])))
+"""
+
+
+def test_tmpfs_that_fills_before_a_slot_is_allocated_gives_an_error(tmp_path):
+    run_on_small_tmpfs(tmp_path, UNALLOCATED_SLOT_SCRIPT)
+
+
+REVOKED_READER_SCRIPT = """
+    import asyncio, contextlib, mmap, pathlib, sys
+    from tests.support.host import *
+    from weightcast.versions.local import LocalVersions
+
+    async def main(directory):
+        async with open_host(directory, 2) as host:
+            await install_version(host, 1, {{"old": bytes(5 << 19)}})
+            with LocalVersions(directory) as versions:
+                await asyncio.to_thread(versions.wait_for_version)
+                pin = versions.pin_version(1)
+                with (pin.directory / "old").open("rb") as file:
+                    mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+                await install_version(host, 2, {{"old": bytes(5 << 19)}})
+                await host.evict(1, 0)
+                await install_version(host, 3, {{"new": bytes({size})}})
+                with contextlib.suppress(OSError):
+                    (directory / "filler").write_bytes(bytes(8 << 20))
+                assert not pin.is_valid()
+                print(len(mapping.read()))
+
+    asyncio.run(main(pathlib.Path(sys.argv[1])))
+"""
+
+
+@pytest.mark.parametrize("size", [1 << 20, 4 << 20], ids=["smaller", "larger"])
+def test_revoked_reader_survives_a_change_of_size_on_a_full_tmpfs(tmp_path, size):
+    assert int(run_on_small_tmpfs(tmp_path, REVOKED_READER_SCRIPT.format(size=size))) == 5 << 19
+
+
+def count_allocated_bytes(directory):
+    return sum(path.stat().st_blocks * 512 for path in directory.rglob("*.safetensors"))
+
+
+async def test_download_does_not_wait_for_the_allocation_of_spare_slots(tmp_path, monkeypatch):
+    has_unused_budget, files = threading.Event(), create_files(1, 9 << 20)
+    monkeypatch.setattr(Pacer, "wait_for_unused_budget", lambda _: has_unused_budget.wait(60))
+    async with open_host(tmp_path) as host:
+        await install_version(host, 1, files)
+        first_inodes = list_weight_inodes(tmp_path)
+        await host.prepare_free_slots(create_manifest(files))
+        await install_version(host, 2, files)
+        await host.evict(1, 0)
+        await install_version(host, 3, files)
+        assert list_weight_inodes(tmp_path / "versions/3") == first_inodes
+        assert count_allocated_bytes(tmp_path) < 19 << 20
+        has_unused_budget.set()
+        await wait_until_async(lambda: count_allocated_bytes(tmp_path) >= 27 << 20)

@@ -1,60 +1,71 @@
-"""Measures how much CPU time the host's other processes leave, and tells the pacer.
+"""Measures how much CPU time the host's other processes use, and tells the pacer.
 
 The kernel's totals cover every process: workers, external servers and the network stack.
 """
 
 import asyncio
 import contextlib
+import math
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from weightcast.broadcast.state.pacing import Pacer
+from weightcast.broadcast.pacer import Pacer
+from weightcast.broadcast.state.pacing import MIN_SPARE_SHARE, compute_spare_rate
 from weightcast.system.control_group import read_cpu_quotas
 
-SAMPLE_SECONDS = 0.5
-MAX_OWN_RATIO = 8.0  # To the idle time. The pacer's IDLE_SHARE alone leaves a ratio of 4.
+SAMPLE_SECONDS = 0.25
 STAT_PATH = Path("/proc/stat")
 
 
 class CpuBudget(NamedTuple):
-    """The cores of the affinity mask, or a control group's quota."""
+    """The cores of the affinity mask, or a control group's quota. Times have an arbitrary start."""
 
     core_count: float
-    unused_seconds: float  # Since an arbitrary start.
+    used_seconds: float
+    total_seconds: float  # Used or idle. Steal time is neither.
 
 
 def read_cpu_budgets(now_seconds: float) -> Iterator[CpuBudget]:
-    names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
     with contextlib.suppress(OSError):  # A sandbox may hide it, or no descriptor is free.
-        rows = [
-            row for row in map(str.split, STAT_PATH.read_text().splitlines()) if row[0] in names
-        ]
-        idle_tick_count = sum(int(row[4]) + int(row[5]) for row in rows)  # Idle, and I/O wait.
-        if rows:
-            yield CpuBudget(len(rows), idle_tick_count / os.sysconf("SC_CLK_TCK"))
+        lines = (line.partition(" ") for line in STAT_PATH.read_text().splitlines())
+        rows = {int(name[3:]): row for name, _, row in lines if name[3:].isdecimal()}
+        cores = os.sched_getaffinity(0)
+        # lxcfs lists only a container's own cores, and numbers them from 0.
+        if indexes := cores if cores <= rows.keys() else rows.keys():
+            # User, nice, system, idle, I/O wait, interrupts and soft interrupts.
+            ticks = [list(map(int, rows[index].split()[:7])) for index in indexes]
+            tick_seconds = 1 / os.sysconf("SC_CLK_TCK")
+            total_seconds = tick_seconds * sum(map(sum, ticks))
+            idle_seconds = tick_seconds * sum(row[3] + row[4] for row in ticks)
+            yield CpuBudget(len(indexes), total_seconds - idle_seconds, total_seconds)
     for core_count, used_seconds in read_cpu_quotas():
-        yield CpuBudget(core_count, core_count * now_seconds - used_seconds)
+        yield CpuBudget(core_count, used_seconds, core_count * now_seconds)
 
 
-async def monitor_cpu_load(pacer: Pacer) -> None:
+def _compute_load_share(old: CpuBudget, new: CpuBudget, own_cpu_seconds: float) -> float:
+    """Constant counters, as in some sandboxes, show no load."""
+    other_seconds = max(new.used_seconds - old.used_seconds - own_cpu_seconds, 0.0)
+    total_seconds = new.total_seconds - old.total_seconds
+    return other_seconds / total_seconds if total_seconds > 0 else 0.0
+
+
+async def monitor_cpu_load(pacer: Pacer, has_inference: Callable[[], bool]) -> None:
+    """Unless `has_inference()`, the load is a neighbor's, and the kernel's weights apply."""
     previous: list[CpuBudget] = []
-    previous_seconds = previous_cpu_seconds = 0.0
+    previous_cpu_seconds = 0.0
     while True:
-        now_seconds, cpu_seconds = time.monotonic(), time.process_time()
-        budgets = list(read_cpu_budgets(now_seconds))
-        if budgets and [item[0] for item in budgets] == [item[0] for item in previous]:
-            unused_seconds = min(
-                new[1] - old[1] for new, old in zip(budgets, previous, strict=True)
-            )
-            # Without idle time, this process's own time was taken from the others.
-            own_seconds = min(cpu_seconds - previous_cpu_seconds, MAX_OWN_RATIO * unused_seconds)
-            available_seconds = unused_seconds + own_seconds
-            pacer.set_load(
-                min(budget.core_count for budget in budgets),
-                available_seconds / (now_seconds - previous_seconds),
-            )
-        previous, previous_seconds, previous_cpu_seconds = budgets, now_seconds, cpu_seconds
+        cpu_seconds, budgets = time.process_time(), list(read_cpu_budgets(time.monotonic()))
+        if not has_inference():
+            pacer.set_spare_rate(math.inf, is_saturated=False)
+        elif budgets and [item[0] for item in budgets] == [item[0] for item in previous]:
+            limits = []
+            for old, new in zip(previous, budgets, strict=True):
+                load_share = _compute_load_share(old, new, cpu_seconds - previous_cpu_seconds)
+                limits.append((compute_spare_rate(new.core_count, load_share), new.core_count))
+            rate, core_count = min(limits)
+            pacer.set_spare_rate(rate, is_saturated=rate <= MIN_SPARE_SHARE * core_count)
+        previous, previous_cpu_seconds = budgets, cpu_seconds
         await asyncio.sleep(SAMPLE_SECONDS)

@@ -13,6 +13,7 @@ from weightcast.agent.admission_writer import AdmissionWriter
 from weightcast.agent.slot import Slot
 from weightcast.agent.slot_monitor import SlotMonitor
 from weightcast.agent.slot_pool import SlotPool
+from weightcast.broadcast.pacer import Pacer
 from weightcast.errors import ConfigurationError
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
@@ -54,17 +55,14 @@ class _Resident:
 
 
 class Host:
-    """Awaits `release_data(data)` before it reuses the files of `data`.
-
-    Threads call `wait_for_budget()` before each few milliseconds of background work.
-    """
+    """Awaits `release_data(data)` before it reuses the files of `data`."""
 
     def __init__(
         self,
         directory: Path,
         max_resident_versions: int,
         release_data: Callable[[VersionData], Awaitable[None]],
-        wait_for_budget: Callable[[], None] = lambda: None,
+        pacer: Pacer | None = None,
     ) -> None:
         if max_resident_versions < MIN_RESIDENT_VERSIONS:
             raise ConfigurationError(
@@ -74,8 +72,9 @@ class Host:
         self.revocation_count = 0
         self._directory = directory
         self._release_data = release_data
-        self._pool = SlotPool(directory, max_resident_versions, wait_for_budget)
-        self._monitor = SlotMonitor(self.revoke_corrupt_version, wait_for_budget)
+        pacer = pacer or Pacer()
+        self._pool = SlotPool(directory, max_resident_versions, pacer)
+        self._monitor = SlotMonitor(self.revoke_corrupt_version, pacer.wait_for_budget)
         self._residents: dict[int, _Resident] = {}
         self._filling_slots: dict[VersionData, Slot] = {}
         self._evictions: set[asyncio.Task[None]] = set()
@@ -177,6 +176,10 @@ class Host:
         can_add_slot = self._pool.can_add_slot and not is_space_limited
         return self._pool.has_spare_slot or bool(self._releases) or can_add_slot
 
+    def has_workers(self) -> bool:
+        """Any process that uses `LocalVersions` counts."""
+        return bool(self._get_reports())
+
     def get_versions(self) -> list[int]:
         return sorted(version for version, item in self._residents.items() if item.is_adopted)
 
@@ -191,6 +194,7 @@ class Host:
             pin_counts.update(report.pin_counts)
         refusal_code = self._admission.record.get_refusal_code(get_boot_seconds())
         served_versions = {report.lease_version for report in reports}
+        served_versions.update(self._admission.fallback_versions.values())
         return HostState(
             current_version=self.current_version,
             is_admitting=not refusal_code,
@@ -243,7 +247,7 @@ class Host:
             self._announce_change()
 
     async def prepare_free_slots(self, manifest: Manifest) -> None:
-        """Map and prefault free slots for versions like `manifest`. `acquire_slot` ends this."""
+        """Start to allocate free slots for versions like `manifest`, in the background."""
         try:
             await self._pool.prepare_spare_slots(manifest)
         except (OSError, RuntimeError, MemoryError) as error:  # `acquire_slot` allocates instead.

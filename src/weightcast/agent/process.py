@@ -18,6 +18,7 @@ from weightcast.agent.updater import Updater
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.log.entry import LogEntry
+from weightcast.system.parallel import start_pool_threads
 from weightcast.system.runtime import run_until_stopped
 from weightcast.system.tasks import lower_thread_priority, run_all
 from weightcast.transport.persistent import OriginConnections
@@ -49,11 +50,10 @@ async def serve_agent(
     stop: asyncio.Event,
 ) -> None:
     lower_thread_priority(0)  # Workers keep their time slice, and the loop gets events in batches.
+    start_pool_threads()  # A stream would start them at its own, low priority.
     node = BroadcastNode(config, NodeKind.AGENT, advertised_address)
     relay = Relay(node, lambda data, cause: host.revoke_corrupt_version(data, cause))
-    host: Host = Host(
-        data_directory, max_resident_versions, relay.withdraw_version, node.pacer.wait_for_budget
-    )
+    host: Host = Host(data_directory, max_resident_versions, relay.withdraw_version, node.pacer)
     server = Server(config, listen_address, Router())
     node.attach_server(server)
     server.http_routes["/health"] = lambda: report_health(host)
@@ -112,7 +112,7 @@ async def serve_agent(
             await run_until_stopped(
                 stop,
                 relay.run(),
-                run_optional_step(lambda: monitor_cpu_load(node.pacer)),
+                run_optional_step(lambda: monitor_cpu_load(node.pacer, host.has_workers)),
                 host.run(),
                 follow_each_log(stored_versions),
             )

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
+from weightcast.broadcast.download import wait_until_unused
 from weightcast.broadcast.node import BroadcastNode, Download
 from weightcast.format.version_data import VersionData
 from weightcast.store.content import ContentStore
@@ -57,7 +58,7 @@ class Relay:
                 if not download.ended.is_set():
                     store.base_update_id = None
                     download.restart_subscriptions()
-                    await download.transfer.wait_until_unused()
+                    await wait_until_unused(download.transfer)
         if self._served_copies.get(data.update_id) is data:  # A reload may discard a second copy.
             del self._served_copies[data.update_id]
             await self.node.withdraw_version(data.update_id)

@@ -1,10 +1,9 @@
 """One slot: a directory of mapped files that the agent refills with successive versions."""
 
 import contextlib
-import ctypes
 import errno
 import fcntl
-import mmap
+import operator
 import os
 import shutil
 import threading
@@ -21,25 +20,15 @@ from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError
 from weightcast.format.manifest import FileSpec, Manifest, validate_manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
-from weightcast.system.mapped_file import ALLOCATION_STEP_BYTES, MappedFile
+from weightcast.system.mapped_file import LazyMappedFile
 from weightcast.versions import layout
 from weightcast.versions.integrity import FileStatus, compare_with_manifest, scan_files
 from weightcast.versions.layout import RecordHeader, SlotState
 
 _RESERVED_RECORD_BYTES = 128 * KIB  # So that a commit succeeds on a full file system.
-_MADV_POPULATE_WRITE = 23
+_MIN_FREE_SLOT_COUNT = 4  # The free space, in slots, below which no mapped page is removed.
 _READ_ONLY_MODE = 0o440  # The agent writes through the mapping that it made before.
 _TIMESTAMP_RESOLUTION_SECONDS = 1.0  # The coarsest of Linux's own file systems.
-
-# Unlike mmap.madvise, a ctypes call releases the GIL.
-_madvise = ctypes.CDLL(None).madvise
-_madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
-
-
-def _advise_range(view: memoryview, advice: int) -> None:
-    """Errors are ignored: each use only saves time or memory."""
-    if view:
-        _madvise(ctypes.addressof(ctypes.c_char.from_buffer(view)), len(view), advice)
 
 
 class CommittedFiles(NamedTuple):
@@ -48,9 +37,9 @@ class CommittedFiles(NamedTuple):
 
 
 class Slot:
-    """`allocate`, `prefault` and `delete` block, so they run on threads; they exclude each other.
+    """`create_files` and `delete` block, so they run on threads; they exclude each other.
 
-    A file is never resized, because a worker whose pin was revoked may still read its mapping.
+    A file never shrinks, because a worker whose pin was revoked may still read its mapping.
     """
 
     def __init__(self, data_directory: Path, wait_for_budget: Callable[[], None]) -> None:
@@ -58,18 +47,26 @@ class Slot:
         self._data_directory = data_directory
         self._spare_path = data_directory / layout.SLOTS_DIRECTORY / uuid.uuid4().hex
         self._path = self._spare_path
-        self._files: dict[FileSpec, MappedFile] = {}
+        self._files: dict[FileSpec, LazyMappedFile] = {}
+        self._pending_steps: list[tuple[LazyMappedFile, int]] = []  # Each with its offset.
         self._statuses: dict[str, FileStatus] = {}  # Of `_files`, by name.
         self._record_descriptor = -1
         self._lock = threading.Lock()
         self._may_have_readers = False
         self.size = 0
         self.copy_id = 0  # Changes with each refill, and stays when the agent restarts.
-        self.is_corrupt = False  # Then `allocate` replaces the files.
+        self.is_corrupt = False  # Then `create_files` replaces the files.
 
     @property
     def _files_path(self) -> Path:
         return self._path / layout.FILES_DIRECTORY
+
+    @property
+    def pending_step_count(self) -> int:
+        return len(self._pending_steps)
+
+    def count_unallocated_bytes(self) -> int:
+        return sum(file.count_unallocated_bytes() for file in list(self._files.values()))
 
     def get_committed_files(self) -> CommittedFiles:
         return CommittedFiles(self._files_path, self._statuses.copy())
@@ -93,22 +90,26 @@ class Slot:
         self.set_header(RecordHeader(SlotState.RESIDENT))
         return entry, data
 
-    def allocate(self, manifest: Manifest) -> VersionData:
-        """Reserve all the space for `manifest`, keeping the mappings of files of equal size."""
+    def create_files(self, manifest: Manifest, reserved_bytes: int) -> VersionData:
+        """Map the files of `manifest`, reusing pages. New pages are allocated at their first use.
+
+        `reserved_bytes` of the file system's free space are for other slots.
+        """
         with self._lock:
             if self.is_corrupt or not self._has_only_own_files():
                 self._delete_directory()
-            self._delete_files(set(self._files) - set(manifest.files))
-            required_bytes = manifest.total_size - self.size + _RESERVED_RECORD_BYTES
             try:
                 self._path.mkdir(parents=True, exist_ok=True)
+                allocated_bytes = self._reuse_files(manifest)
+                allocated_bytes += self.size - self.count_unallocated_bytes()
+                required_bytes = manifest.total_size - allocated_bytes + _RESERVED_RECORD_BYTES
                 usage = os.statvfs(self._path)
-                # Checked first, because a failing fallocate fills the file system for a moment.
-                if usage.f_blocks and required_bytes > usage.f_bavail * usage.f_frsize:
+                free_bytes = usage.f_bavail * usage.f_frsize - reserved_bytes
+                if usage.f_blocks and required_bytes > free_bytes:
                     raise InsufficientSpaceError
                 (self._path / layout.MANIFEST_FILE).write_bytes(msgspec.json.encode(manifest))
                 self._create_record()
-                return self._map_files(manifest)
+                data = self._map_files(manifest)
             except (InsufficientSpaceError, OSError) as error:
                 if isinstance(error, OSError) and error.errno not in (errno.ENOSPC, errno.EDQUOT):
                     raise
@@ -118,19 +119,25 @@ class Slot:
                     f"required_bytes={manifest.total_size + _RESERVED_RECORD_BYTES}, "
                     f"available_bytes={shutil.disk_usage(self._data_directory).free}"
                 ) from error
+            files = [self._files[spec] for spec in manifest.files]
+            self._pending_steps = [
+                (file, offset) for file in files for offset in file.list_unallocated_steps()
+            ]
+            return data
 
     def has_files(self, manifest: Manifest) -> bool:
         return self.size == manifest.total_size and all(f in self._files for f in manifest.files)
 
-    def prefault(self, stop: threading.Event) -> None:
-        """Populate the page tables, so that a download writes at memory speed."""
-        with self._lock:
-            for file in self._files.values():
-                for offset in range(0, file.size, ALLOCATION_STEP_BYTES):
-                    if stop.is_set():
-                        return
-                    self._wait_for_budget()
-                    _advise_range(file.view[offset:][:ALLOCATION_STEP_BYTES], _MADV_POPULATE_WRITE)
+    def allocate_next_step(self) -> None:
+        """Runs on any thread. It starts at the slot's end, so a download rarely waits for it."""
+        try:
+            file, offset = self._pending_steps.pop()
+        except IndexError:  # Another thread took the last one.
+            return
+        try:
+            file.allocate_step(offset)
+        except (InsufficientSpaceError, OSError):  # The download that needs the pages reports it.
+            self._pending_steps.clear()
 
     def commit(self, entry: LogEntry) -> None:
         """Make the content pinnable as `entry.version`."""
@@ -177,14 +184,41 @@ class Slot:
         self.copy_id = (self._path / layout.MANIFEST_FILE).stat().st_mtime_ns
         for spec in manifest.files:
             if spec not in self._files:
-                path = self._files_path / spec.name
-                with contextlib.suppress(FileNotFoundError):
-                    path.chmod(0o600)
-                self._files[spec] = MappedFile.open_path(path, spec.size, self._wait_for_budget)
-                self.size += spec.size
-                path.chmod(_READ_ONLY_MODE)
-                self._statuses[spec.name] = FileStatus(spec.size, path.stat().st_ino, 0)
+                self._map_file(spec)
         return VersionData(manifest, [self._files[spec] for spec in manifest.files])
+
+    def _map_file(self, spec: FileSpec) -> None:
+        path = self._files_path / spec.name
+        with contextlib.suppress(FileNotFoundError):
+            path.chmod(0o600)
+        self._files[spec] = LazyMappedFile(path, spec.size, self._wait_for_budget)
+        self.size += spec.size
+        path.chmod(_READ_ONLY_MODE)
+        self._statuses[spec.name] = FileStatus(spec.size, path.stat().st_ino, 0)
+
+    def _reuse_files(self, manifest: Manifest) -> int:
+        """Rename obsolete files to new ones of at least their size, and delete the others.
+
+        A reader's mapping keeps the pages of a deleted file allocated, so a new file might not fit.
+        Return the allocated bytes of the renamed files, which are not mapped yet.
+        """
+        get_sort_key = operator.attrgetter("size", "name")
+        old_specs = sorted(self._files.keys() - set(manifest.files), key=get_sort_key)
+        new_specs = sorted(set(manifest.files) - self._files.keys(), key=get_sort_key)
+        target_paths, allocated_bytes, can_remove_pages = {}, 0, self._can_remove_pages()
+        for spec in reversed(old_specs):
+            if new_specs and new_specs[-1].size >= spec.size:
+                allocated_bytes += spec.size - self._files[spec].count_unallocated_bytes()
+                # The new name may be in use until every obsolete file has gone.
+                path = (self._files_path / spec.name).rename(self._path / uuid.uuid4().hex)
+                target_paths[path] = self._files_path / new_specs.pop().name
+                self._delete_file(spec, removes_pages=False)
+            else:
+                self._delete_file(spec, removes_pages=can_remove_pages)
+        for path, target_path in target_paths.items():
+            target_path.parent.mkdir(parents=True, exist_ok=True)
+            path.rename(target_path)
+        return allocated_bytes
 
     def _has_only_own_files(self) -> bool:
         def identify_files(statuses: dict[str, FileStatus]) -> set[tuple[str, int, int]]:
@@ -194,6 +228,9 @@ class Slot:
 
     def _record_modification_times(self) -> None:
         """Set a past time, so that even a write in the same clock tick changes it."""
+        for file in self._files.values():  # The content is complete, and allocation is a write.
+            file.end_allocation()
+        self._pending_steps.clear()
         nanoseconds = int(time.time() - _TIMESTAMP_RESOLUTION_SECONDS) * 10**9
         directory = str(self._files_path)
         for name, status in self._statuses.items():
@@ -216,22 +253,34 @@ class Slot:
         self._path.rename(path)
         self._path = path
 
-    def _delete_files(self, specs: set[FileSpec]) -> None:
-        for spec in specs:
-            file = self._files.pop(spec)
-            if self._may_have_readers:
-                # A paused reader's mapping would keep the pages of an unlinked file allocated.
-                _advise_range(file.view, mmap.MADV_REMOVE)
-            file.close()
-            self.size -= spec.size
-            self._statuses.pop(spec.name, None)
-            with contextlib.suppress(OSError):  # The directory has other files.
-                (self._files_path / spec.name).unlink()
-                for parent in Path(spec.name).parents[:-1]:
-                    (self._files_path / parent).rmdir()
+    def _can_remove_pages(self) -> bool:
+        """A paused reader's mapping keeps a deleted file's pages, unless they are removed.
+
+        But reading a removed page allocates it again, and raises SIGBUS on a full file system.
+        """
+        try:
+            free_bytes = shutil.disk_usage(self._data_directory).free
+        except OSError:
+            return False
+        return self._may_have_readers and free_bytes >= _MIN_FREE_SLOT_COUNT * self.size
+
+    def _delete_file(self, spec: FileSpec, *, removes_pages: bool) -> None:
+        file = self._files.pop(spec)
+        if removes_pages:
+            file.remove_pages()
+        file.close()
+        self.size -= spec.size
+        self._statuses.pop(spec.name, None)
+        with contextlib.suppress(OSError):  # The directory has other files.
+            (self._files_path / spec.name).unlink(missing_ok=True)
+            for parent in Path(spec.name).parents[:-1]:
+                (self._files_path / parent).rmdir()
 
     def _delete_directory(self) -> None:
         self._close_record()
-        self._delete_files(set(self._files))
+        self._pending_steps.clear()
+        can_remove_pages = self._can_remove_pages()
+        for spec in list(self._files):
+            self._delete_file(spec, removes_pages=can_remove_pages)
         shutil.rmtree(self._path, ignore_errors=True)
         self.is_corrupt = False

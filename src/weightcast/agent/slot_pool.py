@@ -1,21 +1,24 @@
 """A host's bounded set of slots. Each is spare, being filled, or holds a committed version."""
 
 import asyncio
+import contextlib
 import logging
 import shutil
 import stat
-import threading
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
 from weightcast.agent.slot import Slot
+from weightcast.broadcast.pacer import Pacer
+from weightcast.broadcast.streams import THREAD_NICENESS
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError, WeightcastError
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData, hash_all_chunks
 from weightcast.log.entry import LogEntry
+from weightcast.system.parallel import get_thread_count
+from weightcast.system.tasks import lower_thread_priority
 from weightcast.versions.layout import SLOTS_DIRECTORY, VERSIONS_DIRECTORY
 
 logger = logging.getLogger(__name__)
@@ -24,19 +27,23 @@ STEADY_SLOT_COUNT = 3  # The current version, its predecessor, and the next down
 
 
 class SlotPool:
-    """Spare slots keep their mappings, because refilling one is ten times faster than a new one."""
+    """Spare slots keep their mappings, because refilling one is ten times faster than a new one.
 
-    def __init__(
-        self, directory: Path, max_slot_count: int, wait_for_budget: Callable[[], None]
-    ) -> None:
-        self._wait_for_budget = wait_for_budget
+    A download allocates the pages that it reaches first. Background threads allocate the others.
+    """
+
+    def __init__(self, directory: Path, max_slot_count: int, pacer: Pacer) -> None:
+        self._pacer = pacer
         self._directory = directory
         self._max_slot_count = max_slot_count
         self._slots: set[Slot] = set()
         self._spare_slots: list[Slot] = []
-        self._stop_prefault = threading.Event()
-        self._allocation_lock = asyncio.Lock()
-        self._allocator = ThreadPoolExecutor(1, "allocator")
+        self._selection_lock = asyncio.Lock()
+        self._file_creator = ThreadPoolExecutor(1, "slot-files")
+        self._allocators = ThreadPoolExecutor(
+            get_thread_count(), "allocator", lambda: lower_thread_priority(THREAD_NICENESS)
+        )
+        self._is_closed = False
         self.is_out_of_space = False  # The last allocation failed.
 
     @property
@@ -63,7 +70,7 @@ class SlotPool:
         version_paths = [path for path in paths if path.name.isdecimal() and path.is_dir()]
         versions = []
         for path in sorted(version_paths, key=lambda path: int(path.name), reverse=True):
-            slot = Slot(self._directory, self._wait_for_budget)
+            slot = Slot(self._directory, self._pacer.wait_for_budget)
             try:
                 entry, data = slot.load(path)
                 if not self.can_add_slot:
@@ -81,12 +88,11 @@ class SlotPool:
         return versions
 
     async def acquire_slot(self, manifest: Manifest) -> tuple[Slot, VersionData] | None:
-        self._stop_prefault.set()
-        async with self._allocation_lock:
+        async with self._selection_lock:
             while (slot := self._select_slot(manifest)) is not None:
                 self._spare_slots.remove(slot)
                 try:
-                    data = await self._allocate_slot(slot, manifest)
+                    data = await self._create_files(slot, manifest)
                 except InsufficientSpaceError:
                     # The failed slot is deleted, so another spare slot now has more space.
                     if not self._spare_slots:
@@ -101,37 +107,28 @@ class SlotPool:
         return None
 
     async def prepare_spare_slots(self, manifest: Manifest) -> None:
-        """Allocate and prefault a spare slot, and more until there are STEADY_SLOT_COUNT slots.
+        """Start to allocate a spare slot, and more until there are STEADY_SLOT_COUNT slots.
 
-        The bound and the file system may permit fewer. `acquire_slot` ends it.
+        The bound and the file system may permit fewer.
         """
-        if self._allocation_lock.locked():
-            return
-        async with self._allocation_lock:
-            self._stop_prefault.clear()
+        async with self._selection_lock:
             try:
                 slot = self._select_slot(manifest)
                 while slot is not None and not slot.has_files(manifest):
-                    await self._allocate_slot(slot, manifest)
-                    await asyncio.wrap_future(
-                        self._allocator.submit(slot.prefault, self._stop_prefault)
-                    )
-                    if self._stop_prefault.is_set() or len(self._slots) >= STEADY_SLOT_COUNT:
-                        return
-                    slot = self._add_slot()
+                    await self._create_files(slot, manifest)
+                    slot = self._add_slot() if len(self._slots) < STEADY_SLOT_COUNT else None
             except InsufficientSpaceError as error:
                 self._spare_slots = [item for item in self._spare_slots if item in self._slots]
                 logger.debug("no spare slot cause=%s", error)
-            finally:
-                self._stop_prefault.set()
 
     def release_slot(self, slot: Slot) -> None:
         self._spare_slots.append(slot)
 
     def close(self) -> None:
         """Delete the spare slots and unmap the others. Blocks."""
-        self._stop_prefault.set()
-        self._allocator.shutdown()
+        self._is_closed = True
+        self._file_creator.shutdown()
+        self._allocators.shutdown()
         for slot in self._slots:
             slot.close()
         shutil.rmtree(self._directory / SLOTS_DIRECTORY, ignore_errors=True)
@@ -140,20 +137,40 @@ class SlotPool:
         """Return the spare slot that fits `manifest` best, adding one if there is none."""
         if not self._spare_slots:
             return self._add_slot()
-        candidates = reversed(self._spare_slots)  # Among equals, the last released is prefaulted.
-        return max(candidates, key=lambda slot: slot.has_files(manifest))
+        return max(
+            reversed(self._spare_slots),
+            key=lambda slot: (slot.has_files(manifest), slot.size - slot.count_unallocated_bytes()),
+        )
 
     def _add_slot(self) -> Slot | None:
         if not self.can_add_slot:
             return None
-        slot = Slot(self._directory, self._wait_for_budget)
+        slot = Slot(self._directory, self._pacer.wait_for_budget)
         self._slots.add(slot)
         self._spare_slots.append(slot)
         return slot
 
-    async def _allocate_slot(self, slot: Slot, manifest: Manifest) -> VersionData:
+    async def _create_files(self, slot: Slot, manifest: Manifest) -> VersionData:
+        # A download may take the space that a spare slot has yet to allocate.
+        ignored_slots = [] if slot in self._spare_slots else self._spare_slots
+        other_slots = self._slots.difference([slot], ignored_slots)
+        reserved_bytes = sum(item.count_unallocated_bytes() for item in other_slots)
         try:
-            return await asyncio.wrap_future(self._allocator.submit(slot.allocate, manifest))
+            creation = self._file_creator.submit(slot.create_files, manifest, reserved_bytes)
+            data = await asyncio.wrap_future(creation)
         except InsufficientSpaceError:
             self._slots.discard(slot)
             raise
+        with contextlib.suppress(RuntimeError):  # No thread is free, so the download allocates.
+            for _ in range(min(get_thread_count(), slot.pending_step_count)):
+                self._allocators.submit(self._allocate_pages)
+        return data
+
+    def _allocate_pages(self) -> None:
+        """Complete one slot after another, those that are being filled first."""
+        while slots := [slot for slot in self._slots.copy() if slot.pending_step_count]:
+            self._pacer.wait_for_unused_budget()
+            if self._is_closed:
+                return
+            slot = min(slots, key=lambda item: (item in self._spare_slots, item.pending_step_count))
+            slot.allocate_next_step()

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import random
 import time
 
@@ -12,6 +11,8 @@ from weightcast.agent.retention import RetentionController
 from weightcast.agent.staging import StagedUploads
 from weightcast.archive.reader import ArchiveReader
 from weightcast.broadcast.node import Download
+from weightcast.broadcast.pacer import ProgressReporter
+from weightcast.broadcast.state.pacing import MAX_UPDATE_SECONDS, compute_deadline
 from weightcast.errors import (
     ChecksumMismatchError,
     InsufficientSpaceError,
@@ -21,8 +22,7 @@ from weightcast.errors import (
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
-from weightcast.log.entry import LogEntry, get_version
-from weightcast.log.lease_table import exceeds_lag
+from weightcast.log.entry import LogEntry
 from weightcast.system.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
@@ -39,9 +39,6 @@ FALLBACK_IDLE_SECONDS = 2.0  # Then a download with chunks that no relay has ask
 # After this many downloads in a row have yielded, the next does not: the origins keep its version
 # however fast others are published.
 MAX_ABANDONED_DOWNLOAD_COUNT = 2
-# Pacing yields to the steady rate that catches up within this time of the oldest missed commit.
-MAX_PACED_SECONDS = 22.0
-FIRST_CHUNK_SECONDS = 2.0  # No progress is due in this time: the parents may be pausing.
 REMEMBERED_ENTRY_COUNT = 64
 
 
@@ -60,12 +57,7 @@ class Updater:
         self._head: LogEntry | None = None
         self._recent_entries: dict[str, LogEntry] = {}
         self._commit_times: dict[int, float] = {}  # By version: when this agent learned of it.
-        self._download: Download | None = None
         self._abandoned_download_count = 0
-        # Until the first version serves and the slots are allocated, which costs as much CPU time
-        # as a dense update and would otherwise push the next two to their deadline.
-        self._is_starting = True
-        self._node.pacer.is_urgent = self._is_update_urgent
         host.add_change_callback(self._changed.set)
 
     def set_head(self, entry: LogEntry) -> None:
@@ -167,9 +159,12 @@ class Updater:
         rejected_chunk_count = self._node.rejected_chunk_count
         try:
             download = self._relay.start_download(data, self._select_base(data.manifest))
-            download.on_end, self._download = self._changed.set, download
+            download.on_end = self._changed.set
+            if not self._host.current_version:  # No inference competes yet.
+                self._prepare_slots(data.manifest)
             for attempt in ("unchecked table", "trusted table"):
-                entry = await self._wait_for_content_and_commit(download)
+                with self._node.pacer.track_update() as report_progress:
+                    entry = await self._wait_for_content_and_commit(download, report_progress)
                 if entry is None:
                     return
                 if data.table.compute_digests() == entry.digests:
@@ -180,7 +175,6 @@ class Updater:
                 download.require_table(await self._archive.read_table(data.manifest, entry.digests))
             raise ChecksumMismatchError(f"update_id={data.update_id} does not match its log entry")
         finally:
-            self._download = None
             self._node.set_origin_fallback(False)
             if self._node.rejected_chunk_count != rejected_chunk_count:
                 self._host.recheck_versions()  # The base may be at fault.
@@ -192,7 +186,9 @@ class Updater:
         matches = [data for data in residents if data and data.update_id == manifest.base_update_id]
         return next(reversed(matches or residents), None)
 
-    async def _wait_for_content_and_commit(self, download: Download) -> LogEntry | None:
+    async def _wait_for_content_and_commit(
+        self, download: Download, report_progress: ProgressReporter
+    ) -> LogEntry | None:
         """Return the upload's entry once it is complete and committed, or None to abandon it."""
         update_id = download.update_id
         expected_seconds = time.monotonic()
@@ -223,24 +219,14 @@ class Updater:
                 unsupplied_seconds = now_seconds - max(download.supplied_seconds, commit_seconds)
                 if unsupplied_seconds > FALLBACK_IDLE_SECONDS or not may_yield:
                     self._node.set_origin_fallback(True)
+            deadline_seconds = compute_deadline(
+                now_seconds, self._host.current_version, self._commit_times
+            )
+            report_progress(download.verified_share, deadline_seconds)
             await wait_for_event(self._changed, POLL_SECONDS)
 
     def _is_behind(self) -> bool:
         return self._head is not None and self._head.version > self._host.current_version
-
-    def _is_update_urgent(self) -> bool:
-        """Runs on any thread. A host that refuses work has no throughput to protect."""
-        current_version, download = self._host.current_version, self._download
-        is_refusing = not current_version or exceeds_lag(current_version, get_version(self._head))
-        if is_refusing or self._is_starting:
-            return True
-        commit_seconds = min(self._commit_times.copy().values(), default=math.inf)
-        remaining_seconds = commit_seconds + MAX_PACED_SECONDS - time.monotonic()
-        if download is None:  # A new slot may take half of the time.
-            return remaining_seconds < MAX_PACED_SECONDS / 2
-        delay_seconds = max(download.start_seconds - commit_seconds, 0.0) + FIRST_CHUNK_SECONDS
-        due_share = 1 - remaining_seconds / max(MAX_PACED_SECONDS - delay_seconds, POLL_SECONDS)
-        return due_share > download.verified_share
 
     def _activate(self, entry: LogEntry) -> None:
         self._host.activate(entry.version)
@@ -248,11 +234,10 @@ class Updater:
         self._abandoned_download_count = 0
         logger.info("activated version=%d", entry.version)
         if (data := self._host.get_data(entry.version)) is not None:
-            self._background_tasks.create_task(self._prepare_slots(data.manifest))
+            self._prepare_slots(data.manifest)
 
-    async def _prepare_slots(self, manifest: Manifest) -> None:
-        await self._host.prepare_free_slots(manifest)
-        self._is_starting = False
+    def _prepare_slots(self, manifest: Manifest) -> None:
+        self._background_tasks.create_task(self._host.prepare_free_slots(manifest))
 
     async def _reload_version(self, version: int) -> None:
         entry = await self._log.read_entry(version, timeout_seconds=ORIGIN_TIMEOUT_SECONDS)
@@ -263,7 +248,13 @@ class Updater:
 
     async def _read_from_archive(self, entry: LogEntry, data: VersionData) -> None:
         try:
-            await self._archive.read_version(entry, data)
+            deadline_seconds = time.monotonic() + MAX_UPDATE_SECONDS
+            with self._node.pacer.track_update() as report_progress:
+
+                def handle_progress(done_bytes: int, total_bytes: int) -> None:
+                    report_progress(done_bytes / max(total_bytes, 1), deadline_seconds)
+
+                await self._archive.read_version(entry, data, handle_progress)
             if self._node.has_version(entry.update_id):
                 raise VersionUnavailableError(f"version={entry.version} is still being staged")
             self._host.commit(data, entry)

@@ -23,7 +23,7 @@ from weightcast.archive.messages import (
 )
 from weightcast.broadcast.messages import LinkPurpose
 from weightcast.broadcast.node import BroadcastNode, Download, NodeKind
-from weightcast.broadcast.state.pacing import Pacer
+from weightcast.broadcast.pacer import Pacer
 from weightcast.broadcast.state.topology import ORIGINS
 from weightcast.errors import (
     AuthenticationError,

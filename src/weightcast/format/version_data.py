@@ -35,7 +35,7 @@ class VersionData:
         file_index, offset, length = byte_range
         if file_index >= len(self.files) or offset + length > self.files[file_index].size:
             raise ChecksumMismatchError(f"update_id={self.update_id} has no {byte_range}")
-        return self.files[file_index].view[offset : offset + length]
+        return self.files[file_index].get_range(offset, length)
 
     def get_chunk(self, index: int) -> memoryview:
         return self.get_range(self.layout.locate_chunk(index))

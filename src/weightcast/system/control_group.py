@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import time
 from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
@@ -36,36 +37,47 @@ def read_memory_headrooms() -> Iterator[int]:
 
 def get_core_count() -> int:
     """Return the number of cores that this process may use, by its affinity and its CPU quota."""
-    quotas = (math.ceil(core_count) for core_count, _ in _find_cpu_quotas())
-    return min([len(os.sched_getaffinity(0)), *quotas])
+    return min([len(os.sched_getaffinity(0)), *_read_initial_core_counts()])
 
 
 def read_cpu_quotas() -> Iterator[tuple[float, float]]:
-    """Yield, for each group with a CPU quota, the quota in cores and the CPU seconds used."""
-    for core_count, directory in _find_cpu_quotas():
-        with contextlib.suppress(OSError, KeyError):
-            if (directory / "cpuacct.usage").exists():  # Version 1.
-                yield core_count, int((directory / "cpuacct.usage").read_text()) / 1e9
-            else:
-                fields = dict(map(str.split, (directory / "cpu.stat").read_text().splitlines()))
-                yield core_count, int(fields["usage_usec"]) / 1e6
+    """Yield, for each group with a CPU quota, its value in cores and the CPU seconds used."""
+    for quota_paths, usage_directory in _find_cpu_groups():
+        # A file is unreadable, or says "max".
+        with contextlib.suppress(OSError, ValueError):
+            words = quota_paths[0].read_text().split()
+            if (quota := int(words[0])) > 0:
+                period = int(quota_paths[-1].read_text().split()[-1])
+                yield quota / period, _read_used_seconds(usage_directory)
 
 
 @cache
-def _find_cpu_quotas() -> list[tuple[float, Path]]:
-    """Return each quota in cores, with the directory that has its group's usage."""
-    quotas = []
+def _read_initial_core_counts() -> list[int]:
+    """Thread pools keep their size when a quota changes."""
+    return [math.ceil(core_count) for core_count, _ in read_cpu_quotas()]
+
+
+def _read_used_seconds(directory: Path) -> float:
+    if (directory / "cpuacct.usage").exists():  # Version 1.
+        return int((directory / "cpuacct.usage").read_text()) / 1e9
+    with contextlib.suppress(FileNotFoundError, KeyError):
+        fields = dict(map(str.split, (directory / "cpu.stat").read_text().splitlines()))
+        return int(fields["usage_usec"]) / 1e6
+    return time.process_time()  # The group has no accounting, so only this process is known.
+
+
+@cache
+def _find_cpu_groups() -> list[tuple[list[Path], Path]]:
+    """Return each group's files of the quota and the period, and the directory with its usage."""
     accounting = list(_find_directories("cpuacct"))  # Version 1 may mount it apart.
     directories = list(_find_directories("cpu"))
     usage_directories = accounting if len(accounting) == len(directories) else directories
-    for directory, usage_directory in zip(directories, usage_directories, strict=True):
-        for names in _QUOTA_FILE_NAMES:
-            with contextlib.suppress(OSError, ValueError):  # A file is missing, or says "max".
-                text = " ".join((directory / name).read_text() for name in names)
-                quota, period = map(int, text.split())
-                if quota > 0:
-                    quotas.append((quota / period, usage_directory))
-    return quotas
+    return [
+        ([directory / name for name in names], usage_directory)
+        for directory, usage_directory in zip(directories, usage_directories, strict=True)
+        for names in _QUOTA_FILE_NAMES
+        if os.access(directory / names[0], os.R_OK)
+    ]
 
 
 def _find_directories(controller: str) -> Iterator[Path]:

@@ -6,6 +6,7 @@ import errno
 import mmap
 import os
 import resource
+import threading
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -14,12 +15,17 @@ from weightcast.system.huge_pages import allocate_huge_pages
 
 NO_DESCRIPTOR = -1
 ALLOCATION_STEP_BYTES = 4 << 20
+_STAT_BLOCK_SIZE = 512
 _MAP_FIXED = 0x10
+_MADV_POPULATE_WRITE = 23
 _call_mmap = ctypes.CFUNCTYPE(
     ctypes.c_void_p,
     *(ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long),
     use_errno=True,
 )(("mmap", ctypes.CDLL(None)))
+# Unlike mmap.madvise, a ctypes call releases the GIL.
+_madvise = ctypes.CDLL(None).madvise
+_madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
 
 def map_without_descriptor(descriptor: int, size: int, access: int) -> mmap.mmap:
@@ -40,9 +46,20 @@ def map_without_descriptor(descriptor: int, size: int, access: int) -> mmap.mmap
     return mapping
 
 
-def _are_descriptors_scarce(descriptor: int) -> bool:
+def _is_near_descriptor_limit(descriptor: int) -> bool:
     """The kernel assigns the lowest free number, so every number below `descriptor` is in use."""
     return descriptor >= resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
+
+
+def _advise_range(view: memoryview, advice: int) -> None:
+    """Errors are ignored: each use only saves time or memory."""
+    if view:
+        _madvise(ctypes.addressof(ctypes.c_char.from_buffer(view)), len(view), advice)
+
+
+def _create_file(path: Path) -> int:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    return os.open(path, os.O_RDWR | os.O_CREAT, 0o644)
 
 
 class MappedFile:
@@ -52,21 +69,14 @@ class MappedFile:
     many files leave the rest to sockets. `descriptor` is then NO_DESCRIPTOR: use `view` instead.
     """
 
-    def __init__(
-        self, descriptor: int, size: int, before_step: Callable[[], None] = lambda: None
-    ) -> None:
-        """`before_step` runs before each few milliseconds of the allocation."""
+    def __init__(self, descriptor: int, size: int) -> None:
         self.descriptor = descriptor
         self.size = size
         self._mapping: mmap.mmap | None = None
-        keeps_descriptor = not _are_descriptors_scarce(descriptor)
+        keeps_descriptor = not _is_near_descriptor_limit(descriptor)
         try:
             os.ftruncate(descriptor, size)
-            for offset in range(0, size, ALLOCATION_STEP_BYTES):
-                before_step()
-                length = min(ALLOCATION_STEP_BYTES, size - offset)
-                allocate_huge_pages(descriptor, offset, length)
-                os.posix_fallocate(descriptor, offset, length)
+            self._reserve_file()
             if size:
                 map_file = mmap.mmap if keeps_descriptor else map_without_descriptor
                 self._mapping = map_file(descriptor, size, access=mmap.ACCESS_WRITE)
@@ -78,13 +88,10 @@ class MappedFile:
         self.view = memoryview(bytearray() if self._mapping is None else self._mapping)
 
     @classmethod
-    def open_path(
-        cls, path: Path, size: int, before_step: Callable[[], None] = lambda: None
-    ) -> "MappedFile":
+    def open_path(cls, path: Path, size: int) -> "MappedFile":
         """Create or resize `path` and map it. Existing content is kept."""
         try:
-            path.parent.mkdir(parents=True, exist_ok=True)
-            return cls(os.open(path, os.O_RDWR | os.O_CREAT, 0o644), size, before_step)
+            return cls(_create_file(path), size)
         except OSError as error:
             if error.errno not in (errno.ENOSPC, errno.EDQUOT):
                 raise
@@ -105,6 +112,9 @@ class MappedFile:
                 f"cannot allocate required_bytes={size} of memory: {error.strerror}"
             ) from error
 
+    def get_range(self, offset: int, length: int) -> memoryview:
+        return self.view[offset : offset + length]
+
     def close(self) -> None:
         # While a slice of `view` is alive, the mapping stays valid and is unmapped with the slice.
         with contextlib.suppress(BufferError):
@@ -113,10 +123,89 @@ class MappedFile:
                 self._mapping.close()
         self._close_descriptor()
 
+    def _reserve_file(self) -> None:
+        for offset in range(0, self.size, ALLOCATION_STEP_BYTES):
+            self._reserve_step(offset)
+
+    def _reserve_step(self, offset: int) -> None:
+        length = min(ALLOCATION_STEP_BYTES, self.size - offset)
+        allocate_huge_pages(self.descriptor, offset, length)
+        os.posix_fallocate(self.descriptor, offset, length)
+
     def _close_descriptor(self) -> None:
         descriptor, self.descriptor = self.descriptor, NO_DESCRIPTOR
         if descriptor != NO_DESCRIPTOR:
             os.close(descriptor)
+
+
+class LazyMappedFile(MappedFile):
+    """Allocates each step at its first `get_range` or `allocate_step`. Thread-safe.
+
+    Existing content is kept. `before_step` runs before each step that a caller has to wait for.
+    """
+
+    def __init__(self, path: Path, size: int, before_step: Callable[[], None]) -> None:
+        self._path = path
+        self._before_step = before_step
+        self._step_locks: dict[int, threading.Lock] = {}  # By the offset of each unallocated step.
+        super().__init__(_create_file(path), size)
+
+    def list_unallocated_steps(self) -> list[int]:
+        """Return their offsets."""
+        return list(self._step_locks)
+
+    def count_unallocated_bytes(self) -> int:
+        if not self._step_locks:
+            return 0
+        return max(self.size - os.fstat(self.descriptor).st_blocks * _STAT_BLOCK_SIZE, 0)
+
+    def get_range(self, offset: int, length: int) -> memoryview:
+        first_offset = offset - offset % ALLOCATION_STEP_BYTES
+        for step_offset in range(first_offset, offset + length, ALLOCATION_STEP_BYTES):
+            if step_offset in self._step_locks:
+                self._before_step()
+                self.allocate_step(step_offset)
+        return super().get_range(offset, length)
+
+    def allocate_step(self, offset: int) -> None:
+        """Reserve the space and populate the page tables, so that writes run at memory speed."""
+        with self._step_locks.get(offset) or contextlib.nullcontext():
+            if offset not in self._step_locks:
+                return
+            try:
+                self._reserve_step(offset)
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                    raise
+                raise InsufficientSpaceError(
+                    f"no space for {self._path}: required_bytes={self.count_unallocated_bytes()}"
+                ) from error
+            _advise_range(self.view[offset:][:ALLOCATION_STEP_BYTES], _MADV_POPULATE_WRITE)
+            del self._step_locks[offset]
+
+    def end_allocation(self) -> None:
+        """Wait for the steps in progress, and treat the others as allocated."""
+        for offset, lock in self._step_locks.copy().items():
+            with lock:
+                self._step_locks.pop(offset, None)
+
+    def remove_pages(self) -> None:
+        """Free the pages even if another process maps them. Only `close` may follow."""
+        self.end_allocation()
+        _advise_range(self.view, mmap.MADV_REMOVE)
+
+    def close(self) -> None:
+        self.end_allocation()
+        super().close()
+
+    def _reserve_file(self) -> None:
+        keeps_descriptor = not _is_near_descriptor_limit(self.descriptor)
+        for offset in range(0, self.size, ALLOCATION_STEP_BYTES):
+            if keeps_descriptor:
+                self._step_locks[offset] = threading.Lock()
+            else:
+                self._before_step()
+                self._reserve_step(offset)
 
 
 def close_files(files: Iterable[MappedFile]) -> None:

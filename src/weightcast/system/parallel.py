@@ -31,6 +31,15 @@ def get_thread_pool() -> ThreadPoolExecutor:
 os.register_at_fork(after_in_child=get_thread_pool.cache_clear)
 
 
+def start_pool_threads() -> None:
+    """Start the unused pool's threads now: a thread inherits the niceness of its creator."""
+    have_started = threading.Event()
+    with contextlib.suppress(RuntimeError):  # No thread is free; the pool tries again on demand.
+        for _ in range(get_thread_count()):
+            get_thread_pool().submit(have_started.wait)
+    have_started.set()
+
+
 def run_in_parallel(
     function: Callable[[ItemT], object],
     items: Iterable[ItemT],

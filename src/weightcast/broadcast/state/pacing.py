@@ -1,56 +1,92 @@
-"""Limits the CPU time of a process's transfers and background work, so that inference keeps P7.
+"""The pacing rule. No I/O; the caller passes the time. See journal/pacing.md.
 
-The rule: the process may use what leaves IDLE_SHARE of the host idle, and CPU_SHARE in any case.
-A token bucket holds CPU seconds, and threads pause while it is empty. See journal/pacing.md.
+An agent's threads use the CPU time that inference can spare, or, if that is too little, the even
+rate that completes an update at its deadline. Rates are in cores: CPU seconds per second.
 """
 
-import threading
-import time
-from collections.abc import Callable
+import math
+from collections.abc import Mapping
 
-# It includes the 1-2% that an agent needs between updates. Inference loses over twice as much in a
-# dense update, because interrupts and cache misses are not charged to this process.
-CPU_SHARE = 0.05
-# Inference that waits between its steps leaves some idle time however much this process delays it.
-IDLE_SHARE = 0.2
-BURST_SECONDS = 0.01  # Per core. With CPU_SHARE, this bounds the loss in a window of 1 s.
-# Work that is not paced, such as an urgent update, is repaid by a pause of at most this long.
-MAX_DEBT_SECONDS = 0.5
+from weightcast.config import MAX_VERSION_LAG
+
+# Of a saturated host. Inference loses about twice as much, because interrupts, cache misses and the
+# event loop are not charged to the paced threads.
+MIN_SPARE_SHARE = 0.02
+# Other processes keep this multiple of their recent CPU time. They may need more than they got, and
+# inference that waits between its steps leaves idle time however much the agent delays it.
+LOAD_MARGIN_MULTIPLE = 1.5
+MAX_UPDATE_SECONDS = 20.0  # From the commit. The rest of P4's 30 s is for the engine's load.
+MIN_MEASURED_SHARE = 0.05  # Of an update. Before that, chunks in progress dominate its CPU time.
+BURST_SECONDS = 0.1  # Unused budget expires after this time.
 
 
-class Pacer:
-    """Thread-safe. It limits nothing until the first `set_load`."""
+def compute_spare_rate(core_count: float, load_share: float) -> float:
+    """`load_share` is the part of `core_count` that other processes have recently used."""
+    return core_count * max(MIN_SPARE_SHARE, 1 - LOAD_MARGIN_MULTIPLE * load_share)
+
+
+def compute_deadline(
+    now_seconds: float, current_version: int, commit_times: Mapping[int, float]
+) -> float:
+    """Return when the host must activate its next version.
+
+    `commit_times` has, by version, when the host learned of each commit after `current_version`.
+    At their rate, the deadline leaves one publish interval before the host would refuse work (P5).
+    """
+    head_version = max(commit_times, default=current_version)
+    remaining_commit_count = current_version + MAX_VERSION_LAG - head_version
+    if not current_version or remaining_commit_count <= 0:
+        return now_seconds
+    oldest_version, oldest_seconds = min(commit_times.items(), default=(head_version, now_seconds))
+    lag_limit_seconds = math.inf
+    if oldest_version < head_version:
+        head_seconds = commit_times[head_version]
+        interval_seconds = (head_seconds - oldest_seconds) / (head_version - oldest_version)
+        lag_limit_seconds = head_seconds + remaining_commit_count * interval_seconds
+    return min(oldest_seconds + MAX_UPDATE_SECONDS, lag_limit_seconds)
+
+
+def compute_required_rate(cpu_seconds: float, done_share: float, remaining_seconds: float) -> float:
+    """Return the even rate for the rest of an update whose `done_share` has cost `cpu_seconds`."""
+    if remaining_seconds <= 0:
+        return math.inf
+    return cpu_seconds * (1 - done_share) / max(done_share, MIN_MEASURED_SHARE) / remaining_seconds
+
+
+class TokenBucket:
+    """Grants CPU time at `rate`, in the order of the charges."""
 
     def __init__(self) -> None:
-        self.is_urgent: Callable[[], bool] = lambda: False  # Then activation outranks throughput.
-        self.is_saturated = False  # Other processes leave too little idle time to exceed CPU_SHARE.
-        self.pause_end_seconds = 0.0  # Of the latest pause.
-        self._rate = self._burst_seconds = self._balance_seconds = 0.0
-        self._sample_seconds = self._sample_cpu_seconds = 0.0
-        self._lock = threading.Lock()
+        self.rate = math.inf
+        self._charged_seconds = self._granted_seconds = 0.0  # Both are cumulative.
+        self._update_seconds = 0.0
 
-    def set_load(self, core_count: float, available_core_count: float) -> None:
-        """`available_core_count` is the recent idle time plus this process's own CPU time."""
-        self._rate = max(CPU_SHARE * core_count, available_core_count - IDLE_SHARE * core_count)
-        self.is_saturated = self._rate == CPU_SHARE * core_count
-        self._burst_seconds = BURST_SECONDS * core_count
+    def set_rate(self, now_seconds: float, rate: float) -> None:
+        self._refill_tokens(now_seconds)
+        self.rate = rate
 
-    def compute_delay(self, now_seconds: float, cpu_seconds: float) -> float:
-        """Charge the process's CPU time since the previous call, and return how long to pause."""
-        with self._lock:
-            if now_seconds >= self.pause_end_seconds and self._rate:
-                balance_seconds = self._balance_seconds + self._sample_cpu_seconds - cpu_seconds
-                balance_seconds += self._rate * (now_seconds - self._sample_seconds)
-                burst_seconds, max_debt_seconds = self._burst_seconds, MAX_DEBT_SECONDS * self._rate
-                self._balance_seconds = min(max(balance_seconds, -max_debt_seconds), burst_seconds)
-                self._sample_seconds, self._sample_cpu_seconds = now_seconds, cpu_seconds
-                if self._balance_seconds < 0 and not self.is_urgent():
-                    # Until the bucket is full: chunks cost less in bursts.
-                    refill_seconds = burst_seconds - self._balance_seconds
-                    self.pause_end_seconds = now_seconds + refill_seconds / self._rate
-            return max(self.pause_end_seconds - now_seconds, 0.0)
+    def add_charge(self, now_seconds: float, cpu_seconds: float) -> float:
+        """Return a ticket for `compute_delay`."""
+        self._refill_tokens(now_seconds)
+        self._charged_seconds += cpu_seconds
+        return self._charged_seconds
 
-    def wait_for_budget(self) -> None:
-        """Call it on a thread before each few milliseconds of work."""
-        if self._rate and (delay := self.compute_delay(time.monotonic(), time.process_time())):
-            time.sleep(delay)
+    def compute_delay(self, now_seconds: float, ticket: float | None) -> float:
+        """Return the time until `ticket` is granted, or without one, until the bucket is full."""
+        if self.rate == math.inf:
+            return 0.0
+        self._refill_tokens(now_seconds)
+        target_seconds = self._max_granted_seconds if ticket is None else ticket
+        return max(target_seconds - self._granted_seconds, 0.0) / self.rate
+
+    @property
+    def _max_granted_seconds(self) -> float:
+        return self._charged_seconds + self.rate * BURST_SECONDS
+
+    def _refill_tokens(self, now_seconds: float) -> None:
+        if self.rate == math.inf:
+            self._granted_seconds = self._charged_seconds
+        else:
+            self._granted_seconds += self.rate * (now_seconds - self._update_seconds)
+            self._granted_seconds = min(self._granted_seconds, self._max_granted_seconds)
+        self._update_seconds = now_seconds

@@ -3,7 +3,6 @@
 A chunk goes from the thread that receives it to the threads that send it without the event loop.
 """
 
-import asyncio
 import threading
 from collections.abc import Callable
 from typing import Protocol, TypeVar
@@ -11,9 +10,6 @@ from typing import Protocol, TypeVar
 from weightcast.broadcast.state.masks import create_stripe, get_lowest_index
 from weightcast.format.manifest import ChunkLayout
 from weightcast.store.interface import ChunkSource
-from weightcast.system.tasks import wait_uninterrupted
-
-POLL_SECONDS = 0.002
 
 ResultT = TypeVar("ResultT")
 
@@ -52,15 +48,9 @@ class Transfer:
         finally:
             self._users.remove(token)
 
-    async def wait_until_unused(self) -> None:
-        """Return once the calls in progress have ended, even if cancelled."""
-
-        async def wait_for_users(tokens: set[object]) -> None:
-            while not tokens.isdisjoint(self._users.copy()):
-                await asyncio.sleep(POLL_SECONDS)
-
-        if self._users:
-            await wait_uninterrupted([asyncio.create_task(wait_for_users(self._users.copy()))])
+    def get_active_calls(self) -> set[object]:
+        """Return a token for each `call_if_open` in progress."""
+        return self._users.copy()
 
 
 class SubscriptionQueue(Protocol):

@@ -1,0 +1,108 @@
+"""Applies the pacing rule to a process's threads: measures their CPU time, and pauses them."""
+
+import contextlib
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator
+
+from weightcast.broadcast.state.pacing import TokenBucket, compute_required_rate
+
+MIN_CHARGE_SECONDS = 0.001  # Of CPU time. A pause after less costs too much in proportion.
+MAX_CHARGE_SECONDS = 0.1  # More is not one step, but other work of a pool's thread.
+MIN_PAUSE_SECONDS = 0.0005
+# Paused threads compute their delay again once the rate has risen by this factor.
+WAKEUP_RATE_MULTIPLE = 1.5
+
+ProgressReporter = Callable[[float, float], None]  # Takes `done_share` and `deadline_seconds`.
+
+
+class _ThreadState(threading.local):
+    charged_seconds = 0.0  # The thread's CPU time at its last charge.
+
+
+class Pacer:
+    """Thread-safe. It limits nothing until the first `set_spare_rate`."""
+
+    def __init__(self) -> None:
+        self.is_saturated = False  # Inference leaves no more than the minimum spare rate.
+        self.pause_end_seconds = 0.0  # Of `wait_for_budget`; infinite during a pause.
+        self._bucket = TokenBucket()
+        self._spare_rate = self._lowest_rate = math.inf  # The lowest since the last wake-up.
+        self._required_rates: dict[ProgressReporter, float] = {}
+        self._foreground_cpu_seconds = 0.0
+        self._paused_thread_count = 0
+        self._thread_state = _ThreadState()
+        self._rate_increased = threading.Condition(threading.Lock())
+
+    def set_spare_rate(self, rate: float, *, is_saturated: bool) -> None:
+        self._spare_rate, self.is_saturated = rate, is_saturated
+        self._update_rate()
+
+    @contextlib.contextmanager
+    def track_update(self) -> Iterator[ProgressReporter]:
+        """Call the result several times a second, on the event loop, to meet its deadline."""
+        start_cpu_seconds = self._foreground_cpu_seconds
+
+        def report_progress(done_share: float, deadline_seconds: float) -> None:
+            cpu_seconds = self._foreground_cpu_seconds - start_cpu_seconds
+            self._required_rates[report_progress] = compute_required_rate(
+                cpu_seconds, done_share, deadline_seconds - time.monotonic()
+            )
+            self._update_rate()
+
+        try:
+            yield report_progress
+        finally:
+            self._required_rates.pop(report_progress, None)
+            self._update_rate()
+
+    def wait_for_budget(self) -> None:
+        """Call it on a thread before each few milliseconds of work.
+
+        Each thread waits for the CPU time of its own previous step, so threads resume one by one.
+        """
+        if not (cpu_seconds := self._measure_step()):
+            return
+        with self._rate_increased:
+            self._foreground_cpu_seconds += cpu_seconds
+            ticket = self._bucket.add_charge(time.monotonic(), cpu_seconds)
+            if self._compute_pause(ticket):
+                self._paused_thread_count += 1
+                self.pause_end_seconds = math.inf
+                self._wait_for_ticket(ticket)
+                self._paused_thread_count -= 1
+                if not self._paused_thread_count:
+                    self.pause_end_seconds = time.monotonic()
+
+    def wait_for_unused_budget(self) -> None:
+        """Like `wait_for_budget`, for background work: it gets only what no other thread uses."""
+        if cpu_seconds := self._measure_step():
+            with self._rate_increased:
+                self._wait_for_ticket(None)
+                self._wait_for_ticket(self._bucket.add_charge(time.monotonic(), cpu_seconds))
+
+    def _measure_step(self) -> float:
+        """Return the CPU time to charge to the calling thread."""
+        cpu_seconds = time.thread_time() - self._thread_state.charged_seconds
+        if cpu_seconds < MIN_CHARGE_SECONDS:
+            return 0.0
+        self._thread_state.charged_seconds += cpu_seconds
+        return min(cpu_seconds, MAX_CHARGE_SECONDS) if self._spare_rate < math.inf else 0.0
+
+    def _compute_pause(self, ticket: float | None) -> float:
+        delay_seconds = self._bucket.compute_delay(time.monotonic(), ticket)
+        return delay_seconds if delay_seconds >= MIN_PAUSE_SECONDS else 0.0
+
+    def _wait_for_ticket(self, ticket: float | None) -> None:
+        while pause_seconds := self._compute_pause(ticket):
+            self._rate_increased.wait(pause_seconds)
+
+    def _update_rate(self) -> None:
+        rate = max(self._spare_rate, sum(self._required_rates.values()))
+        with self._rate_increased:
+            self._bucket.set_rate(time.monotonic(), rate)
+            self._lowest_rate = min(self._lowest_rate, rate)
+            if rate > WAKEUP_RATE_MULTIPLE * self._lowest_rate:
+                self._lowest_rate = rate
+                self._rate_increased.notify_all()
