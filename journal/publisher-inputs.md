@@ -3,14 +3,26 @@
 Release 0.1 published every file of a directory and every tensor under its given name. Scripts that used it as a trainer
 would found `.env` on the hosts, tensors that loaders skip, and a watcher that rolled the fleet back.
 
-## Files: a list of what to omit
+## Files: select those of a model
 
-An allowlist of model files would be safer against secrets, but a version may be any set of files, for any engine, and a
-silently missing file is a wrong result too. So names are omitted by pattern, and logged. File modes do not identify secrets,
-because temporary files and a strict umask give ordinary files mode 0600. Links must still be followed, since a Hugging
-Face snapshot consists of links into `.cache`; only the target's own name, and a few directories such as `.ssh`, count.
+| Option | Result |
+|---|---|
+| Omit known secrets by name | The first design, chosen because a version may be any set of files. A trainer's `config.yaml` with a key, its logs and its evaluation answers reached every host. So did second copies of the weights, in three common layouts, which no engine then loaded |
+| Omit by file mode | Temporary files and a strict umask give ordinary files mode 0600 |
+| Select `*.json` and `*.txt` | Trainers write `run_config.json`, and Ray Tune a `params.json` with the trial's settings |
+| **Select the exact names that loaders read** | Chosen. `include` adds others, a warning names the rest, and a directory whose weights may be among the omitted entries is refused |
 
-Left: a secret under an ordinary name is published.
+`include` adds to the selection. In `huggingface_hub` it replaces it, but then `include="prompt.txt"` would drop the weights. The
+list of secrets remains as a limit on wildcards. Links must still be followed, since a Hugging Face snapshot consists of links
+into `.cache`; only the target's own name, and a few directories such as `.ssh`, count.
+
+Left: a secret inside a model's own file, such as `config.json`, is published.
+
+## A cast unties the output head
+
+`tensor.bfloat16()` on each entry of a `state_dict` copies a tied head. Storing it once would need a comparison in each of the three
+layout paths. It is stored twice instead, which costs one embedding per version, and one comparison on the finished source refuses a
+head that differs: transformers would use that head, and vLLM the embedding.
 
 ## Checkpoint names: trace transformers once
 

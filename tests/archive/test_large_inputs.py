@@ -59,7 +59,7 @@ def test_origins_hold_versions_with_more_files_than_descriptors(cluster, tmp_pat
         for version in (1, 2, 3):
             for index in range(300):
                 (source / f"{index}.txt").write_text(f"{version} {index}")
-            assert publisher.publish(source, timeout_seconds=60).version == version
+            assert publisher.publish(source, timeout_seconds=60, include="*").version == version
     assert cluster.run_command("fetch", "3", tmp_path / "output").returncode == 0
     assert (tmp_path / "output" / "299.txt").read_text() == "3 299"
 

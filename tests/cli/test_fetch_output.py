@@ -30,7 +30,7 @@ def cluster(tmp_path_factory) -> Iterator[LocalCluster]:
     (source / "nested").mkdir()
     (source / "nested" / "config.json").write_text("{}")
     with LocalCluster(ClusterSpec(origin_count=1, agent_count=0, gateway_count=0)) as cluster:
-        cluster.run_command("publish", source).check_returncode()
+        cluster.run_command("publish", source, "--include", "nested").check_returncode()
         yield cluster
 
 

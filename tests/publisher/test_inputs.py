@@ -15,6 +15,7 @@ from weightcast.codec.base_ranges import create_range_reader
 from weightcast.format.safetensors import read_schema
 from weightcast.publisher.schema_check import check_schema
 from weightcast.publisher.snapshot_factory import SnapshotFactory
+from weightcast.tensors.file_selection import FilePatterns
 from weightcast.tensors.source import Source
 from weightcast.tensors.tensor_files import build_shard_files, collect_tensors, split_into_shards
 from weightcast.tensors.validation import check_model_layout
@@ -23,10 +24,11 @@ from weightcast.versions.tensors import map_tensors
 ONES = numpy.ones(4, numpy.float32)
 
 
-def take_snapshot(weights, extra_files=None, after_opening=lambda: None, factory=None):
+def take_snapshot(weights, extra_files=None, after_opening=lambda: None, factory=None, **patterns):
     """Return the content of each file of the version."""
+    patterns = FilePatterns.from_arguments(patterns.get("include"), patterns.get("exclude"))
     with contextlib.closing(SnapshotFactory(None)) as own_factory:
-        snapshot = (factory or own_factory).create_snapshot(weights, extra_files)
+        snapshot = (factory or own_factory).create_snapshot(weights, extra_files, patterns)
         after_opening()
         snapshot.copy_all()
     assert (
@@ -236,7 +238,7 @@ def test_directory_follows_symbolic_links(tmp_path):
     (tmp_path / "model/linked").symlink_to("../blobs")
     (tmp_path / "model/empty").touch()
     expected = {"empty": b"", "linked/hash": b"weights", "model.gguf": b"weights"}
-    assert take_snapshot(tmp_path / "model") == expected
+    assert take_snapshot(tmp_path / "model", include="*") == expected
     assert take_snapshot(str(tmp_path / "model/model.gguf")) == {"model.gguf": b"weights"}
 
 
@@ -258,7 +260,7 @@ def test_extra_files_add_everything_but_weights(model_directory):
         "MODEL.PT",
     ]
     write_files(model_directory, [*weight_names, "tokenizer.model", "templates/chat.jinja"])
-    assert take_snapshot({"a": ONES}, model_directory).keys() == {
+    assert take_snapshot({"a": ONES}, model_directory, include="*").keys() == {
         "config.json",
         "model.safetensors",
         "templates/chat.jinja",
@@ -302,7 +304,8 @@ def test_private_files_stay_in_the_source_directory(tmp_path, is_extra):
         ("hosts", "../../.ssh/config"),
     ]:
         (directory / name).symlink_to(target)
-    files = take_snapshot({"a": ONES}, directory) if is_extra else take_snapshot(directory)
+    arguments = ({"a": ONES}, directory) if is_extra else (directory,)
+    files = take_snapshot(*arguments, include="*")
     expected_names = {"config.json", "sub/tokens.txt", "tokenizer.json"}
     assert files.keys() - {"model.safetensors"} == expected_names
 
@@ -323,7 +326,7 @@ def test_variant_and_stale_index_are_omitted(model_directory):
         path.unlink()
     safetensors.numpy.save_file(tensors, model_directory / "model.safetensors")
     safetensors.numpy.save_file({"c": ONES}, model_directory / "model.value_head.safetensors")
-    assert take_snapshot(model_directory).keys() == {
+    assert take_snapshot(model_directory, include="*value_head*").keys() == {
         "config.json",
         "model.safetensors",
         "model.value_head.safetensors",
@@ -343,7 +346,7 @@ def test_directory_that_is_replaced_while_it_is_opened_is_refused(tmp_path, monk
 
     monkeypatch.setattr(os, "open", replace_link_and_open)
     with pytest.raises(InvalidWeightsError, match="latest/a was replaced"):
-        take_snapshot(tmp_path / "latest")
+        take_snapshot(tmp_path / "latest", include="*")
 
 
 SHARD = "model-00002-of-00002.safetensors"
@@ -376,7 +379,7 @@ def test_damaged_directory_is_refused(model_directory, damage, expected_message)
     assert len(take_snapshot(model_directory)) == 4
     damage(model_directory)
     with pytest.raises(WeightcastError, match=expected_message):
-        take_snapshot(model_directory)
+        take_snapshot(model_directory, include="*")
 
 
 def test_file_written_during_the_copy_is_refused_but_deleting_it_is_harmless(tmp_path):

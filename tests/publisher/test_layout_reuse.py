@@ -174,7 +174,7 @@ def test_iterator_with_an_unchanged_layout_bypasses_the_spool(factory, monkeypat
 
 def test_iterator_with_changing_extra_files(factory, tmp_path):
     for step, content in enumerate(["1", "2", "a longer one", "3"]):
-        (tmp_path / "a_state.txt").write_text(content)
+        (tmp_path / "added_tokens.json").write_text(content)
         tensors = make_tensors(step)
         actual = take_snapshot(iterate_items(tensors), tmp_path, factory=factory)
         assert actual == take_snapshot(tensors, tmp_path)

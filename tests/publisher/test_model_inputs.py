@@ -153,3 +153,15 @@ def test_version_without_the_heads_configuration_or_tokenizer_is_refused(cluster
         (tmp_path / "tokenizer.json").write_text(json.dumps({"model": {}}))
         assert publisher.publish(tensors, extra_files=tmp_path).version == 2
         assert publisher.publish(tensors, allow_schema_change=True).version == 3
+
+
+def test_cast_state_dict_follows_a_tied_checkpoint_unless_its_head_differs(cluster, tmp_path):
+    create_model("llama", tie_word_embeddings=True).bfloat16().save_pretrained(tmp_path)
+    learner = create_model("llama", tie_word_embeddings=True)
+    tensors = {name: tensor.bfloat16() for name, tensor in learner.state_dict().items()}
+    with Publisher() as publisher:
+        for version, weights in enumerate([tmp_path, tensors, tmp_path, iter(tensors.items())], 1):
+            assert publisher.publish(weights, extra_files=tmp_path).version == version
+        tensors["lm_head.weight"][-1, -1] += 1
+        with pytest.raises(InvalidWeightsError, match=r"lm_head\.weight differs from model\.embed"):
+            publisher.publish(tensors, extra_files=tmp_path)

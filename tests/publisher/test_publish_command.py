@@ -42,6 +42,25 @@ def test_publish_prints_json_and_reports_errors_without_a_traceback(cluster, tmp
     assert "version 2" in cluster.run_command("publish", renamed, "--allow-schema-change").stdout
 
 
+def test_dry_run_needs_no_cluster_and_lists_the_files_that_are_published(cluster, tmp_path):
+    directory = write_checkpoint(tmp_path / "run", 1)
+    for name in ("config.yaml", "notes\x1b.log", "prompt.txt", "vocab.txt"):
+        (directory / name).write_text("text")
+    arguments = ["publish", directory, "--include", "*.txt", "--exclude", "vocab*"]
+    environment = {k: v for k, v in os.environ.items() if not k.startswith("WEIGHTCAST_")}
+    command = [*WEIGHTCAST_COMMAND, *arguments, "--dry-run"]
+    text = subprocess.check_output(command, env=environment, text=True)
+    assert "omitted  notes\\x1b.log (not a model file)" in text
+    listing = json.loads(subprocess.check_output([*command, "--json"], env=environment))
+    assert {"name": "vocab.txt", "reason": "excluded"} in listing["omitted"]
+
+    assert "'config.yaml'" in cluster.run_command(*arguments).stderr
+    cluster.run_command("fetch", "1", tmp_path / "fetched")
+    sizes = {path.name: path.stat().st_size for path in (tmp_path / "fetched").iterdir()}
+    assert sizes == {file["name"]: file["size"] for file in listing["files"]}
+    assert sizes.keys() == {"model.safetensors", "prompt.txt"}
+
+
 @pytest.fixture
 def start_watcher(cluster, tmp_path):
     processes = []

@@ -1,5 +1,6 @@
 """`weightcast publish`"""
 
+import glob
 import json
 import signal
 import sys
@@ -30,8 +31,8 @@ def run_publish(
     path: Annotated[
         str,
         typer.Argument(
-            help="A file or directory. Links are followed. Hidden files, credentials and training "
-            "state are omitted."
+            help="A file, or a directory, of which the weights, configuration and tokenizer are "
+            "published. Links are followed."
         ),
     ],
     metadata: Annotated[
@@ -48,6 +49,18 @@ def run_publish(
     timeout_seconds: Annotated[
         float | None, typer.Option(help="Default: 300 plus 100 per GB.")
     ] = None,
+    include: Annotated[
+        list[str] | None,
+        typer.Option(metavar="PATTERN", help="Also publish the matching files. Repeatable."),
+    ] = None,
+    exclude: Annotated[
+        list[str] | None,
+        typer.Option(metavar="PATTERN", help="Omit the matching files. Repeatable."),
+    ] = None,
+    dry_run: Annotated[
+        bool,
+        typer.Option("--dry-run", help="Validate and list the files only. Needs no cluster."),
+    ] = False,
     watch: Annotated[
         bool,
         typer.Option(
@@ -61,18 +74,28 @@ def run_publish(
     origins: OriginsOption = None,
 ) -> None:
     """Publish a file or directory as the next version, taking over from any older publisher."""
+    from weightcast.cli.publish_dry_run import print_selected_files
     from weightcast.config import load_config
     from weightcast.publisher.checkpoint_queue import Checkpoint, CheckpointQueue
     from weightcast.publisher.publisher import Publisher
     from weightcast.publisher.request import PublishedVersion
     from weightcast.publisher.watch import CheckpointWatcher, read_log_entries
     from weightcast.system.diagnostics import configure_logging
+    from weightcast.tensors.file_selection import FilePatterns
 
     given_metadata = parse_metadata(metadata or [])
     if not path:  # An unset shell variable must not publish the working directory.
         raise ConfigurationError("PATH is empty")
     if watch and request_id is not None:
         raise ConfigurationError("--watch derives each request ID itself; omit --request-id")
+    if watch and dry_run:
+        raise ConfigurationError("--dry-run takes one checkpoint's directory; omit --watch")
+    if watch and marker and not Path(marker).is_absolute():
+        exclude = [*(exclude or []), glob.escape(marker)]
+    patterns = FilePatterns.from_arguments(include, exclude)
+    if dry_run:
+        print_selected_files(path, patterns, json_output=json_output)
+        return
 
     def publish_path(path: Path | str, request_id: str | None, **metadata: str) -> PublishedVersion:
         with show_progress("Publishing", publisher.get_uploaded_fraction):
@@ -82,6 +105,8 @@ def run_publish(
                 allow_schema_change=allow_schema_change,
                 timeout_seconds=timeout_seconds,
                 request_id=request_id,
+                include=include,
+                exclude=exclude,
             )
 
     def publish_checkpoint(checkpoint: Checkpoint, request_id: str) -> PublishedVersion:
@@ -92,7 +117,7 @@ def run_publish(
         if watch:
             configure_logging()
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-            queue = CheckpointQueue(Path(path), marker)
+            queue = CheckpointQueue(Path(path), marker, patterns)
             queue.restore_history(read_log_entries(load_config(origins)))
             results = CheckpointWatcher(queue, publish_checkpoint).publish_forever()
         else:

@@ -16,8 +16,9 @@ from weightcast.config import KIB, MAX_VERSION_LAG
 from weightcast.errors import ConfigurationError, InvalidWeightsError, WeightcastError
 from weightcast.format.model_files import CONFIGURATION_NAME
 from weightcast.log.entry import LogEntry
-from weightcast.tensors.file_selection import is_weight_file
+from weightcast.tensors.file_selection import FilePatterns
 from weightcast.tensors.input_files import InputFiles
+from weightcast.tensors.model_directory import is_weight_file
 from weightcast.tensors.source import Source
 from weightcast.tensors.validation import check_model_layout
 
@@ -50,13 +51,16 @@ class CheckpointQueue:
     restarted watcher what was published.
     """
 
-    def __init__(self, directory: Path, marker_name: str) -> None:
+    def __init__(
+        self, directory: Path, marker_name: str, patterns: FilePatterns | None = None
+    ) -> None:
         if not os.path.isdir(directory):
             raise ConfigurationError(f"cannot watch {directory}: it is not a directory")
         if not marker_name or os.path.isabs(marker_name):
             raise ConfigurationError(f"marker={marker_name!r} is not a relative file name")
         self._directory = directory.resolve()
         self._marker_name = marker_name
+        self._patterns = patterns
         self._request_prefix = f"watch-{blake3(os.fsencode(self._directory)).hexdigest(8)}-"
         self._weights: dict[Checkpoint, _Weights | None] = {}  # Of those in the directory.
         self._names_by_fingerprint: dict[str, set[str]] = {}  # Of the published checkpoints.
@@ -143,8 +147,8 @@ class CheckpointQueue:
         return self._weights[checkpoint]
 
     def _read_weights(self, checkpoint: Checkpoint, quiet_seconds: float) -> _Weights:
-        with contextlib.closing(InputFiles()) as input_files:
-            source = Source(input_files.open_path(checkpoint.directory))
+        with contextlib.closing(InputFiles(self._patterns)) as input_files:
+            source = Source(input_files.open_files(checkpoint.directory))
             check_model_layout(source)
             files = [file for file in source.files if is_weight_file(file.name)]
             if not files and any(file.name == CONFIGURATION_NAME for file in source.files):
@@ -162,7 +166,7 @@ class CheckpointQueue:
                     hasher.update(sample)
             if quiet_seconds and input_files.get_newest_time_ns() > checkpoint.marker_time_ns:
                 time.sleep(quiet_seconds)
-                files_now = input_files.open_path(checkpoint.directory)
+                files_now = input_files.open_files(checkpoint.directory)
                 if Source(files_now).file_specs != source.file_specs:
                     raise InvalidWeightsError("its files are still being written")
             input_files.verify_unchanged()

@@ -17,7 +17,7 @@ from weightcast.config import GIB
 from weightcast.errors import InvalidWeightsError, RankFailedError
 from weightcast.format.manifest import FileSpec
 from weightcast.publisher.gloo_group import GlooGroup
-from weightcast.publisher.publisher import PathLike, Publisher
+from weightcast.publisher.publisher import Publisher
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.shard_plan import (
     TensorPlan,
@@ -30,7 +30,7 @@ from weightcast.publisher.snapshot_factory import build_source
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.tensors.checkpoint_layout import TensorConversion
 from weightcast.tensors.flat_tensor import FlatTensor, flatten_tensor
-from weightcast.tensors.input_files import InputFiles
+from weightcast.tensors.input_files import InputFiles, PathLike
 from weightcast.tensors.model_format import ModelFormat, get_shape
 from weightcast.tensors.source import Segment, SkippedSegment, SourceFile
 from weightcast.tensors.spool import iterate_blocks
@@ -74,14 +74,13 @@ class DistributedPublisher(Publisher):
         """Always copies: the shards of other ranks arrive through a collective step."""
         group = self._gloo_group
         local_tensors = _LocalTensors()
-        input_files = InputFiles()
+        input_files = InputFiles(request.file_patterns)
         extra_source_files: list[SourceFile] = []
         snapshots: list[Snapshot] = []
         plans: list[TensorPlan] = []
 
         def open_extra_files() -> _ExtraFiles:
-            if extra_files is not None:
-                extra_source_files[:] = input_files.open_path(extra_files, skips_weights=True)
+            extra_source_files[:] = input_files.open_files(None, extra_files)
             file_specs = [FileSpec(file.name, file.length) for file in extra_source_files]
             return _ExtraFiles(file_specs, ModelFormat.from_files(extra_source_files))
 

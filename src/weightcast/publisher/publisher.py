@@ -21,8 +21,9 @@ from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import SnapshotFactory
 from weightcast.system.control_group import get_core_count
 from weightcast.system.parallel import MAX_CODING_THREAD_COUNT
+from weightcast.tensors.file_selection import FilePatterns, Patterns
+from weightcast.tensors.input_files import PathLike
 
-PathLike = str | os.PathLike[str]
 Weights = PathLike | Mapping[str, Any] | Iterable[tuple[str, Any]]
 
 MIN_SIZE_FOR_ENCODER_PROCESSES = 64 * MIB
@@ -98,16 +99,24 @@ class Publisher:
         timeout_seconds: float | None = None,
         request_id: str | None = None,
         extra_files: PathLike | None = None,
+        include: Patterns = None,
+        exclude: Patterns = None,
     ) -> PublishedVersion:
         """Return once a majority of the origins has stored the version durably.
 
         `weights` is a path, or a mapping or iterable of name and tensor; it must not change until
-        this returns. `extra_files` is a directory whose files other than weights, such as a
-        configuration and a tokenizer, join the version. Every error but PublishOutcomeUnknownError
-        means that this call published nothing; a retry with the same `request_id` publishes once.
+        this returns. `extra_files` is a directory whose configuration and tokenizer join the
+        version. Of a directory, only a model's files are published; `include` patterns add others,
+        and `exclude` patterns remove files. Every error but PublishOutcomeUnknownError means that
+        this call published nothing; a retry with the same `request_id` publishes once.
         """
         request = PublishRequest(
-            next(self._call_indexes), metadata, allow_schema_change, timeout_seconds, request_id
+            next(self._call_indexes),
+            metadata,
+            allow_schema_change,
+            timeout_seconds,
+            request_id,
+            FilePatterns.from_arguments(include, exclude),
         )
         snapshot = self._start_publish(weights, extra_files, request, copies_now=False)
         return self._finish_publish(snapshot, request)
@@ -121,6 +130,8 @@ class Publisher:
         timeout_seconds: float | None = None,
         request_id: str | None = None,
         extra_files: PathLike | None = None,
+        include: Patterns = None,
+        exclude: Patterns = None,
     ) -> Future[PublishedVersion]:
         """Like `publish`, but return as soon as the weights are copied and may change again.
 
@@ -129,7 +140,12 @@ class Publisher:
         logged, and raised by `close` or by the next publish call, which then publishes nothing.
         """
         request = PublishRequest(
-            next(self._call_indexes), metadata, allow_schema_change, timeout_seconds, request_id
+            next(self._call_indexes),
+            metadata,
+            allow_schema_change,
+            timeout_seconds,
+            request_id,
+            FilePatterns.from_arguments(include, exclude),
         )
         snapshot = self._start_publish(weights, extra_files, request, copies_now=True)
         future = PublishFuture(request)
@@ -234,7 +250,7 @@ class Publisher:
     def _create_snapshot(
         self, weights: Weights, extra_files: PathLike | None, request: PublishRequest
     ) -> Snapshot:
-        snapshot = self._snapshots.create_snapshot(weights, extra_files)
+        snapshot = self._snapshots.create_snapshot(weights, extra_files, request.file_patterns)
         request.scale_default_timeout(snapshot.data.manifest.total_size)
         return snapshot
 

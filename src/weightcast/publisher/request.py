@@ -8,6 +8,7 @@ from typing import Any, Self
 
 from weightcast.errors import ConfigurationError, OperationTimeoutError
 from weightcast.log.entry import LogEntry, normalize_metadata, validate_request_id
+from weightcast.tensors.file_selection import FilePatterns
 
 # Without `timeout_seconds`, a publish may wait out leases and then upload at a slow rate, but an
 # unreachable cluster is reported early.
@@ -38,6 +39,7 @@ class PublishRequest:
         allow_schema_change: bool,
         timeout_seconds: float | None,
         request_id: str | None,
+        file_patterns: FilePatterns | None = None,
     ) -> None:
         if timeout_seconds is not None and not (
             isinstance(timeout_seconds, int | float) and timeout_seconds > 0
@@ -45,6 +47,7 @@ class PublishRequest:
             raise ConfigurationError(f"{timeout_seconds=} is not a positive number")
         self.call_index = call_index
         self.metadata = metadata
+        self.file_patterns = file_patterns
         self.allow_schema_change = allow_schema_change
         self.may_be_retry = request_id is not None
         self.request_id = uuid.uuid4().hex if request_id is None else request_id

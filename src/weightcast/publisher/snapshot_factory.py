@@ -10,6 +10,7 @@ from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, ADAPTER_ST
 from weightcast.format.safetensors import Header
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.snapshot import Snapshot
+from weightcast.tensors.file_selection import FilePatterns
 from weightcast.tensors.input_files import InputFiles
 from weightcast.tensors.model_format import ModelFormat
 from weightcast.tensors.reused_layout import ReusedLayout
@@ -31,25 +32,24 @@ class SnapshotFactory:
         self._spool_pool = FilePool(create_file=self._spool.create_mapped_file)
         self._spooled_layout: tuple[Manifest, Mapping[str, Header]] | None = None
 
-    def create_snapshot(self, weights: Any, extra_files: Any) -> Snapshot:
+    def create_snapshot(
+        self, weights: Any, extra_files: Any, patterns: FilePatterns | None = None
+    ) -> Snapshot:
         """Validate the input. Only an iterator's tensors are read now, as it yields them once."""
         with contextlib.ExitStack() as cleanup:
-            input_files = cleanup.enter_context(contextlib.closing(InputFiles()))
-            other_files = []
-            if extra_files is not None:
-                other_files = input_files.open_path(extra_files, skips_weights=True)
+            input_files = cleanup.enter_context(contextlib.closing(InputFiles(patterns)))
             if isinstance(weights, str | os.PathLike):
-                # A file of `weights` takes precedence over an extra file with its name.
-                files = other_files + input_files.open_path(weights)
-                source = Source({file.name: file for file in files}.values())
+                source = Source(input_files.open_files(weights, extra_files))
                 check_model_layout(source)
                 snapshot = self.allocate_snapshot(source, input_files)
             # Another kind of collection may refill one buffer as it is iterated.
             elif isinstance(weights, Mapping | Sequence | ItemsView):
+                other_files = input_files.open_files(None, extra_files)
                 model_format = ModelFormat.from_files(other_files)
                 files = self._layout_cache.build_files(weights, model_format)
                 snapshot = self.allocate_snapshot(build_source(files, other_files), input_files)
             else:
+                other_files = input_files.open_files(None, extra_files)
                 snapshot = self._spool_tensors(weights, other_files, input_files)
             cleanup.pop_all()
         return snapshot

@@ -1,12 +1,13 @@
 """Opens a file or a directory for publishing, and detects writes to it meanwhile."""
 
+import logging
 import os
 import stat
-from collections.abc import Iterator
+from functools import lru_cache
 from pathlib import Path
 
-from weightcast.errors import InvalidWeightsError, LimitExceededError
-from weightcast.format.manifest import MAX_FILE_COUNT
+from weightcast.errors import InvalidWeightsError
+from weightcast.format.model_files import format_names
 from weightcast.format.safetensors import (
     LENGTH_PREFIX_SIZE,
     SAFETENSORS_SUFFIX,
@@ -15,33 +16,49 @@ from weightcast.format.safetensors import (
 )
 from weightcast.system.runtime import raise_descriptor_limit
 from weightcast.tensors.file_selection import (
-    drop_superseded_files,
-    is_private_name,
-    is_weight_file,
-    log_omitted_files,
+    FilePatterns,
+    FileSelection,
+    OmissionReason,
+    select_files,
 )
+from weightcast.tensors.model_directory import is_weight_file
 from weightcast.tensors.source import FileSegment, MemorySegment, SourceFile, read_segment
 
-_SECRET_DIRECTORY_NAMES = frozenset({".ssh", ".aws", ".azure", ".gnupg", ".kube", ".docker"})
+logger = logging.getLogger(__name__)
+
 MANY_FILES_COUNT = 64  # Each file takes five descriptors: its own, and two for each snapshot.
+
+PathLike = str | os.PathLike[str]
 
 
 class InputFiles:
     """Holds the files open, so that deleting or renaming them does not affect the publish."""
 
-    def __init__(self) -> None:
+    def __init__(self, patterns: FilePatterns | None = None) -> None:
+        self._patterns = patterns or FilePatterns()
+        self.omissions: dict[str, OmissionReason] = {}
         self._opened: dict[int, tuple[Path, os.stat_result]] = {}
 
-    def open_path(
-        self, path: str | os.PathLike[str], *, skips_weights: bool = False
+    def open_files(
+        self, weights_path: PathLike | None, extra_files: PathLike | None = None
     ) -> list[SourceFile]:
-        """Return the file at `path`, or the files below it that are not private."""
+        """Return the selected files. One of `weights_path` replaces an extra file of its name."""
+        files = {
+            file.name: file
+            for path, skips_weights in [(extra_files, True), (weights_path, False)]
+            if path is not None
+            for file in self._open_path(path, skips_weights=skips_weights)
+        }
+        self._patterns.check_literal_includes(files)
+        return list(files.values())
+
+    def _open_path(self, path: PathLike, *, skips_weights: bool) -> list[SourceFile]:
         if path == "":  # Path("") is the working directory.
             raise InvalidWeightsError("the path to publish is empty")
         try:
-            paths = _list_files(Path(path), skips_weights=skips_weights)
+            selection = select_files(Path(path), self._patterns, skips_weights=skips_weights)
             first_index = len(self._opened)
-            files = [self._open_file(name, file_path) for name, file_path in paths.items()]
+            files = [self._open_file(*item) for item in selection.paths.items()]
             # A directory that was replaced meanwhile gave files of two checkpoints.
             for file_path, status in list(self._opened.values())[first_index:]:
                 if not os.path.samestat(file_path.stat(), status):
@@ -54,12 +71,14 @@ class InputFiles:
             raise InvalidWeightsError(f"cannot read {failed_path}: {cause}") from error
         except (ValueError, TypeError) as error:
             raise InvalidWeightsError(f"cannot read {str(path)!r}: {error}") from error
-        if not files:
-            raise InvalidWeightsError(
-                f"there is nothing to publish: {path} contains no file other than "
-                f"{'weights, ' * skips_weights}hidden files, credentials and training state"
-            )
-        return drop_superseded_files(files)
+        _check_selection(path, selection, requires_weights=not skips_weights)
+        self.omissions |= selection.omissions
+        expected_reasons = {OmissionReason.EXCLUDED, OmissionReason.HIDDEN}
+        if skips_weights:
+            expected_reasons.add(OmissionReason.OTHER_WEIGHTS)
+        omissions = selection.omissions.items()
+        _log_omissions(tuple(name for name, reason in omissions if reason not in expected_reasons))
+        return files
 
     def get_newest_time_ns(self) -> int:
         return max(status.st_mtime_ns for _, status in self._opened.values())
@@ -98,42 +117,29 @@ class InputFiles:
         return SourceFile(name, [MemorySegment.from_buffer(prefix), tensors], header)
 
 
-def _list_files(path: Path, *, skips_weights: bool = False) -> dict[str, Path]:
-    """Return the files that `path` contributes to a version, by name. Raises OSError."""
-    omitted_names: list[str] = []
-    entries = _walk_directory(path, "", (), omitted_names) if path.is_dir() else [(path.name, path)]
-    paths: dict[str, Path] = {}
-    for name, file_path in entries:
-        if not (skips_weights and is_weight_file(file_path.name)):
-            if len(paths) == MAX_FILE_COUNT:
-                raise LimitExceededError(f"{path} has more than {MAX_FILE_COUNT} files")
-            paths[name] = file_path
-    log_omitted_files(tuple(omitted_names))
-    return paths
+def _check_selection(path: PathLike, selection: FileSelection, *, requires_weights: bool) -> None:
+    """Raise if nothing is selected, or if the weights may be among the omitted entries."""
+    has_weights = selection.has_included_files or any(
+        is_weight_file(file_path.name) for file_path in selection.paths.values()
+    )
+    has_unknown_entries = OmissionReason.NOT_MODEL_FILE in selection.omissions.values()
+    if selection.paths and (has_weights or not requires_weights or not has_unknown_entries):
+        return
+    kind = "of weights in a known format" if requires_weights else "of a configuration or tokenizer"
+    message = f"there is nothing to publish: {path} contains no file {kind}"
+    if selection.omissions:
+        message += (
+            f". It has {format_names(map(repr, selection.omissions))}: pass the directory of one "
+            "checkpoint, or select files with include=PATTERN or --include"
+        )
+    raise InvalidWeightsError(message)
 
 
-def _walk_directory(
-    directory: Path, prefix: str, ancestors: tuple[tuple[int, int], ...], omitted_names: list[str]
-) -> Iterator[tuple[str, Path]]:
-    status = directory.stat()
-    identity = (status.st_dev, status.st_ino)
-    if identity in ancestors:
-        raise InvalidWeightsError(f"{directory} is a symbolic link to a directory that contains it")
-    for path in sorted(directory.iterdir()):
-        name = prefix + path.name
-        if path.name.startswith("."):
-            continue
-        if is_private_name(path.name) or (path.is_symlink() and _has_private_target(path)):
-            omitted_names.append(name)
-        elif path.is_dir():
-            yield from _walk_directory(path, f"{name}/", (*ancestors, identity), omitted_names)
-        else:
-            yield name, path
-
-
-def _has_private_target(link: Path) -> bool:
-    """The target's directory may be hidden: the Hugging Face cache and git-annex link into one."""
-    target = Path(os.path.realpath(link))
-    if Path(os.path.realpath(link.parent)).is_relative_to(target):  # It includes every sibling.
-        raise InvalidWeightsError(f"{link} is a symbolic link to a directory that contains it")
-    return is_private_name(target.name) or not _SECRET_DIRECTORY_NAMES.isdisjoint(target.parts)
+@lru_cache(maxsize=16)  # Successive versions omit the same files, which are logged once.
+def _log_omissions(names: tuple[str, ...]) -> None:
+    if names:
+        logger.warning(
+            "omitted from the version: %s. include=PATTERN or --include adds files, and "
+            "`weightcast publish --dry-run` lists all with the reason",
+            format_names(map(repr, names)),
+        )

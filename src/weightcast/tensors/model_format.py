@@ -91,12 +91,10 @@ class ModelFormat:
         schema = _add_prefix(prefix, schema, head_schema)
         head_schema = _add_prefix(prefix, head_schema, schema)
         if self._is_output_head_tied():
-            types = [item for name, item in schema.items() if is_embedding_name(name)]
-            head_schema = {
-                name: item
-                for name, item in head_schema.items()
-                if name in schema or not (is_output_head_name(name) and item in types)
-            }
+            schema, head_schema = (
+                _remove_tied_head(schema, head_schema),
+                _remove_tied_head(head_schema, schema),
+            )
         return schema, head_schema
 
     def _is_output_head_tied(self) -> bool | None:
@@ -135,6 +133,16 @@ def _remove_wrapper_names(name: str) -> str:
     while replacement_count:  # Wrappers nest in any order.
         name, replacement_count = WRAPPER_NAME.subn("", name)
     return name
+
+
+def _remove_tied_head(schema: Schema, other_schema: Schema) -> Schema:
+    """Remove an output head that `other_schema` omits, if it has an embedding's type."""
+    types = [item for name, item in other_schema.items() if is_embedding_name(name)]
+    return {
+        name: item
+        for name, item in schema.items()
+        if name in other_schema or not (is_output_head_name(name) and item in types)
+    }
 
 
 def _add_prefix(prefix: str, schema: Schema, other_schema: Schema) -> Schema:

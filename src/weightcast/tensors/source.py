@@ -75,6 +75,28 @@ class SkippedSegment(msgspec.Struct, gc=False):
         pass
 
 
+class SegmentSlice(msgspec.Struct):
+    segment: Segment
+    offset: int
+    length: int
+
+    def copy_to(self, start: int, destination: memoryview) -> None:
+        self.segment.copy_to(self.offset + start, destination)
+
+
+def are_segments_equal(first: Segment, second: Segment, block_size: int = 1 << 20) -> bool:
+    """Compare two segments of equal length."""
+    for start in range(0, first.length, block_size):
+        first_block, second_block = (
+            bytearray(min(block_size, first.length - start)) for _ in range(2)
+        )
+        first.copy_to(start, memoryview(first_block))
+        second.copy_to(start, memoryview(second_block))
+        if first_block != second_block:
+            return False
+    return True
+
+
 def read_segment(segment: Segment, length: int) -> bytes:
     """Return the first `length` bytes, or all if there are fewer."""
     content = bytearray(min(length, segment.length))

@@ -23,7 +23,7 @@ from weightcast.format.safetensors import (
     encode_header,
 )
 from weightcast.tensors.flat_tensor import FlatTensor, flatten_tensor
-from weightcast.tensors.source import MemorySegment, Segment, SourceFile
+from weightcast.tensors.source import MemorySegment, Segment, SourceFile, are_segments_equal
 from weightcast.tensors.tied_tensors import (
     TiedTensorIndex,
     are_tied_by_convention,
@@ -78,7 +78,7 @@ def collect_tensors(
         if is_tied and store is not None:
             # torch does not count every write, so a buffer that was refilled with equal values
             # looks like a tied tensor. Only the names distinguish them.
-            is_tied = are_tied_by_convention(first_name, name) and _are_equal(
+            is_tied = are_tied_by_convention(first_name, name) and are_segments_equal(
                 tensor.content, tensors[first_name].content
             )
         if is_tied:
@@ -90,18 +90,6 @@ def collect_tensors(
     for name in aliases.keys() & tensors.keys():
         tensors[name].name = aliases[name]
     return list(tensors.values()), aliases
-
-
-def _are_equal(first: Segment, second: Segment, block_size: int = 1 << 20) -> bool:
-    for start in range(0, first.length, block_size):
-        first_block, second_block = (
-            bytearray(min(block_size, first.length - start)) for _ in range(2)
-        )
-        first.copy_to(start, memoryview(first_block))
-        second.copy_to(start, memoryview(second_block))
-        if first_block != second_block:
-            return False
-    return True
 
 
 def split_into_shards(

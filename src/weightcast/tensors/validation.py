@@ -14,7 +14,14 @@ from weightcast.format.model_files import (
     format_names,
 )
 from weightcast.format.safetensors import MAX_HEADER_SIZE, build_schema, get_name_prefix
-from weightcast.tensors.source import Source, SourceFile, read_segment
+from weightcast.tensors.source import (
+    SegmentSlice,
+    Source,
+    SourceFile,
+    are_segments_equal,
+    read_segment,
+)
+from weightcast.tensors.tied_tensors import is_embedding_name
 
 ADAPTER_PREFIX = "base_model.model."  # PEFT puts it before every name.
 # What torch.compile, activation checkpointing and FSDP add at any depth, and DDP at the start.
@@ -23,6 +30,7 @@ WRAPPER_NAME = re.compile(
 )
 _UNMERGED_NAME = re.compile(r"^base_model\.model\.|\b_flat_param$")
 _NAMED_ADAPTER_NAME = re.compile(r"\.base_layer\.|\.lora_[AB]\.\w+\.weight$")
+_OUTPUT_HEAD_NAME = "lm_head.weight"
 _SHARD_NAME = re.compile(r"(.*)-(\d{5})-of-(\d{5})\.safetensors")
 
 
@@ -34,7 +42,9 @@ def check_model_layout(source: Source) -> None:
         if file.name.endswith(INDEX_SUFFIX):
             _check_index(file, source)
         elif file.name.endswith("config.json") and "/" not in file.name and source.headers:
-            read_configuration(file)
+            settings = read_configuration(file)
+            if file.name == CONFIGURATION_NAME and settings.get("tie_word_embeddings") is True:
+                _check_tied_output_head(source)
         elif file.name == "tokenizer.json" and source.headers:
             _check_last_character(file)
     _check_tensor_names(source)
@@ -62,6 +72,35 @@ def _check_last_character(file: SourceFile) -> None:
         raise InvalidWeightsError(f"{file.name} is not valid JSON: it does not end with a brace")
 
 
+def _check_tied_output_head(source: Source) -> None:
+    """A cast gives a tied head its own storage. Some loaders read it, and others the embedding."""
+    if not all(file.is_local for file in source.files):
+        return
+    tensors = {
+        tensor.name: (
+            (tensor.dtype, tensor.shape),
+            SegmentSlice(file, tensor.offset, tensor.length),
+        )
+        for file in source.files
+        if file.header is not None and "/" not in file.name
+        for tensor in file.header.tensors
+        if ".layers." not in tensor.name
+    }
+    if _OUTPUT_HEAD_NAME not in tensors:
+        return
+    head_type, head = tensors[_OUTPUT_HEAD_NAME]
+    embeddings = {
+        name: content
+        for name, (tensor_type, content) in tensors.items()
+        if tensor_type == head_type and is_embedding_name(name)
+    }
+    if embeddings and not any(are_segments_equal(head, item) for item in embeddings.values()):
+        raise InvalidWeightsError(
+            f"{CONFIGURATION_NAME} has tie_word_embeddings=true, but {_OUTPUT_HEAD_NAME} differs "
+            f"from {format_names(embeddings)}: set it to false, or tie them in the learner"
+        )
+
+
 def _check_tensor_names(source: Source) -> None:
     file_names = {file.name for file in source.files}
     for file_name, header in source.headers.items():
@@ -86,7 +125,7 @@ def _check_tensor_names(source: Source) -> None:
             )
 
 
-def read_shard_index(file: SourceFile) -> dict[str, set[str]]:
+def _read_shard_index(file: SourceFile) -> dict[str, set[str]]:
     """Return the tensor names that an index assigns to each file of the version."""
     file_names = decode_shard_index(read_segment(file, MAX_HEADER_SIZE), file.name)
     names_by_shard: dict[str, set[str]] = {}
@@ -96,7 +135,7 @@ def read_shard_index(file: SourceFile) -> dict[str, set[str]]:
 
 
 def _check_index(file: SourceFile, source: Source) -> None:
-    for shard_name, expected_names in read_shard_index(file).items():
+    for shard_name, expected_names in _read_shard_index(file).items():
         header = source.headers.get(shard_name)
         if header is None:
             raise InvalidWeightsError(f"{file.name} refers to {shard_name!r}, which is missing")
