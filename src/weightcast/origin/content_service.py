@@ -130,6 +130,7 @@ class ContentService:
     async def _maintain_retention(self) -> None:
         while True:
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+            self._store.last_chunks.clear()
             try:
                 await self._retention.run_periodic_work()
             except OSError as error:
