@@ -19,7 +19,6 @@ from tests.support.packs import (
     ManualUpload,
     create_successor,
     get_contents,
-    publish_manually,
 )
 from tests.support.weights import create_version_data, generate_bf16_words, perturb_words
 from weightcast.archive import messages
@@ -33,6 +32,7 @@ from weightcast.errors import (
     AuthenticationError,
     ChecksumMismatchError,
     InsufficientSpaceError,
+    NotReadyError,
     VersionUnavailableError,
     WeightcastError,
 )
@@ -360,7 +360,7 @@ def test_restarted_origins_store_a_sparse_upload_without_reading_their_packs(sta
     archive.assert_fetchable()
 
 
-async def test_origin_that_lacks_the_base_stores_the_upload_in_full(start_cluster):
+async def test_origin_that_lacks_the_base_stores_the_deltas_without_acknowledging(start_cluster):
     cluster = start_cluster(agent_count=0, gateway_count=0)
     base = create_version_data({"weights.bin": os.urandom(2 * MIB)})
     cluster.origins[2].kill()
@@ -371,10 +371,16 @@ async def test_origin_that_lacks_the_base_stores_the_upload_in_full(start_cluste
     cluster.origins[2].start()
     data = create_successor(base, seed=1)
 
-    await publish_manually(cluster.config, data, base)
+    upload = ManualUpload(cluster.config, data, base)
+    await upload.begin()
+    with pytest.raises(NotReadyError, match="still being copied"):
+        await upload.finish()
+    await upload.commit()
+    await upload.disconnect()
 
     paths = [item.data_directory / f"archive/{data.update_id}.pack" for item in cluster.origins]
-    assert [path.stat().st_size > MIB for path in paths] == [False, False, True]
+    assert [path.stat().st_size > MIB for path in paths] == [False, False, False]
+    await wait_until_async(paths[2].with_stem(base.update_id).exists)
     paths[0].unlink()
     paths[1].unlink()
     await fetch_version(cluster.config, 1, output_directory := cluster.disk_directory / "output")

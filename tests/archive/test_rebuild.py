@@ -20,6 +20,7 @@ from tests.support.packs import (
     open_store,
     perturb_bytes,
     read_payload,
+    store_payloads,
     store_version,
 )
 from tests.support.weights import create_version_data, generate_bf16_words
@@ -28,9 +29,10 @@ from weightcast.archive.repair import write_full_copy
 from weightcast.codec.chunk_decoder import decode_payload
 from weightcast.config import KIB, MIB
 from weightcast.errors import ChecksumMismatchError, VersionUnavailableError
+from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import ChunkRange, Extent
-from weightcast.store.deltas import MAX_CHAIN_LENGTH
+from weightcast.store.interface import PayloadHeader
 
 
 @pytest.fixture
@@ -136,13 +138,41 @@ async def test_chain_longer_than_the_recursion_limit_is_rebuilt(store, monkeypat
 
 
 async def test_reader_with_an_old_base_gets_joined_deltas(store):
-    chain = await store_chain(store, MIB, [256 * KIB] * (MAX_CHAIN_LENGTH + 2))
-    head, unrelated = chain[-1], create_random_version(MIB)
+    chain = await store_chain(store, 300 * KIB, [256 * KIB] * 200)
+    head, unrelated = chain[-1], create_random_version(300 * KIB)
 
-    for base in chain[1:-1]:
+    for base in chain[-60:-1]:  # Far more would be longer than the content.
         assert assert_rebuilt(store, head, base) == {Encoding.DELTA}
     assert assert_rebuilt(store, head, chain[0]) == {Encoding.RAW}
     assert assert_rebuilt(store, chain[2], unrelated) == {Encoding.RAW}
+
+
+async def test_deltas_are_joined_across_a_full_copy_until_it_is_removed(store, tmp_path):
+    chain = await store_chain(store, MIB, [256 * KIB] * 5)
+
+    await write_full_copy(store, store.get_pack(chain[2].update_id).summary)
+
+    for item in (store, open_store(tmp_path)):
+        assert len(item.get_chain(chain[4].update_id)) == 3
+        assert assert_rebuilt(item, chain[4], chain[0]) == {Encoding.DELTA}
+        assert assert_rebuilt(item, chain[2], chain[1]) == {Encoding.DELTA}
+        assert assert_rebuilt(item, chain[2], create_random_version(MIB)) == {Encoding.RAW}
+    await store.remove_packs(data.update_id for data in chain[:2])
+    assert assert_rebuilt(store, chain[4], chain[0]) == {Encoding.RAW}
+    await store.remove_packs(data.update_id for data in chain[2:])
+    assert (store.used_bytes, list(store.directory.iterdir())) == (0, [])
+
+
+async def test_sink_refuses_a_payload_that_its_row_does_not_name(store):
+    (base,) = await store_chain(store, MIB, [MIB])
+    data = create_successor(base, seed=1)
+    header, payload = encode_payloads(data, base)[0]
+    payload = memoryview(payload[:-1] + bytes([payload[-1] ^ 1]))
+
+    async with store.open_writer(data.manifest) as writer:
+        sink = PackSink(store, writer, base.update_id)
+        with pytest.raises(ChecksumMismatchError, match="payload_digest"):
+            sink.write_payload(0, header._replace(digest=hash_chunk(payload)), payload)
 
 
 async def test_deltas_of_different_chunk_sizes_are_not_joined(store):
@@ -172,7 +202,11 @@ async def test_only_a_pack_without_its_publishers_deltas_declines_holders_of_the
     first, second = await store_chain(store, MIB, [MIB, MIB])
     dense = create_version_data({"file0": os.urandom(MIB)}, base_update_id=second.update_id)
     await store_version(store, dense, second)
-    await write_full_copy(store, store.get_pack(second.update_id).summary)
+    rows = [second.table.get_row(0)]
+    raw_payloads = [
+        (PayloadHeader(Encoding.RAW, row.digest, row), second.get_chunk(0)) for row in rows
+    ]
+    await store_payloads(store, second, raw_payloads)
 
     assert store.get_pack(dense.update_id).summary.base_update_id is None
     assert PackSource.open_pack(store, dense.update_id).base_update_id == second.update_id

@@ -51,7 +51,7 @@ def list_payloads(cache):
 
 
 def test_longest_chain_to_the_head_survives_a_staged_upload():
-    cache, head_version = PayloadCache(), 100
+    cache, head_version = PayloadCache(), MAX_CHAIN_LENGTH + 50
     add_updates(cache, range(1, head_version + 1))
     add_updates(cache, [head_version + 1], Encoding.COMPRESSED)
     base_version = head_version - MAX_CHAIN_LENGTH

@@ -7,6 +7,7 @@ from functools import partial
 from weightcast.archive.messages import PackSummary
 from weightcast.archive.reader import ArchiveReader
 from weightcast.archive.rebuild import PackSink, PackSource
+from weightcast.archive.retention import are_deltas_kept
 from weightcast.archive.store import ArchiveStore
 from weightcast.config import MIB
 from weightcast.errors import WeightcastError
@@ -30,12 +31,14 @@ async def copy_pack(store: ArchiveStore, reader: ArchiveReader, pack: PackSummar
             await store.seal_pack(writer)
 
 
-async def write_full_copy(store: ArchiveStore, pack: PackSummary) -> None:
+async def write_full_copy(
+    store: ArchiveStore, pack: PackSummary, *, may_exceed_limit: bool = False
+) -> None:
     """Replace `pack` with one that has no deltas. It holds one chunk of the version at a time."""
     if store.is_writing(pack.update_id):
         return
     source = PackSource.open_pack(store, pack.update_id)
-    async with store.open_writer(pack.manifest) as writer:
+    async with store.open_writer(pack.manifest, may_exceed_limit=may_exceed_limit) as writer:
         writer.table = await run_in_thread(
             store.executor, partial(store.read_table, pack.update_id)
         )
@@ -46,7 +49,7 @@ async def write_full_copy(store: ArchiveStore, pack: PackSummary) -> None:
 
         for indexes in _split_into_batches(pack):
             await run_in_thread(store.executor, partial(copy_chunks, indexes))
-        await store.seal_pack(writer)
+        await store.seal_pack(writer, keep_deltas=are_deltas_kept(pack))
 
 
 async def scrub_pack(store: ArchiveStore, update_id: str, bytes_per_second: float) -> None:

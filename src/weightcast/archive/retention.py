@@ -9,6 +9,7 @@ from weightcast.config import MAX_VERSION_LAG
 # A full copy every 32 versions bounds a rebuild at about as many deltas; see journal/archive.md.
 FULL_COPY_INTERVAL = 32
 MAX_CHAIN_SIZE_RATIO = 3
+MAX_KEPT_DELTAS_SHARE = 1 / 4  # Of the version size.
 MAX_LAYOUT_CHANGE_COUNT = 3  # A rebuild holds one chunk of each layout in memory.
 
 
@@ -49,6 +50,23 @@ def is_full_copy_due(version: int, chain: Sequence[PackSummary]) -> bool:
             or chain_bytes > MAX_CHAIN_SIZE_RATIO * chain[-1].manifest.total_size
         )
     )
+
+
+def are_deltas_kept(pack: PackSummary) -> bool:
+    """Return whether `pack` stays beside its full copy, for the hosts that are catching up."""
+    return pack.payload_bytes <= MAX_KEPT_DELTAS_SHARE * pack.manifest.total_size
+
+
+def is_compaction_due(chain: Sequence[PackSummary], available_bytes: int) -> bool:
+    """Return whether to rewrite the last pack of `chain` in full, so that the others can go.
+
+    It must make space for a full version, or at least double `available_bytes`.
+    """
+    size = chain[-1].manifest.total_size
+    dropped_packs = chain[:-1] if are_deltas_kept(chain[-1]) else chain
+    freed_bytes = sum(pack.payload_bytes for pack in dropped_packs) - size
+    min_freed_bytes = max(0, min(available_bytes, size - available_bytes))
+    return available_bytes < size and freed_bytes > min_freed_bytes
 
 
 def find_required_packs(

@@ -16,7 +16,7 @@ from weightcast.codec.byte_planes import (
 from weightcast.codec.patch_format import BIAS, PATCH_HEADER, PatchKind, Words, split_words
 from weightcast.errors import ChecksumMismatchError
 
-MAX_PATCH_COUNT = 1024
+MAX_PATCH_COUNT = 8192  # A chain has up to 200 deltas of up to 30 patches.
 MAX_CACHED_BLOCK_SIZE = 1 << 20
 
 

@@ -61,6 +61,7 @@ class ArchiveRefill:
         self._first_peer_version = 1  # Every peer has dropped the earlier versions.
         self._complete_version = 0  # No kept version up to this one is missing.
         self._unavailable_update_ids: set[str] = set()  # No peer had them at the last attempt.
+        self._failed_update_ids: set[str] = set()  # Until their next attempt.
         self._retries: dict[str, tuple[float, float]] = {}  # Boot time of the next one, and delay.
 
     def handle_corruption(self) -> None:
@@ -68,14 +69,24 @@ class ArchiveRefill:
         self.wakeup.set()
 
     def count_missing_versions(self, arriving_update_ids: Container[str]) -> int:
-        """Count the versions that this origin lacks although a peer may hold them."""
+        """Count the versions that this origin lacks although a peer may hold them.
+
+        The head may still be arriving, because a majority suffices to commit it.
+        """
+        head_version = get_version(self._log.head)
         return len(
             {
                 entry.version
                 for entry in self._find_missing_entries()
-                if entry.update_id not in arriving_update_ids
+                if (entry.version < head_version or entry.update_id not in arriving_update_ids)
                 and entry.update_id not in self._unavailable_update_ids
             }
+        )
+
+    def is_expected_intact(self, update_id: str) -> bool:
+        """Return whether the upload can be rebuilt here, or probably can after a refill."""
+        return self._store.is_usable_base(update_id) or not (
+            update_id in self._failed_update_ids or self._store.has_damaged_chain(update_id)
         )
 
     def _find_missing_entries(self) -> Iterator[_MissingEntry]:
@@ -148,10 +159,12 @@ class ArchiveRefill:
 
     async def _refill_or_postpone(self, entry: _MissingEntry) -> None:
         self._unavailable_update_ids.discard(entry.update_id)
+        self._failed_update_ids.discard(entry.update_id)
         try:
             await self._refill(entry)
         except (WeightcastError, OSError) as error:
             logger.warning("cannot refill: version=%d error=%r", entry.version, str(error))
+            self._failed_update_ids.add(entry.update_id)
             if isinstance(error, VersionUnavailableError):
                 self._unavailable_update_ids.add(entry.update_id)
             is_required = entry.version >= self._retention.horizon.first_protected_version
@@ -192,7 +205,9 @@ class ArchiveRefill:
                 f"{required_bytes=}, {available_bytes=}"
             )
         for pack in packs:
+            is_repair = self._store.is_corrupt(pack.update_id)
+            if pack.base_update_id and pack.update_id in self._store.packs and not is_repair:
+                continue  # At most its base is missing, which an upload is still writing.
             if not self._store.is_rebuildable(pack.update_id):
-                is_repair = self._store.is_corrupt(pack.update_id)
                 reader = self._repair_reader if is_repair else self._reader
                 await copy_pack(self._store, reader, pack)

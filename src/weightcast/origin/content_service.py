@@ -10,7 +10,7 @@ import msgspec
 from weightcast.archive import messages
 from weightcast.archive.rebuild import PackSource
 from weightcast.archive.repair import scrub_pack, write_full_copy
-from weightcast.archive.retention import is_full_copy_due
+from weightcast.archive.retention import is_compaction_due, is_full_copy_due
 from weightcast.archive.store import ArchiveStore
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.broadcast.state.topology import ORIGINS
@@ -68,7 +68,7 @@ class ContentService:
             address, peers, log_service, self._store, self._retention
         )
         self._receiver: UploadReceiver = UploadReceiver(
-            server.router, self.node, log_service, self._store, self._retention
+            server.router, self.node, log_service, self._store, self._retention, self._refill
         )
         log_service.can_accept = self._can_accept
         server.router.add(messages.ReadManifest, self._read_manifest)
@@ -141,6 +141,7 @@ class ContentService:
         attempted_version = 0
         while True:
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+            await self._compact_oldest_version()
             head = self._log.head
             if head is None or head.version == attempted_version:
                 continue
@@ -158,11 +159,31 @@ class ContentService:
 
     async def _store_full_copy(self, version: int, pack: messages.PackSummary) -> None:
         size = pack.manifest.total_size
-        await self._retention.free_space(size)
-        if (available_bytes := self._store.available_bytes) < size:
-            raise InsufficientSpaceError(f"{size=} exceeds the archive's {available_bytes=}")
+        required_bytes = 2 * size  # The copy must leave space for a dense upload.
+        await self._retention.free_space(required_bytes)
+        if (available_bytes := self._store.available_bytes) < required_bytes:
+            raise InsufficientSpaceError(f"{required_bytes=} exceed {available_bytes=}")
         await write_full_copy(self._store, pack)
         logger.info("stored full copy: version=%d", version)
+
+    async def _compact_oldest_version(self) -> None:
+        """Free the packs that are kept only as bases of the oldest version that may be pinned."""
+        store, head = self._store, self._log.head
+        version = self._retention.horizon.first_protected_version
+        if head is None or version > head.version or not self._log.is_active:
+            return
+        update_id, size = self._log.get_update_id(version), self._retention.get_head_size()
+        try:
+            await self._retention.free_space(size)
+            if not store.is_usable_base(update_id) or store.free_disk_bytes < size:
+                return
+            chain = [pack.summary for pack in store.get_chain(update_id) or ()]
+            if is_compaction_due(chain, store.available_bytes):
+                await write_full_copy(store, chain[-1], may_exceed_limit=True)
+                logger.info("compacted the archive: version=%d", version)
+                await self._retention.free_space(size)
+        except (WeightcastError, OSError) as error:
+            logger.warning("no compaction: version=%d error=%r", version, str(error))
 
     async def _scrub_archive(self) -> None:
         await asyncio.sleep(SCRUB_START_DELAY_SECONDS)

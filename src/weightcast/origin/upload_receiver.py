@@ -27,15 +27,16 @@ from weightcast.errors import (
 )
 from weightcast.format.manifest import Manifest, validate_manifest
 from weightcast.log.entry import get_version
+from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
-from weightcast.system.tasks import create_logged_task, wait_uninterrupted
+from weightcast.system.tasks import create_logged_task, run_in_thread, wait_uninterrupted
 from weightcast.transport.connection import Connection
 from weightcast.transport.router import Role, Router
 
 logger = logging.getLogger(__name__)
 
-BASE_TIMEOUT_SECONDS = 1.0  # For a base that is still arriving; without it, chunks come in full.
+MAX_ARRIVING_COUNT = 3  # Uploads at a time. A slower origin refills the others one by one.
 STALL_TIMEOUT_SECONDS = 5.0  # Applies once the publisher disconnects or an entry names the upload.
 IDLE_TIMEOUT_SECONDS = 600.0
 EXPIRY_INTERVAL_SECONDS = 0.5
@@ -64,12 +65,14 @@ class UploadReceiver:
         log: LogService,
         store: ArchiveStore,
         retention: ArchiveRetention,
+        refill: ArchiveRefill,
     ) -> None:
         self.uploads: dict[str, Upload] = {}  # Until each is both committed and finished.
         self._node = node
         self._log = log
         self._store = store
         self._retention = retention
+        self._refill = refill
         self._watchers: set[Connection] = set()
         self._staged: UploadStaged | None = None
         self._highest_epoch = 0
@@ -123,7 +126,7 @@ class UploadReceiver:
             return
         self._latest_update_id = manifest.update_id
         async with self._begin_lock:
-            is_stored = self._store.is_usable_base(manifest.update_id)
+            is_stored = self._is_stored(manifest.update_id)
             if (upload := self.uploads.get(manifest.update_id)) is not None:
                 if upload.error is None and (is_stored or not upload.task.done()):
                     upload.connections.add(connection)
@@ -135,13 +138,26 @@ class UploadReceiver:
                 raise NotReadyError(f"a later upload superseded update_id={manifest.update_id}")
             await self._start_upload(connection, manifest)
 
+    def _is_stored(self, update_id: str) -> bool:
+        """Return whether the pack is here, and lacks at most a base that is on its way."""
+        if (pack := self._store.packs.get(update_id)) is None:
+            return False
+        base_update_id = pack.summary.base_update_id
+        return not self._store.has_damaged_chain(update_id) and (
+            base_update_id is None or self._is_base_expected(base_update_id)
+        )
+
+    def _is_base_expected(self, base_update_id: str | None) -> bool:
+        return base_update_id is not None and self._refill.is_expected_intact(base_update_id)
+
     async def _start_upload(self, connection: Connection, manifest: Manifest) -> None:
         # The newest earlier upload may be committed without this origin knowing it yet.
         for update_id, upload in list(self.uploads.items())[:-1]:
             if update_id != manifest.base_update_id and not self._retention.is_named(update_id):
                 self._drop_upload(upload, "a later upload superseded it")
-        if (base_upload := self.uploads.get(manifest.base_update_id or "")) is not None:
-            await asyncio.wait([base_upload.task], timeout=BASE_TIMEOUT_SECONDS)
+        arriving_uploads = [upload for upload in self.uploads.values() if not upload.task.done()]
+        for upload in arriving_uploads[MAX_ARRIVING_COUNT - 1 :]:  # The oldest have come furthest.
+            self._drop_upload(upload, "too many uploads are arriving")
         await self._retention.free_space(manifest.total_size)
         upload = self.uploads[manifest.update_id] = Upload(manifest, {connection})
         upload.task = create_logged_task(self._receive_upload(upload))
@@ -169,9 +185,9 @@ class UploadReceiver:
             self._store.storage_error = str(upload.error)
 
     async def _store_upload(self, upload: Upload) -> None:
-        """A delta is stored only if its base is durable here too. Otherwise chunks come in full."""
+        """Deltas may precede their base, but no entry is accepted until the whole chain is here."""
         manifest = upload.manifest
-        has_base = self._store.is_usable_base(manifest.base_update_id or "")
+        has_base = self._is_base_expected(manifest.base_update_id)
         has_base &= self._store.find_invalid_pack(manifest.update_id) is None
         async with self._store.open_writer(manifest) as writer:
             sink = PackSink(self._store, writer, manifest.base_update_id if has_base else None)
@@ -180,6 +196,7 @@ class UploadReceiver:
                 await download.ended.wait()
                 download.raise_if_failed()
                 complete_seconds = time.monotonic()
+                await run_in_thread(self._store.executor, sink.replace_deltas_if_dense)
                 summary = await self._store.seal_pack(writer)
             finally:
                 await self._node.withdraw_version(manifest.update_id)
@@ -214,8 +231,11 @@ class UploadReceiver:
             raise ChecksumMismatchError(
                 f"update_id={message.update_id} has {stored_digests}, expected {message.digests}"
             )
-        if not self._store.is_usable_base(message.update_id):  # The retry stores it in full.
+        if not self._is_stored(message.update_id):  # The retry stores it in full.
             raise VersionUnavailableError(f"a base of update_id={message.update_id} is damaged")
+        if not self._store.is_rebuildable(message.update_id):
+            self._refill.wakeup.set()
+            raise NotReadyError(f"a base of update_id={message.update_id} is still being copied")
 
     def _abort_upload(self, connection: Connection, message: AbortUpload) -> None:
         upload = self.uploads.get(message.update_id)

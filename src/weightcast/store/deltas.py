@@ -11,7 +11,9 @@ from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import Manifest
 from weightcast.store.interface import PayloadHeader
 
-MAX_CHAIN_LENGTH = 16
+# Bytes bound a chain: the cache's limit, and the chunk's length. This bounds only the decoder's
+# work for deltas that change almost nothing.
+MAX_CHAIN_LENGTH = 200
 MIN_CACHE_BYTES = 96 * MIB
 CACHE_DIVISOR = 8  # The cache may take this fraction of the version size, if that is more.
 
@@ -35,13 +37,15 @@ def join_deltas(
     """
     payloads: list[bytes | memoryview] = []
     held: HeldPayload | None = newest
+    chain_bytes = 0
     while held and base_update_id and len(payloads) < MAX_CHAIN_LENGTH:
         payloads.append(held.payload)
+        chain_bytes += len(held.payload)
         if (
             held.header.encoding is not Encoding.DELTA
             or held.manifest.base_extents is not None
             or held.manifest.chunk_size != newest.manifest.chunk_size
-            or sum(map(len, payloads)) >= content_length
+            or chain_bytes >= content_length
         ):
             break
         if held.base_update_id == base_update_id:
