@@ -39,6 +39,10 @@ class InsufficientSpaceError(WeightcastError):
     """A file system or the archive has no space for a version."""
 
 
+class StorageUnavailableError(WeightcastError):
+    """The storage of the archive's URL has failed a request that may succeed later."""
+
+
 class InvalidWeightsError(WeightcastError):
     """The weights to publish are missing, unreadable or malformed."""
 

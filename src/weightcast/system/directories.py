@@ -31,7 +31,11 @@ def lock_directory(directory: Path) -> int:
 
 def sync_directory(directory: Path) -> None:
     """Make the creation, renaming and removal of the entries of `directory` durable."""
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    sync_file(directory, os.O_DIRECTORY)
+
+
+def sync_file(path: Path, flags: int = 0) -> None:
+    descriptor = os.open(path, os.O_RDONLY | flags)
     try:
         os.fsync(descriptor)
     finally:
