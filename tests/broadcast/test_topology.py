@@ -10,6 +10,7 @@ from weightcast.broadcast.state.topology import (
     STRIPE_COUNT,
     Topology,
 )
+from weightcast.format.partition import Partition
 
 
 def create_topology(zones):
@@ -115,3 +116,19 @@ def test_churn_reports_every_changed_host_and_is_independent_of_order():
         assert not any(host in items for host, items in parents.items())
     parents |= get_all_parents(topology, topology.rebuild_trees(math.inf))
     assert parents == get_all_parents(create_topology(dict(sorted(zones.items()))), zones)
+
+
+def test_each_partition_has_its_own_trees_and_roots():
+    partitions = {f"host{index}:1": Partition(index % 3, 3) for index in range(60)}
+    topology = Topology()
+    for address, partition in partitions.items():
+        topology.add_host(address, "", partition)
+    topology.rebuild_trees(0.0)
+    del partitions[lost_root := next(iter(topology.list_roots()))]
+    topology.remove_host(lost_root)
+    topology.rebuild_trees(1.0)
+    for address, partition in partitions.items():
+        parents = set(topology.get_parents(address)) - {ORIGINS}
+        assert {partitions[parent] for parent in parents} == {partition}
+    roots = {key: item for key, item in partitions.items() if ORIGINS in topology.get_parents(key)}
+    assert topology.list_roots() == roots and len(roots) == 3 * STRIPE_COUNT

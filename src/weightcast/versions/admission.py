@@ -13,6 +13,7 @@ import msgspec
 
 from weightcast.config import MAX_VERSION_LAG
 from weightcast.errors import ErrorCode, RequestRefusedError
+from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.versions.layout import ADMISSION_FILE, LAYOUT_FORMAT_VERSION, check_format_version
 
 _HEADER = struct.Struct("<HHI")  # Format version, payload length, CRC-32 of the payload.
@@ -37,6 +38,8 @@ class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
     refusal_code: str = ErrorCode.NOT_READY  # Applies after the deadline.
     current_copy_id: int = 0  # Changes when a revoked number is activated again.
     refusal_cause: str = ""  # Why the last current version was revoked, until the next activation.
+    partition: Partition = WHOLE_VERSION
+    replica: str = ""
 
     def get_refusal_code(self, now_boot_seconds: float) -> str:
         """Return why the host refuses new requests, or an empty string if it admits them."""

@@ -6,7 +6,8 @@
     slots/ID/            a spare or downloading slot, which no worker opens
     versions/VERSION/    a committed slot:
         files/           the version's files
-        manifest.json
+        manifest.json    of the whole version
+        partition        INDEX/COUNT: which of its files are here. Without it, all are
         record           a header and the log entry; a shared flock on this file is a pin
 
 Each committed version has a new `record` inode, so its header outlives the slot's reuse.
@@ -22,6 +23,7 @@ import msgspec
 
 from weightcast.errors import ConfigurationError
 from weightcast.format.manifest import Manifest
+from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.log.entry import LogEntry
 
 LAYOUT_FORMAT_VERSION = 1  # Also the protocol version of the messages on SOCKET_FILE.
@@ -32,6 +34,7 @@ SLOTS_DIRECTORY = "slots"
 VERSIONS_DIRECTORY = "versions"
 FILES_DIRECTORY = "files"
 MANIFEST_FILE = "manifest.json"
+PARTITION_FILE = "partition"
 RECORD_FILE = "record"
 
 _HEADER = struct.Struct("<BBd")
@@ -54,6 +57,20 @@ def get_version_directory(directory: Path, version: int) -> Path:
 
 
 def read_manifest(slot_directory: Path) -> Manifest:
+    """Return a manifest that lists only the files in the slot."""
+    manifest = read_whole_manifest(slot_directory)
+    files = manifest.select_files(read_partition(slot_directory))
+    return msgspec.structs.replace(manifest, files=files)
+
+
+def read_partition(slot_directory: Path) -> Partition:
+    try:
+        return Partition.parse((slot_directory / PARTITION_FILE).read_text())
+    except FileNotFoundError:
+        return WHOLE_VERSION
+
+
+def read_whole_manifest(slot_directory: Path) -> Manifest:
     return msgspec.json.decode((slot_directory / MANIFEST_FILE).read_bytes(), type=Manifest)
 
 

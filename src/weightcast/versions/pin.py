@@ -4,6 +4,7 @@ import fcntl
 import os
 import threading
 from collections.abc import Callable
+from functools import cached_property
 from pathlib import Path
 from types import TracebackType
 from typing import Any, NamedTuple, Self
@@ -11,6 +12,7 @@ from typing import Any, NamedTuple, Self
 import msgspec
 
 from weightcast.errors import ErrorCode, PinRevokedError, RequestRefusedError
+from weightcast.format.partition import Partition
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions import layout
 from weightcast.versions.integrity import compare_with_manifest
@@ -73,6 +75,14 @@ class VersionPin:
             raise
         self.digest: str = entry.digest
         self.metadata: dict[str, Any] = entry.metadata
+
+    @cached_property
+    def partition(self) -> Partition:
+        """The part of the version whose files are in `directory`. `digest` is of the whole."""
+        try:
+            return layout.read_partition(self.directory.parent)
+        finally:
+            self.check()
 
     def is_valid(self) -> bool:
         """Return whether everything read from this version so far was intact. One syscall."""
