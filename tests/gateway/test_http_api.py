@@ -14,6 +14,7 @@ from weightcast.api.requests import MAX_BODY_BYTES
 from weightcast.api.responses import assemble_stream
 from weightcast.config import parse_address
 from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
+from weightcast.transport import websocket
 from weightcast.worker import gateway_protocol as link
 
 # The `openai` client marks its completions method as deprecated.
@@ -134,8 +135,8 @@ async def test_worker_rejects_a_session_and_a_link_without_the_fleet_token(api, 
 
 async def test_corrupt_link_handshake_is_rejected_without_a_traceback(cluster):
     headers = {
-        "Authorization": link.LinkCredentials(cluster.config).upgrade_authorization,
-        link.PROTOCOL_HEADER: link.PROTOCOL_VERSION,
+        "Authorization": websocket.LinkCredentials(cluster.config).upgrade_authorization,
+        websocket.PROTOCOL_HEADER: websocket.PROTOCOL_VERSION,
         "Connection": "Upgrade",
         "Upgrade": "websocket",
         "Sec-WebSocket-Version": "13",

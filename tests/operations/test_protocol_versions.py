@@ -11,9 +11,8 @@ from tests.support.operations import (
     send_request,
 )
 from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
-from weightcast.transport import handshake
+from weightcast.transport import handshake, websocket
 from weightcast.versions.layout import LAYOUT_FORMAT_VERSION
-from weightcast.worker import gateway_protocol as link
 
 OTHER_VERSION = 99
 OTHER_TRANSPORT = create_release_command("transport.handshake", "PROTOCOL_VERSION", OTHER_VERSION)
@@ -58,12 +57,10 @@ def test_an_origin_of_another_release_is_reported_and_left_out(start_cluster):
 
 def test_a_gateway_names_the_link_version_of_a_worker(start_cluster):
     cluster = start_cluster(origin_count=1, agent_count=1)
-    release = create_release_command(
-        "worker.gateway_protocol", "PROTOCOL_VERSION", str(OTHER_VERSION)
-    )
+    release = create_release_command("transport.websocket", "PROTOCOL_VERSION", str(OTHER_VERSION))
     restart_as_release(cluster.workers[0], release)
     publish_version(1)
-    expected = f"protocol_version=99 and refuses protocol_version={link.PROTOCOL_VERSION}"
+    expected = f"protocol_version=99 and refuses protocol_version={websocket.PROTOCOL_VERSION}"
     wait_for_refusal(cluster, cluster.gateways[0], expected)
     assert "Traceback" not in cluster.gateways[0].read_log()
 

@@ -9,20 +9,18 @@ from dataclasses import dataclass
 import aiohttp
 
 from weightcast.api.trajectory import Trajectory
-from weightcast.config import ClusterConfig, parse_address
+from weightcast.config import ClusterConfig
 from weightcast.errors import (
-    AuthenticationError,
-    ConnectionFailedError,
     ErrorCode,
     GenerationError,
     InvalidRequestError,
     ProtocolError,
-    ProtocolVersionError,
     RequestAbortedError,
     RequestRefusedError,
 )
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 from weightcast.system.tasks import cancel_tasks, create_logged_task
+from weightcast.transport.websocket import CONNECTION_ERRORS, LinkChannel, dial_link
 from weightcast.worker import gateway_protocol as link
 
 logger = logging.getLogger(__name__)
@@ -32,7 +30,6 @@ MIN_LOOP_ITERATIONS_PER_CHECK = 4
 # Keeps the worker from closing the link, and finds a hung worker before a request does.
 KEEPALIVE_SECONDS = 15.0
 MAX_REDIAL_DELAY_SECONDS = 1.0
-_CONNECTION_ERRORS = (ConnectionFailedError, aiohttp.ClientError, OSError)
 
 
 @dataclass(slots=True)
@@ -130,7 +127,7 @@ class WorkerLink:
                     self._worker.address,
                     len(self._attempts),
                     cause,
-                    exc_info=None if isinstance(error, _CONNECTION_ERRORS) else error,
+                    exc_info=None if isinstance(error, CONNECTION_ERRORS) else error,
                 )
             self._fail_attempts(f"worker {self._worker.address} was lost: {cause}")
             await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
@@ -146,24 +143,21 @@ class WorkerLink:
         self.is_connected = False
 
     async def _use_connection(self) -> None:
-        socket = await self._pool.open_socket(self._worker.address)
-        sender = None
-        try:
-            channel = await self._pool.credentials.authenticate(socket, is_worker=False)
+        pool, address = self._pool, self._worker.address
+        async with dial_link(pool.session, pool.config, address, link.LINK_PATH) as channel:
             self.is_connected = True
             self._record_answer()
             sender = create_logged_task(self._send_frames(channel))
-            await self._receive_frames(channel)
-        finally:
-            if sender is not None:
+            try:
+                await self._receive_frames(channel)
+            finally:
                 sender.cancel()
-            await link.close_socket(socket)
 
     def _record_answer(self) -> None:
         self._silent_seconds, self._is_answer_due = 0.0, False
         self._pool.table.set_reachable(self._worker, True)
 
-    async def _receive_frames(self, channel: link.LinkChannel) -> None:
+    async def _receive_frames(self, channel: LinkChannel) -> None:
         acknowledged_count = 0
         while True:
             for message in await channel.receive_messages(link.worker_frame_decoder):
@@ -177,7 +171,7 @@ class WorkerLink:
                     acknowledged_count = frame_count
                     self._record_answer()
 
-    async def _send_frames(self, channel: link.LinkChannel) -> None:
+    async def _send_frames(self, channel: LinkChannel) -> None:
         try:
             while True:
                 await self._send_event.wait()
@@ -185,7 +179,7 @@ class WorkerLink:
                 self._unsent_seconds = 0.0
                 messages, self._outbox = self._outbox, []
                 await channel.send_messages(messages)
-        except _CONNECTION_ERRORS:
+        except CONNECTION_ERRORS:
             return  # The receiver reports the closed connection.
 
     def _handle_message(self, message: link.Admitted | link.Tokens | link.Failed) -> None:
@@ -246,13 +240,12 @@ class LinkPool:
     ) -> None:
         self.table = table
         self.worker_timeout_seconds = worker_timeout_seconds
-        self.credentials = link.LinkCredentials(config)
+        self.config = config
         self.stream_interval_seconds = 0.0
         self.token_count = 0
         self.last_connection_error = ""
-        self._tls_context = config.tls.client_context if config.tls else None
         self._links: dict[WorkerRecord, WorkerLink] = {}
-        self._session = aiohttp.ClientSession(
+        self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout()
         )
 
@@ -278,32 +271,4 @@ class LinkPool:
 
     async def close(self) -> None:
         await cancel_tasks(worker_link.task for worker_link in self._links.values())
-        await self._session.close()
-
-    async def open_socket(self, address: str) -> aiohttp.ClientWebSocketResponse:
-        host, port = parse_address(address)
-        scheme = "https" if self._tls_context else "http"
-        authority = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-        try:
-            return await self._session.ws_connect(
-                f"{scheme}://{authority}{link.LINK_PATH}",
-                headers={
-                    "Authorization": self.credentials.upgrade_authorization,
-                    link.PROTOCOL_HEADER: link.PROTOCOL_VERSION,
-                },
-                ssl=self._tls_context or True,
-                max_msg_size=link.MAX_FRAME_BYTES,
-            )
-        except aiohttp.WSServerHandshakeError as error:
-            if error.status == 401:
-                raise AuthenticationError(
-                    "it has another WEIGHTCAST_FLEET_TOKEN or WEIGHTCAST_API_KEY"
-                ) from error
-            if error.headers and (peer_version := error.headers.get(link.PROTOCOL_HEADER)):
-                raise ProtocolVersionError(
-                    f"it uses link protocol_version={peer_version} and refuses "
-                    f"protocol_version={link.PROTOCOL_VERSION}; run the same release on both"
-                ) from error
-            raise ProtocolError(
-                f"it answered with status {error.status}; is it a worker?"
-            ) from error
+        await self.session.close()

@@ -17,7 +17,6 @@ from weightcast.publisher.base_download import BaseDownload
 from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_speed import LinkSpeed
 from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_digest
-from weightcast.publisher.loop_thread import LoopThread
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.pipeline import UploadPipeline
 from weightcast.publisher.planning import UploadPlan, add_base, plan_delta_upload
@@ -25,6 +24,7 @@ from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.upload_buffer import UploadBuffer
+from weightcast.system.loop_thread import LoopThread
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 

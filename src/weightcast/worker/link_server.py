@@ -1,7 +1,6 @@
 """The worker's end of its connections from gateways: runs attempts and batches their tokens."""
 
 import asyncio
-import hmac
 import logging
 import math
 from collections.abc import Sequence
@@ -13,13 +12,13 @@ from weightcast.config import ClusterConfig
 from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import ConnectionFailedError, GenerationError, InvalidRequestError
 from weightcast.system.tasks import create_logged_task
+from weightcast.transport.websocket import LinkChannel, LinkCredentials, accept_link
 from weightcast.worker import gateway_protocol as link
 from weightcast.worker.executor import Executor
 from weightcast.worker.generation import Generation
 
 logger = logging.getLogger(__name__)
 
-GATEWAY_TIMEOUT_SECONDS = 60.0  # A live gateway pings four times as often.
 # Tokens that no client waits for are sent only to bound the work that a crash discards.
 MIN_CHECKPOINT_INTERVAL_SECONDS = 0.5
 MAX_OUTBOX_COUNT = 100_000
@@ -111,7 +110,7 @@ class _TokenBatch:
 
 
 class _LinkSession:
-    def __init__(self, executor: Executor, channel: link.LinkChannel) -> None:
+    def __init__(self, executor: Executor, channel: LinkChannel) -> None:
         self._executor = executor
         self._channel = channel
         self._attempts: dict[int, _Attempt] = {}
@@ -204,36 +203,19 @@ class _LinkSession:
 
 class GatewayLinkServer:
     def __init__(self, config: ClusterConfig, executor: Executor) -> None:
-        self._credentials = link.LinkCredentials(config)
+        self._credentials = LinkCredentials(config)
         self._executor = executor
-        self._sessions: dict[web.WebSocketResponse, _LinkSession] = {}
+        self._sessions: dict[LinkChannel, _LinkSession] = {}
 
     async def handle_request(self, request: web.Request) -> web.StreamResponse:
-        authorization = request.headers.get("Authorization", "").encode(errors="surrogateescape")
-        if not hmac.compare_digest(authorization, self._credentials.upgrade_authorization.encode()):
-            raise InvalidRequestError("the link credentials are wrong", code="invalid_api_key")
-        peer_version = request.headers.get(link.PROTOCOL_HEADER)
-        if peer_version != link.PROTOCOL_VERSION:
-            return web.Response(status=426, headers={link.PROTOCOL_HEADER: link.PROTOCOL_VERSION})
-        socket = web.WebSocketResponse(
-            max_msg_size=link.MAX_FRAME_BYTES,
-            receive_timeout=GATEWAY_TIMEOUT_SECONDS,
-            compress=False,
-        )
+        return await accept_link(request, self._credentials, self._run_session)
+
+    async def _run_session(self, channel: LinkChannel) -> None:
+        session = self._sessions[channel] = _LinkSession(self._executor, channel)
         try:
-            await socket.prepare(request)
-        except ValueError as error:  # aiohttp lets this escape for a key that is not ASCII.
-            raise InvalidRequestError(f"the WebSocket handshake is malformed: {error}") from error
-        try:
-            channel = await self._credentials.authenticate(socket, is_worker=True)
-            session = self._sessions[socket] = _LinkSession(self._executor, channel)
             await session.run()
-        except (ConnectionFailedError, OSError) as error:
-            logger.info("link closed: gateway=%s cause=%r", request.remote, error)
         finally:
-            self._sessions.pop(socket, None)
-            await link.close_socket(socket)
-        return socket
+            del self._sessions[channel]
 
     async def close(self, timeout_seconds: float) -> None:
         """Send the last tokens and hand-offs, then close every link."""
@@ -241,4 +223,4 @@ class GatewayLinkServer:
             async with asyncio.timeout(timeout_seconds):
                 while not all(session.is_idle for session in self._sessions.values()):
                     await asyncio.sleep(0.005)
-        await asyncio.gather(*map(link.close_socket, self._sessions))
+        await asyncio.gather(*map(LinkChannel.close, self._sessions))
