@@ -53,7 +53,9 @@ def test_fetch_writes_the_published_files_and_nothing_else(start_archive, tmp_pa
     assert (
         "no version is published" in cluster.run_command("fetch", "latest", output_directory).stderr
     )
-    digest = json.loads(cluster.run_command("publish", source, "--json").stdout)["digest"]
+    digest = json.loads(cluster.run_command("publish", source, "--json", "--include=*").stdout)[
+        "digest"
+    ]
 
     result = cluster.run_command("fetch", "1", output_directory, "--json")
 

@@ -104,3 +104,18 @@ def test_directory_whose_weights_would_be_omitted_is_refused(tmp_path, name):
     with pytest.raises(InvalidWeightsError, match=f"It has '{name.split('/')[0]}/'.*--include"):
         take_snapshot(tmp_path)
     assert take_snapshot(tmp_path, include="*").keys() == {"config.json", name}
+
+
+def test_adapter_is_bound_to_the_values_of_its_base_model_in_any_sharding(tmp_path):
+    def bind_adapter(base_name, *shards):
+        (base := tmp_path / base_name).mkdir()
+        for number, tensors in enumerate(shards, 1):
+            name = f"model-{number:05}-of-{len(shards):05}.safetensors"
+            safetensors.numpy.save_file(tensors, base / name)
+        settings = {"base_model_name_or_path": str(base)}
+        (tmp_path / "adapter_config.json").write_text(json.dumps(settings))
+        return take_snapshot({"a.lora_A.weight": ONES}, tmp_path)["base_model.json"]
+
+    expected = bind_adapter("single", {"a": ONES, "b": ONES})
+    assert bind_adapter("sharded", {"b": ONES}, {"a": ONES}) == expected
+    assert bind_adapter("other", {"a": ONES, "b": 2 * ONES}) != expected

@@ -13,6 +13,7 @@ INDEX_SUFFIX = ".safetensors.index.json"
 CONFIGURATION_NAME = "config.json"
 ADAPTER_CONFIGURATION_NAME = "adapter_config.json"
 ADAPTER_STEM = "adapter_model"
+BASE_MODEL_NAME = "base_model.json"  # The publisher adds it to an adapter.
 # Older checkpoints store these constants. Loaders compute them, and a `state_dict` omits them.
 COMPUTED_BUFFER_NAME = re.compile(r"\.(masked_bias|rotary_emb\.inv_freq|position_ids)$")
 CAUSAL_MASK_NAME = re.compile(r"\.(attn|attention)\.(bias|causal_mask)$")

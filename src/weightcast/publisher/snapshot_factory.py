@@ -6,7 +6,7 @@ from collections.abc import ItemsView, Mapping, Sequence
 from typing import Any
 
 from weightcast.format.manifest import Manifest
-from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, ADAPTER_STEM
+from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, ADAPTER_STEM, BASE_MODEL_NAME
 from weightcast.format.safetensors import Header
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.snapshot import Snapshot
@@ -100,7 +100,8 @@ def build_source(
     """Combine the files of the caller's tensors with its extra files, and validate them."""
     if not any(file.name.startswith(ADAPTER_STEM) for file in tensor_files):
         # Beside merged weights, it would make loaders look for an adapter.
-        extra_files = [file for file in extra_files if file.name != ADAPTER_CONFIGURATION_NAME]
+        adapter_names = (ADAPTER_CONFIGURATION_NAME, BASE_MODEL_NAME)
+        extra_files = [file for file in extra_files if file.name not in adapter_names]
     source = Source(tensor_files + extra_files, is_spooled=is_spooled)
     if extra_files and extra_files[0].is_local:  # Another rank cannot read them.
         check_model_layout(source)

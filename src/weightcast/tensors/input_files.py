@@ -7,14 +7,12 @@ from functools import lru_cache
 from pathlib import Path
 
 from weightcast.errors import InvalidWeightsError
-from weightcast.format.model_files import format_names
+from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, BASE_MODEL_NAME, format_names
 from weightcast.format.safetensors import (
-    LENGTH_PREFIX_SIZE,
     SAFETENSORS_SUFFIX,
-    decode_header,
-    parse_data_offset,
 )
 from weightcast.system.runtime import raise_descriptor_limit
+from weightcast.tensors.base_model import create_base_model_file
 from weightcast.tensors.file_selection import (
     FilePatterns,
     FileSelection,
@@ -22,7 +20,7 @@ from weightcast.tensors.file_selection import (
     select_files,
 )
 from weightcast.tensors.model_directory import is_weight_file
-from weightcast.tensors.source import FileSegment, MemorySegment, SourceFile, read_segment
+from weightcast.tensors.source import FileSegment, MemorySegment, SourceFile, read_header
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +48,11 @@ class InputFiles:
             for file in self._open_path(path, skips_weights=skips_weights)
         }
         self._patterns.check_literal_includes(files)
+        is_unbound_adapter = ADAPTER_CONFIGURATION_NAME in files and BASE_MODEL_NAME not in files
+        if is_unbound_adapter and (
+            base := create_base_model_file(files[ADAPTER_CONFIGURATION_NAME])
+        ):
+            files[base.name] = base
         return list(files.values())
 
     def _open_path(self, path: PathLike, *, skips_weights: bool) -> list[SourceFile]:
@@ -109,11 +112,9 @@ class InputFiles:
         content = FileSegment(str(path), descriptor, 0, size)
         if not name.endswith(SAFETENSORS_SUFFIX):
             return SourceFile(name, [content])
-        data_offset = parse_data_offset(read_segment(content, LENGTH_PREFIX_SIZE), size, str(path))
-        prefix = read_segment(content, data_offset)
-        header = decode_header(prefix, size, str(path))
+        prefix, header = read_header(content)
         # The header is not read again, so the published one is the validated one.
-        tensors = FileSegment(str(path), descriptor, data_offset, size - data_offset)
+        tensors = FileSegment(str(path), descriptor, len(prefix), size - len(prefix))
         return SourceFile(name, [MemorySegment.from_buffer(prefix), tensors], header)
 
 

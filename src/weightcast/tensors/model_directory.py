@@ -23,7 +23,7 @@ def compile_patterns(patterns: str) -> re.Pattern[str]:
 
 # No `*_config.json`: trainers save their own settings under such names.
 _SETTINGS_NAME = compile_patterns("""
-    config.json generation_config.json adapter_config.json
+    config.json generation_config.json adapter_config.json base_model.json
     quantize_config.json quant_config.json quantization_config.json hf_quant_config.json
     preprocessor_config.json video_preprocessor_config.json processor_config.json
     audio_tokenizer_config.json model_index.json scheduler_config.json

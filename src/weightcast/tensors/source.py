@@ -16,7 +16,12 @@ from numpy.typing import NDArray
 from weightcast.codec.base_ranges import copy_bytes
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.manifest import ChunkRange, FileSpec, validate_files
-from weightcast.format.safetensors import Header
+from weightcast.format.safetensors import (
+    LENGTH_PREFIX_SIZE,
+    Header,
+    decode_header,
+    parse_data_offset,
+)
 
 
 class Segment(Protocol):
@@ -102,6 +107,13 @@ def read_segment(segment: Segment, length: int) -> bytes:
     content = bytearray(min(length, segment.length))
     segment.copy_to(0, memoryview(content))
     return bytes(content)
+
+
+def read_header(file: FileSegment) -> tuple[bytes, Header]:
+    """Return the bytes of a safetensors file before its tensors, and their validated content."""
+    data_offset = parse_data_offset(read_segment(file, LENGTH_PREFIX_SIZE), file.length, file.path)
+    prefix = read_segment(file, data_offset)
+    return prefix, decode_header(prefix, file.length, file.path)
 
 
 class SourceFile:
