@@ -39,7 +39,7 @@ spec:
                 matchLabels: {app: weightcast, role: origin}
       containers:
         - name: origin
-          image: weightcast:0.1.0
+          image: weightcast:0.2.0.dev0
           args:
             - origin
             - --listen=0.0.0.0:7000
@@ -92,7 +92,7 @@ spec:
       securityContext: {runAsNonRoot: true}
       containers:
         - name: init
-          image: weightcast:0.1.0
+          image: weightcast:0.2.0.dev0
           args: [init]
           envFrom: [{configMapRef: {name: weightcast}}]
           env:
@@ -119,7 +119,7 @@ spec:
       initContainers:
         - name: agent
           restartPolicy: Always # A sidecar: it stops after the worker has handed off its requests.
-          image: weightcast:0.1.0
+          image: weightcast:0.2.0.dev0
           args:
             - agent
             - --listen=0.0.0.0:7001
@@ -137,7 +137,7 @@ spec:
           volumeMounts: [{name: slots, mountPath: /slots}]
       containers:
         - name: worker
-          image: weightcast:0.1.0
+          image: weightcast:0.2.0.dev0
           args:
             - worker
             - --listen=0.0.0.0:7100
@@ -182,7 +182,7 @@ spec:
       terminationGracePeriodSeconds: 920
       containers:
         - name: gateway
-          image: weightcast:0.1.0
+          image: weightcast:0.2.0.dev0
           # The drain outlasts any request, because it equals the cluster's max_pin_seconds.
           args: [gateway, "--listen=0.0.0.0:7200", --drain-timeout-seconds=900]
           envFrom: [{configMapRef: {name: weightcast}}]

@@ -36,7 +36,7 @@ _EXPORT_MODULES = {
     "TlsConfig": "weightcast.config",
 }
 
-__version__ = "0.1.0"
+__version__ = "0.2.0.dev0"
 __all__ = [*_EXPORT_MODULES, *(name for name in dir() if name.endswith("Error"))]
 __all__.remove("DistributedPublisher")  # It needs torch, which is optional.
 
