@@ -48,7 +48,7 @@ async def time_refills(parent: Path) -> None:
             with tempfile.TemporaryDirectory(dir=parent) as directory:
                 async with open_host(Path(directory)) as host:
                     if kind == "prefaulted":
-                        await host.prepare_free_slot(manifest)
+                        await host.prepare_free_slots(manifest)
                     elif kind == "reused":
                         await install_version(host, 1, FILES)
                         await host.evict(1, 0)

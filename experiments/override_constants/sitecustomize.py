@@ -1,7 +1,7 @@
 """Overrides module constants in every process, to measure one design choice by itself.
 
     PYTHONPATH=experiments/override_constants \
-    OVERRIDE_CONSTANTS='broadcast.pacing.CPU_SHARE=0.1;broadcast.schedule.LATE_SECONDS=0.2' \
+    OVERRIDE_CONSTANTS='broadcast.state.pacing.BURST_SECONDS=0.2;agent.updater.POLL_SECONDS=0.1' \
     weightcast bench ...
 """
 

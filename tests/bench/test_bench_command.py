@@ -55,6 +55,15 @@ def test_bench_verifies_every_output_of_other_layouts(layout):
     assert shares == [summary["worst_window_share"] for summary in result["summaries"]]
 
 
+def test_bench_with_host_cores_reports_steal_time_and_the_control():
+    cores_option = f"--host-cores={min(os.sched_getaffinity(0))}"
+    result = run_bench("--agent-count=1", cores_option, "--update=sparse", "--audit-stride=3")
+    (version,) = result["versions"]
+    assert version["conditions"]["control_share"] > 0
+    assert 0 <= version["conditions"]["steal_share"] < 1
+    assert result["failures"] == []
+
+
 @pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("tc"), reason="needs root and iproute2")
 def test_link_rate_bounds_the_activation_on_namespaces():
     result = run_bench(

@@ -7,7 +7,12 @@ import numpy as np
 import pytest
 
 from weightcast.devtools.bench.load import Outcome, generate_requests
-from weightcast.devtools.bench.results import compute_distribution, summarize_load
+from weightcast.devtools.bench.results import (
+    ThroughputSummary,
+    compute_distribution,
+    compute_window_conditions,
+    summarize_load,
+)
 from weightcast.devtools.bench.throughput import WorkerHistory, WorkerStatistics, find_worst_window
 from weightcast.devtools.bench.workload import LoadSpec
 
@@ -48,6 +53,21 @@ def test_slow_round_trip_does_not_replace_the_clock_offset():
     add_reading(history, 0.0, [(0.0, 0)])
     history.add_statistics(WorkerStatistics(WORKER_CLOCK_SECONDS + 1.0), 1.0, 1.8)
     assert history.clock_offset_seconds == pytest.approx(-WORKER_CLOCK_SECONDS)
+
+
+def test_only_windows_with_steal_time_are_undecided():
+    throughput = ThroughputSummary(
+        baseline_steps_per_second=100,
+        baseline_worst_window_share=1,
+        start_seconds=0,
+        interval_seconds=0.1,
+        steps_per_second=np.repeat([100, 60, 100, 80, 100], 10).tolist(),
+        control_shares=np.repeat([1, 0.7, 1, 1, 1], 10).tolist(),
+        steal_shares=np.repeat([0, 0.3, 0, 0.01, 0], 10).tolist(),
+    )
+    (conditions,) = compute_window_conditions(throughput, [0.0])
+    assert (conditions.steal_share, conditions.control_share) == pytest.approx((0.3, 0.7))
+    assert conditions.worst_decided_share == pytest.approx(0.8)
 
 
 def test_worker_without_a_reply_makes_the_maximum_infinite():

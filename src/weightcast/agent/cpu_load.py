@@ -28,19 +28,22 @@ class CpuBudget(NamedTuple):
     total_seconds: float  # Used or idle. Steal time is neither.
 
 
+def read_core_ticks(cores: set[int]) -> list[list[int]]:
+    """Return the cores' rows: user, nice, system, idle, I/O wait, IRQ, soft IRQ, steal and more."""
+    lines = (line.partition(" ") for line in STAT_PATH.read_text().splitlines())
+    rows = {int(name[3:]): row for name, _, row in lines if name[3:].isdecimal()}
+    # lxcfs lists only a container's own cores, and numbers them from 0.
+    indexes = cores if cores <= rows.keys() else rows.keys()
+    return [list(map(int, rows[index].split())) for index in indexes]
+
+
 def read_cpu_budgets(now_seconds: float) -> Iterator[CpuBudget]:
     with contextlib.suppress(OSError):  # A sandbox may hide it, or no descriptor is free.
-        lines = (line.partition(" ") for line in STAT_PATH.read_text().splitlines())
-        rows = {int(name[3:]): row for name, _, row in lines if name[3:].isdecimal()}
-        cores = os.sched_getaffinity(0)
-        # lxcfs lists only a container's own cores, and numbers them from 0.
-        if indexes := cores if cores <= rows.keys() else rows.keys():
-            # User, nice, system, idle, I/O wait, interrupts and soft interrupts.
-            ticks = [list(map(int, rows[index].split()[:7])) for index in indexes]
+        if rows := read_core_ticks(os.sched_getaffinity(0)):
             tick_seconds = 1 / os.sysconf("SC_CLK_TCK")
-            total_seconds = tick_seconds * sum(map(sum, ticks))
-            idle_seconds = tick_seconds * sum(row[3] + row[4] for row in ticks)
-            yield CpuBudget(len(indexes), total_seconds - idle_seconds, total_seconds)
+            total_seconds = tick_seconds * sum(sum(row[:7]) for row in rows)
+            idle_seconds = tick_seconds * sum(row[3] + row[4] for row in rows)
+            yield CpuBudget(len(rows), total_seconds - idle_seconds, total_seconds)
     for core_count, used_seconds in read_cpu_quotas():
         yield CpuBudget(core_count, used_seconds, core_count * now_seconds)
 

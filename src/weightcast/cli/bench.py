@@ -84,6 +84,7 @@ def run_bench(
         float | None, create_option(LOAD, "Default: 2, or the longest request if open-loop.", min=0)
     ] = None,
     baseline_seconds: Annotated[float, create_option(LOAD, "Without publishes.", min=1)] = 5.0,
+    audit_stride: Annotated[int, create_option(LOAD, "Audit one output in this many.", min=1)] = 1,
     agent_count: Annotated[int, create_option(LOCAL, "The number of hosts.", min=1)] = 8,
     workers_per_agent: Annotated[int, create_option(LOCAL, "On each host.", min=1)] = 1,
     origin_count: Annotated[int, create_option(LOCAL, "Log replicas.", min=1)] = 3,
@@ -181,6 +182,10 @@ def run_bench(
                 spec, size_bytes, max_resident_versions, copy_count
             ):
                 raise InsufficientSpaceError(shortage)
+            other_cores = os.sched_getaffinity(0) - set(spec.host_cores)
+            control_core = max(other_cores) if host_cores and len(other_cores) > 1 else None
+            if control_core is not None:  # No process of the cluster may inherit it.
+                os.sched_setaffinity(0, os.sched_getaffinity(0) - {control_core})
             report_progress(f"Starting {origin_count} origins and {agent_count} hosts")
             cluster = stack.enter_context(LocalCluster(spec))
             if other_cores := os.sched_getaffinity(0) - set(spec.host_cores):
@@ -188,7 +193,7 @@ def run_bench(
             for agent in throttle_relays(cluster, slow_relay_share, seed):
                 report_progress(f"{agent.name} uploads at a quarter rate")
             faults = RelayFaults(cluster, failed_relay_share, seed) if failed_relay_share else None
-            target = describe_local_cluster(cluster)
+            target = describe_local_cluster(cluster, control_core)
 
         load = plan_load(
             len(target.workers),
@@ -220,6 +225,7 @@ def run_bench(
             baseline_seconds=baseline_seconds,
             activation_timeout_seconds=activation_timeout_seconds,
             is_publish_blocking=blocking_publish,
+            audit_stride=audit_stride,
         )
         result = uvloop.run(BenchDriver(target, workload, report_progress, faults, records).run())
 

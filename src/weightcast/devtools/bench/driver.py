@@ -2,16 +2,20 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
-import shutil
 import subprocess
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+import msgspec
+import numpy as np
+
 from weightcast.audit.report import SKIPPED_EXIT_STATUS
 from weightcast.devtools.bench.activation import LEARNER_TIMEOUT_SECONDS, ActivationTimer
 from weightcast.devtools.bench.child_process import ChildProcess
+from weightcast.devtools.bench.control import ControlSample, StopControl
 from weightcast.devtools.bench.faults import RelayFaults
 from weightcast.devtools.bench.http_client import check_health, create_session, format_url
 from weightcast.devtools.bench.learner import MeasureMemcpy, PrepareUpdate
@@ -22,6 +26,7 @@ from weightcast.devtools.bench.results import (
     ThroughputSummary,
     UpdateSummary,
     VersionResult,
+    compute_window_conditions,
     compute_window_shares,
     summarize_load,
     summarize_updates,
@@ -81,6 +86,9 @@ class BenchDriver:
         generators = [
             self._start_child("load", LOCAL_HOST) for _ in range(workload.load.process_count)
         ]
+        control = self._start_child("control", LOCAL_HOST) if target.control else None
+        if control and target.control:
+            await control.call(target.control, type(None), LEARNER_TIMEOUT_SECONDS)
         cold_version, memcpy_seconds = await self._publish_cold_version()
         initial_handoff_count = self._count_handoffs()
         cold_probe_count = self._timer.probe_count
@@ -91,9 +99,7 @@ class BenchDriver:
             path = self._directory / f"part{index}.jsonl"
             message = StartLoad(workload.load, index, list(target.gateways), str(path))
             await generator.call(message, type(None), LEARNER_TIMEOUT_SECONDS)
-        # The agents now allocate two more slots, each in less time than the cold version took.
-        allocation_seconds = 2 * cold_version.activation_seconds
-        await self._idle_until(time.monotonic() + workload.warmup_seconds + allocation_seconds)
+        await self._idle_until(time.monotonic() + workload.warmup_seconds)
         baseline_start_seconds = time.monotonic()
         await self._idle_until(baseline_start_seconds + workload.baseline_seconds)
         try:
@@ -104,6 +110,9 @@ class BenchDriver:
                 raise
             self._timer.failures.append(f"stopped after {len(self._versions)} updates: {error}")
         end_seconds = time.monotonic()
+        samples: list[ControlSample] = []
+        if control:
+            samples = await control.call(StopControl(), list[ControlSample], HTTP_TIMEOUT_SECONDS)
         await self._counters.collect(target.workers)
 
         self._report_progress("Waiting for the trajectories in flight")
@@ -114,7 +123,9 @@ class BenchDriver:
         await self._counters.collect(target.workers)
         outcomes = [outcome for reply in replies for outcome in reply]
         load = self._summarize_load(outcomes, initial_handoff_count, cold_probe_count)
-        throughput, summaries = self._summarize_throughput(baseline_start_seconds, end_seconds)
+        throughput, summaries = self._summarize_throughput(
+            baseline_start_seconds, end_seconds, samples
+        )
         for version in (cold_version, *self._versions):
             version.reported_activation_seconds = self._get_reported_activation(version)
 
@@ -230,13 +241,22 @@ class BenchDriver:
         )
 
     def _summarize_throughput(
-        self, start_seconds: float, end_seconds: float
+        self, start_seconds: float, end_seconds: float, control_samples: list[ControlSample]
     ) -> tuple[ThroughputSummary, list[UpdateSummary]]:
         rates = self._counters.compute_rates(
             self._target.healthy_workers, start_seconds, end_seconds
         )
         offset_seconds = start_seconds - self._timer.origin_seconds
         baseline = rates[: round(self._workload.baseline_seconds / SAMPLE_INTERVAL_SECONDS)]
+        control_shares = steal_shares = np.zeros(0)
+        if control_samples:
+            times = start_seconds + SAMPLE_INTERVAL_SECONDS * np.arange(len(rates) + 1)
+            sample_times, *counters = np.array(msgspec.to_builtins(control_samples)).T
+            step_counts, steal_times = (
+                np.diff(np.interp(times, sample_times, c)) for c in counters
+            )
+            control_shares = step_counts / step_counts[: len(baseline)].mean()
+            steal_shares = steal_times / SAMPLE_INTERVAL_SECONDS
         baseline_rate = float(baseline.mean()) or math.nan
         throughput = ThroughputSummary(
             baseline_steps_per_second=baseline_rate,
@@ -244,8 +264,15 @@ class BenchDriver:
             start_seconds=offset_seconds,
             interval_seconds=SAMPLE_INTERVAL_SECONDS,
             steps_per_second=rates.round(1).tolist(),
+            control_shares=control_shares.round(4).tolist(),
+            steal_shares=steal_shares.round(4).tolist(),
         )
-        window_shares = compute_window_shares(throughput, [v.start_seconds for v in self._versions])
+        start_times = [version.start_seconds for version in self._versions]
+        if control_samples:
+            conditions = compute_window_conditions(throughput, start_times)
+            for version, item in zip(self._versions, conditions, strict=True):
+                version.conditions = item
+        window_shares = compute_window_shares(throughput, start_times)
         for version, share in zip(self._versions, window_shares, strict=True):
             version.worst_window_share = share
         return throughput, summarize_updates(self._versions, window_shares)
@@ -267,7 +294,8 @@ class BenchDriver:
         with path.open("wb") as records_file:
             for part_path in self._directory.glob("part*.jsonl"):
                 with part_path.open("rb") as part_file:
-                    shutil.copyfileobj(part_file, records_file)
+                    stride = self._workload.audit_stride
+                    records_file.writelines(itertools.islice(part_file, 0, None, stride))
         process = subprocess.Popen(
             [*WEIGHTCAST_COMMAND, "audit", path, "--scratch-directory", self._directory],
             env=self._target.environment,

@@ -39,6 +39,7 @@ def create_version_table(result: BenchResult) -> Table:
         *("Version", "Learner\nblocked", "Commit", "First\nworker", "Median", "p99"),
         *("Slowest\nworker", "Upload\ncopies", *(["Cross-zone\ncopies"] if has_zones else [])),
         "Worst 1 s of\nthroughput",
+        *(["Steal\ntime", "Control"] if result.throughput.control_shares else []),
     )
     for version in (result.cold_version, *result.versions):
         note = " cold" if version is result.cold_version else " faults" if version.faults else ""
@@ -49,6 +50,8 @@ def create_version_table(result: BenchResult) -> Table:
             values.append(version.cross_zone_copies)
         share = version.worst_window_share
         cells = [*(f"{value:.3f}" for value in values), "" if share is None else f"{share:.1%}"]
+        if conditions := version.conditions:
+            cells += [f"{conditions.steal_share:.1%}", f"{conditions.control_share:.1%}"]
         table.add_row(f"{version.version} {version.kind}{note}", *cells)
     return table
 
@@ -113,4 +116,7 @@ def print_report(console: Console, result: BenchResult, *, has_version_table: bo
     for failure in result.failures:
         console.print(f"FAILED: {failure}", style="bold red")
     if not result.failures:
-        console.print("PASSED: every output matches the one version that it names.", style="green")
+        subject = "output" if result.workload.audit_stride == 1 else "audited output"
+        console.print(
+            f"PASSED: every {subject} matches the one version that it names.", style="green"
+        )

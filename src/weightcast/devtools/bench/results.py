@@ -10,7 +10,11 @@ import msgspec
 import numpy as np
 
 from weightcast.devtools.bench.load import Outcome
-from weightcast.devtools.bench.throughput import WINDOW_SECONDS, find_worst_window
+from weightcast.devtools.bench.throughput import (
+    WINDOW_SECONDS,
+    compute_window_means,
+    find_worst_window,
+)
 from weightcast.devtools.bench.workload import (
     LONG_TRAJECTORY_FACTOR,
     LoadSpec,
@@ -19,6 +23,7 @@ from weightcast.devtools.bench.workload import (
 )
 
 RESULT_FORMAT_VERSION = 1
+MAX_STEAL_SHARE = 0.02  # A window with more steal time says nothing about P7.
 
 
 class Distribution(msgspec.Struct, frozen=True):
@@ -33,6 +38,14 @@ def compute_distribution(values: Sequence[float]) -> Distribution:
     ordered = sorted(values) or [math.nan]
     p90, p99 = (ordered[math.ceil(share * len(ordered)) - 1] for share in (0.9, 0.99))
     return Distribution(ordered[0], statistics.median(ordered), p90, p99, ordered[-1])
+
+
+class WindowConditions(msgspec.Struct, frozen=True):
+    """The machine's state in an update's worst window."""
+
+    steal_share: float  # Of the hosts' cores.
+    control_share: float  # The control's throughput, over its mean without publishes.
+    worst_decided_share: float  # The fleet's worst window among those within MAX_STEAL_SHARE.
 
 
 class VersionResult(msgspec.Struct, kw_only=True):
@@ -50,6 +63,7 @@ class VersionResult(msgspec.Struct, kw_only=True):
     worker_seconds: dict[str, float]  # Infinite for a worker that gave no verified reply.
     upload_copies: float  # The learner's upload divided by the model's size.
     worst_window_share: float | None = None  # As in UpdateSummary. The cold version has no load.
+    conditions: WindowConditions | None = None  # Only with a control process.
     cross_zone_copies: float | None = None
     faults: list[str] = []
     recovery_seconds: float | None = None  # From restoring faulty agents until they serve it.
@@ -88,6 +102,9 @@ class ThroughputSummary(msgspec.Struct, frozen=True, kw_only=True):
     start_seconds: float  # Of the first rate, since the start of the run.
     interval_seconds: float
     steps_per_second: list[float]
+    # With a control process, these have one value for each rate.
+    control_shares: list[float] = []
+    steal_shares: list[float] = []
 
 
 class BenchResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -111,14 +128,35 @@ def compute_window_shares(
 ) -> list[float]:
     """For each publish call, return the worst of the windows that end before the next one."""
     shares = np.array(throughput.steps_per_second) / throughput.baseline_steps_per_second
+    return [find_worst_window(shares[span]) for span in _list_spans(throughput, start_times)]
+
+
+def compute_window_conditions(
+    throughput: ThroughputSummary, start_times: Sequence[float]
+) -> list[WindowConditions]:
+    """Describe the windows that `compute_window_shares` selects."""
+    series = throughput.steps_per_second, throughput.steal_shares, throughput.control_shares
+    conditions = []
+    for span in _list_spans(throughput, start_times):
+        rates, steal, control = (compute_window_means(np.array(item[span])) for item in series)
+        decided_rate = min(rates[steal <= MAX_STEAL_SHARE], default=math.nan)
+        decided_share = float(decided_rate) / throughput.baseline_steps_per_second
+        index = rates.argmin()
+        conditions.append(
+            WindowConditions(float(steal[index]), float(control[index]), decided_share)
+        )
+    return conditions
+
+
+def _list_spans(throughput: ThroughputSummary, start_times: Sequence[float]) -> list[slice]:
     width = round(WINDOW_SECONDS / throughput.interval_seconds)
     first_indexes = [
         int((seconds - throughput.start_seconds) / throughput.interval_seconds)
         for seconds in start_times
     ]
     return [
-        find_worst_window(shares[max(0, first - width + 1) : end])
-        for first, end in zip(first_indexes, [*first_indexes[1:], len(shares)], strict=True)
+        slice(max(0, first - width + 1), end)
+        for first, end in zip(first_indexes, [*first_indexes[1:], None], strict=True)
     ]
 
 

@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from weightcast.config import ClusterConfig, parse_address
+from weightcast.devtools.bench.control import StartControl
 from weightcast.devtools.bench.learner import METADATA_KEY
 from weightcast.devtools.cluster.local import LocalCluster, format_variables
 from weightcast.devtools.cluster.network import NamespaceNetwork, NetworkHost
@@ -34,14 +35,16 @@ class Target:
     link_mbit: float | None = None
     learner_host: NetworkHost = LOCAL_HOST
     zoned_network: NamespaceNetwork | None = None
+    control: StartControl | None = None
 
     @property
     def healthy_workers(self) -> list[str]:
         return [worker for worker in self.workers if worker not in self.excluded_workers]
 
 
-def describe_local_cluster(cluster: LocalCluster) -> Target:
+def describe_local_cluster(cluster: LocalCluster, control_core: int | None = None) -> Target:
     network, has_zones = cluster.network, cluster.spec.zone_count > 1
+    host_cores = tuple(cluster.spec.host_cores)
     return Target(
         config=cluster.config,
         environment=cluster.environment,
@@ -50,6 +53,7 @@ def describe_local_cluster(cluster: LocalCluster) -> Target:
         link_mbit=cluster.spec.link_mbit,
         learner_host=network.add_host(),
         zoned_network=network if has_zones and isinstance(network, NamespaceNetwork) else None,
+        control=None if control_core is None else StartControl(control_core, host_cores),
     )
 
 

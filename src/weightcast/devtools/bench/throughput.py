@@ -128,7 +128,11 @@ class FleetCounters:
         history.add_statistics(statistics, sent_seconds, received_seconds)
 
 
-def find_worst_window(rates: Floats) -> float:
-    """Return the lowest mean of `rates` over any `WINDOW_SECONDS`."""
+def compute_window_means(rates: Floats) -> Floats:
+    """Return the mean of `rates` over each `WINDOW_SECONDS`."""
     width = min(len(rates), round(WINDOW_SECONDS / SAMPLE_INTERVAL_SECONDS))
-    return float(np.convolve(rates, np.ones(width) / width, mode="valid").min())
+    return np.asarray(np.convolve(rates, np.ones(width) / width, mode="valid"))
+
+
+def find_worst_window(rates: Floats) -> float:
+    return float(compute_window_means(rates).min())
