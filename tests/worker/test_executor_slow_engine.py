@@ -142,8 +142,11 @@ async def test_restarted_worker_returns_to_its_version_if_the_head_fails(tmp_pat
         await fail_second_version(host, engine, executor)
     for _ in range(2):
         await wait_until_async(lambda: not host.get_state().workers)
+        assert host.get_state().versions[0].is_in_service
         async with run_executor(tmp_path, create_ungated_engine(2)) as executor:
             await wait_for_serving_version(executor, 1)
+    host.observe_version(5)
+    assert not host.get_state().versions[0].is_in_service
 
 
 async def test_restarted_worker_never_returns_below_a_version_that_it_admitted(tmp_path, host):
