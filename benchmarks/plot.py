@@ -17,7 +17,7 @@ KIND_COLORS = {"dense": "C0", "sparse": "C1", "incompressible": "C2", "uneven": 
 
 
 def plot_shares(
-    axes: Axes, shares: np.ndarray, start_seconds: float, interval_seconds: float, **style: str
+    axes: Axes, shares: np.ndarray, start_seconds: float, interval_seconds: float, **style: object
 ) -> None:
     """Plot the mean of each 1 s window at the window's center."""
     width = round(WINDOW_SECONDS / interval_seconds)
@@ -58,10 +58,17 @@ def plot_bench(figure: Figure, result: dict) -> None:
 
 
 def plot_policies(figure: Figure, result: dict) -> None:
-    axes = figure.subplots()
-    for policy in result["policies"]:
-        shares = np.array(policy["shares"])
-        plot_shares(axes, shares, 0, policy["interval_seconds"], label=policy["policy"])
+    keeper_counts = np.array(result["policies"][0].get("keeper_counts", [(0, 0)]))
+    if keeper_counts[:, 1].any():
+        figure.set_figheight(5.5)
+        axes, lower = figure.subplots(2, sharex=True, height_ratios=(3, 1))
+        lower.plot(*keeper_counts.T)
+        lower.set(ylabel="Workers that keep\nan old version", ylim=(0, None))
+    else:
+        axes = figure.subplots()
+    for index, policy in enumerate(result["policies"]):
+        style = {"label": policy["policy"], "zorder": 10 - index}
+        plot_shares(axes, np.array(policy["shares"]), 0, policy["interval_seconds"], **style)
     for seconds in result["policies"][0]["publish_seconds"]:
         axes.axvline(seconds, color="gray", linestyle=":")
     axes.set_title("Fleet throughput across updates; dotted lines are publish calls")

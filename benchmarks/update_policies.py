@@ -1,24 +1,36 @@
-"""Measures fleet throughput across updates under three policies, on one real local cluster.
+"""Measures fleet throughput across updates under three policies, each on a real local cluster.
 
     python benchmarks/update_policies.py --link-mbit 1000 --output policies.json
+    python benchmarks/update_policies.py --in-place --output policies.json
 
-weightcast: nothing intervenes.
+weightcast: nothing intervenes. Every output is audited.
 drain-then-swap: once a version is committed, a worker gets no new request until its requests in
-    flight have finished. The transfer itself overlaps generation.
-pause-the-fleet: every worker is stopped from the publish call until the commit, and then carries
-    on with its requests. A real pause would also have to wait for the slowest host.
+    flight have finished and it has loaded. The transfer itself overlaps generation.
+pause-the-fleet: every worker is stopped from the publish call until the commit and one load, and
+    then carries on with its requests. A real pause would also have to wait for the slowest host.
+    An engine that reloads in place would continue on the new weights, and so mix versions.
+
+With --in-place, each engine holds one version, a load takes 2% of the publish interval, and request
+lengths are log-normal with a median of a third of the interval and a maximum of seven intervals.
+Each token of a prompt or of a handed-off output stops its engine for 0.2% of a step, as at 20,000
+prefill tokens a second and 25 ms a step. The two other policies get their load time from this
+script.
 """
 
 import argparse
 import asyncio
 import json
 import random
+import statistics
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
 import aiohttp
+import numpy as np
 import uvloop
+from msgspec.structs import replace
 
 from weightcast.config import MIB
 from weightcast.devtools.bench.activation import LEARNER_TIMEOUT_SECONDS
@@ -39,9 +51,33 @@ from weightcast.devtools.bench.throughput import (
 from weightcast.devtools.bench.workload import LoadSpec, ModelSpec, UpdateKind
 from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 from weightcast.errors import WeightcastError
+from weightcast.fleet.status import read_fleet_status
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
 
 POLICIES = ("weightcast", "drain-then-swap", "pause-the-fleet")
-LOAD = LoadSpec(concurrency=16, max_tokens=500)  # Per worker.
+DEFAULTS = {
+    "agent_count": 8,
+    "workers_per_agent": 1,
+    "concurrency": 16,
+    "model_mib": 256,
+    "version_count": 3,
+    "publish_interval_seconds": 15.0,
+    "step_interval_seconds": 0.02,
+}
+IN_PLACE_DEFAULTS = {
+    "agent_count": 16,
+    "workers_per_agent": 4,
+    "concurrency": 20,
+    "model_mib": 4,
+    "version_count": 12,
+    "publish_interval_seconds": 90.0,
+    "step_interval_seconds": 0.1,
+}
+LOAD_SHARE_OF_INTERVAL = 0.02
+PREFILL_SHARE_OF_STEP = 0.002
+MAX_TRAJECTORY_INTERVAL_COUNT = 7
+STATUS_INTERVAL_SECONDS = 0.25
 WARMUP_SECONDS = 2.0
 BASELINE_SECONDS = 5.0
 
@@ -49,11 +85,23 @@ BASELINE_SECONDS = 5.0
 class WorkerLoad:
     """One worker's share of a closed-loop load, which can be drained."""
 
-    def __init__(self, session: aiohttp.ClientSession, url: str, index: int) -> None:
-        self.error_count = 0
+    def __init__(
+        self, session: aiohttp.ClientSession, url: str, index: int, options: argparse.Namespace
+    ) -> None:
+        self.error_counts: Counter[str] = Counter()
+        self.records: list[dict] = []
+        self.head_version = self.max_version_span = 0
         self._session = session
         self._url = url
-        self._requests = generate_requests(LOAD, index)
+        self._load_seconds = options.load_seconds
+        self._max_prompt_length = None
+        spec = LoadSpec(concurrency=options.concurrency, max_tokens=500, seed=options.seed)
+        if options.in_place:
+            step_count = round(options.publish_interval_seconds / options.step_interval_seconds)
+            max_tokens = MAX_TRAJECTORY_INTERVAL_COUNT * step_count
+            spec = replace(spec, median_tokens=step_count // 3, max_tokens=max_tokens)
+            self._max_prompt_length = spec.median_tokens // 2
+        self._requests = generate_requests(spec, index)
         self._in_flight_count = 0
         self._is_admitting = asyncio.Event()
         self._is_admitting.set()
@@ -65,15 +113,42 @@ class WorkerLoad:
     async def send_requests(self) -> None:
         await asyncio.sleep(random.random())
         while await self._is_admitting.wait():
+            request = next(self._requests)
+            request["prompt"] = request["prompt"][: self._max_prompt_length]
             self._in_flight_count += 1
-            async with self._session.post(self._url, json=next(self._requests)) as response:
-                await response.read()
+            async with self._session.post(self._url, json=request) as response:
+                body = await response.json()
             self._in_flight_count -= 1
-            if not self._in_flight_count:
+            if not (self._in_flight_count or self._is_admitting.is_set()):
+                await asyncio.sleep(self._load_seconds)
                 self._is_admitting.set()
-            if response.status != 200:
-                self.error_count += 1
+            if response.status == 200:
+                self.records.append({"request": request, "response": body})
+                span = self.head_version - body["weight_version"] + 1
+                self.max_version_span = max(self.max_version_span, span)
+            else:
+                self.error_counts[body["error"]["code"]] += 1
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+
+class RolloutObserver:
+    """Polls the fleet's status, which lags the workers by a few milliseconds."""
+
+    def __init__(self) -> None:
+        self.keeper_counts: list[tuple[float, int]] = []  # With the time of each.
+        # By version: when every worker first served it or kept an older one.
+        self.end_times: dict[int, float] = {}
+        self.handoff_count = 0
+
+    async def run(self, cluster: LocalCluster) -> None:
+        async with OriginConnections(cluster.config, Role.FLEET) as origins:
+            while True:
+                status, now_seconds = await read_fleet_status(origins), time.monotonic()
+                self.keeper_counts.append((now_seconds, status.totals.keeping_worker_count))
+                self.handoff_count = status.totals.handoff_count
+                if not status.totals.max_lag:
+                    self.end_times.setdefault(status.head_version, now_seconds)
+                await asyncio.sleep(STATUS_INTERVAL_SECONDS)
 
 
 async def publish_update(learner: ChildProcess) -> PublishTiming:
@@ -86,99 +161,173 @@ async def prepare_update(learner: ChildProcess, model_mib: int, kind: UpdateKind
     await learner.call(message, type(None), LEARNER_TIMEOUT_SECONDS)
 
 
+def audit_outputs(cluster: LocalCluster, loads: list[WorkerLoad]) -> int:
+    path = cluster.disk_directory / "records.jsonl"
+    lines = [json.dumps(record) + "\n" for load in loads for record in load.records]
+    path.write_text("".join(lines))
+    if (result := cluster.run_command("audit", path, timeout_seconds=1200)).returncode:
+        raise WeightcastError(f"the audit failed: {result.stdout} {result.stderr}")
+    return len(lines)
+
+
 async def measure_policy(
     policy: str, cluster: LocalCluster, learner: ChildProcess, options: argparse.Namespace
 ) -> dict[str, object]:
+    for _ in range(3):  # Touches every slot once.
+        await prepare_update(learner, options.model_mib, UpdateKind.DENSE)
+        version = (await publish_update(learner)).version
     workers = [worker.address for worker in cluster.workers]
     # Draining is per worker, so that policy sends its requests straight to the workers.
     is_direct = policy == "drain-then-swap"
     addresses = workers if is_direct else [cluster.gateways[0].address] * len(workers)
-    async with create_session(cluster.config, REQUEST_TIMEOUT_SECONDS) as session:
+    observer, publish_times = RolloutObserver(), {}
+    async with (
+        create_session(cluster.config, REQUEST_TIMEOUT_SECONDS) as session,
+        asyncio.TaskGroup() as group,
+    ):
+        await asyncio.to_thread(cluster.wait_until_serving)
+        tasks = [group.create_task(observer.run(cluster))]
+        async with asyncio.timeout(LEARNER_TIMEOUT_SECONDS):
+            while version not in observer.end_times:
+                await asyncio.sleep(STATUS_INTERVAL_SECONDS)
         counters = FleetCounters(cluster.config, session, workers)
         await counters.collect(workers)
-        loads = [
-            WorkerLoad(session, format_url(cluster.config, address, "/v1/completions"), index)
-            for index, address in enumerate(addresses)
-        ]
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(load.send_requests()) for load in loads * LOAD.concurrency]
-            await prepare_update(learner, options.model_mib, options.update)
-            await asyncio.sleep(WARMUP_SECONDS)
-            start_seconds = time.monotonic()
-            await asyncio.sleep(BASELINE_SECONDS)
-            publish_times = []
-            for _ in range(options.version_count):
-                paused_workers = cluster.workers if policy == "pause-the-fleet" else []
-                for worker in paused_workers:
-                    worker.pause()
-                timing = await publish_update(learner)
-                for worker in paused_workers:
-                    worker.resume()
-                for load in loads if is_direct else ():
+        urls = [format_url(cluster.config, address, "/v1/completions") for address in addresses]
+        loads = [WorkerLoad(session, url, index, options) for index, url in enumerate(urls)]
+        tasks += [group.create_task(load.send_requests()) for load in loads * options.concurrency]
+        await prepare_update(learner, options.model_mib, options.update)
+        await asyncio.sleep(WARMUP_SECONDS)
+        start_seconds = time.monotonic()
+        await asyncio.sleep(BASELINE_SECONDS)
+        for _ in range(options.version_count):
+            paused_workers = cluster.workers if policy == "pause-the-fleet" else []
+            for worker in paused_workers:
+                worker.pause()
+            timing = await publish_update(learner)
+            if paused_workers:
+                await asyncio.sleep(options.load_seconds)
+            for worker in paused_workers:
+                worker.resume()
+            for load in loads:
+                load.head_version = timing.version
+                if is_direct:
                     load.start_draining()
-                publish_times.append(timing.start_seconds - start_seconds)
-                await prepare_update(learner, options.model_mib, options.update)
-                end_seconds = timing.start_seconds + options.publish_interval_seconds
-                await asyncio.sleep(end_seconds - time.monotonic())
-            end_seconds = time.monotonic()
+            publish_times[timing.version] = timing.start_seconds
+            await prepare_update(learner, options.model_mib, options.update)
             await counters.collect(workers)
-            for task in tasks:
-                task.cancel()
+            end_seconds = timing.start_seconds + options.publish_interval_seconds
+            await asyncio.sleep(end_seconds - time.monotonic())
+        await counters.collect(workers)
+        for task in tasks:
+            task.cancel()
     rates = counters.compute_rates(workers, start_seconds, end_seconds)
     baseline_count = round(BASELINE_SECONDS / SAMPLE_INTERVAL_SECONDS)
     shares = rates / rates[:baseline_count].mean()
-    return {
+    result = {
         "policy": policy,
         "mean_share": shares[baseline_count:].mean(),
+        "interval_mean_shares": [
+            round(part.mean(), 4)
+            for part in np.array_split(shares[baseline_count:], options.version_count)
+        ],
         "worst_window_share": find_worst_window(shares[baseline_count:]),
-        "error_count": sum(load.error_count for load in loads),
-        "publish_seconds": publish_times,
+        "error_counts": sum((load.error_counts for load in loads), Counter()),
+        "publish_seconds": [seconds - start_seconds for seconds in publish_times.values()],
         "interval_seconds": SAMPLE_INTERVAL_SECONDS,
         "shares": shares.round(4).tolist(),
     }
+    if policy == "weightcast":
+        result |= {
+            "audited_count": await asyncio.to_thread(audit_outputs, cluster, loads),
+            "handoff_count": observer.handoff_count,
+            "max_version_span": max(load.max_version_span for load in loads),
+            "rollout_seconds": [
+                round(observer.end_times[version] - seconds, 2)
+                if version in observer.end_times
+                else None
+                for version, seconds in publish_times.items()
+            ],
+            "keeper_counts": [
+                (round(seconds - start_seconds, 2), count)
+                for seconds, count in observer.keeper_counts
+                if seconds >= start_seconds
+            ],
+        }
+    return result
 
 
-async def measure_policies(cluster: LocalCluster, options: argparse.Namespace) -> list[dict]:
-    host, process_group = cluster.network.add_host(), cluster.reaper.process_group
-    learner = ChildProcess(
-        "weightcast.devtools.bench.learner", host, cluster.environment, process_group
+def create_cluster_spec(policy: str, options: argparse.Namespace) -> ClusterSpec:
+    arguments = [
+        f"--step-interval-seconds={options.step_interval_seconds}",
+        f"--max-concurrent-requests={options.max_concurrent_requests}",
+    ]
+    if options.in_place:
+        prefill_seconds = PREFILL_SHARE_OF_STEP * options.step_interval_seconds
+        arguments += [f"--prefill-seconds-per-token={prefill_seconds}", "--step-read-bytes=1024"]
+    if options.in_place and policy == "weightcast":
+        arguments += ["--max-loaded-versions=1", f"--load-seconds={options.load_seconds}"]
+    return ClusterSpec(
+        agent_count=options.agent_count,
+        workers_per_agent=options.workers_per_agent,
+        link_mbit=options.link_mbit,
+        worker_arguments=arguments,
     )
-    try:
-        for _ in range(3):  # Touches every slot once.
-            await prepare_update(learner, options.model_mib, UpdateKind.DENSE)
-            await publish_update(learner)
-        cluster.wait_until_serving()
-        return [await measure_policy(policy, cluster, learner, options) for policy in POLICIES]
-    finally:
-        learner.close()
 
 
-def main() -> None:
+async def run_policy(policy: str, options: argparse.Namespace) -> dict:
+    with LocalCluster(create_cluster_spec(policy, options)) as cluster:
+        host, process_group = cluster.network.add_host(), cluster.reaper.process_group
+        learner = ChildProcess(
+            "weightcast.devtools.bench.learner", host, cluster.environment, process_group
+        )
+        try:
+            return await measure_policy(policy, cluster, learner, options)
+        finally:
+            learner.close()
+
+
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--agent-count", type=int, default=8)
+    parser.add_argument("--in-place", action="store_true", help="engines hold one version")
+    for name, value in DEFAULTS.items():
+        description = f"default: {value}, or {IN_PLACE_DEFAULTS[name]} with --in-place"
+        parser.add_argument(f"--{name.replace('_', '-')}", type=type(value), help=description)
+    parser.add_argument("--max-concurrent-requests", type=int, default=4096, help="of a worker")
     parser.add_argument("--link-mbit", type=float, help="use namespaces; requires root")
-    parser.add_argument("--model-mib", type=int, default=256)
     parser.add_argument("--update", type=UpdateKind, default=UpdateKind.DENSE)
-    parser.add_argument("--version-count", type=int, default=3)
-    parser.add_argument("--publish-interval-seconds", type=float, default=15.0)
+    parser.add_argument("--policy", choices=POLICIES, action="append", help="default: all")
+    parser.add_argument("--seed", type=int, default=0, help="of the requests")
     parser.add_argument("--output", type=Path, help="write the series to this JSON file")
+    parser.set_defaults(**(IN_PLACE_DEFAULTS if parser.parse_args().in_place else DEFAULTS))
     options = parser.parse_args()
-    spec = ClusterSpec(
-        agent_count=options.agent_count,
-        link_mbit=options.link_mbit,
-        worker_arguments=("--step-interval-seconds", "0.02"),
-    )
-    with LocalCluster(spec) as cluster:
-        results = uvloop.run(measure_policies(cluster, options))
-    table = create_table("Throughput across updates", "Policy", "Mean", "Worst 1 s", "Errors")
-    for result in results:
-        shares = (f"{result[name]:.1%}" for name in ("mean_share", "worst_window_share"))
-        table.add_row(result["policy"], *shares, str(result["error_count"]))
-    create_console().print(table)
+    load_seconds = LOAD_SHARE_OF_INTERVAL * options.publish_interval_seconds
+    options.load_seconds = load_seconds if options.in_place else 0.0
+    return options
+
+
+def main() -> None:
+    options = parse_options()
+    results = [uvloop.run(run_policy(policy, options)) for policy in options.policy or POLICIES]
     if options.output:
         options.output.write_text(json.dumps({"policies": results}))
+    columns = "Policy", "Mean", "Worst interval", "Worst 1 s", "Errors"
+    table = create_table("Throughput across updates", *columns)
+    for result in results:
+        shares = (
+            result["mean_share"],
+            min(result["interval_mean_shares"]),
+            result["worst_window_share"],
+        )
+        errors = ", ".join(f"{count} {code}" for code, count in result["error_counts"].items())
+        table.add_row(result["policy"], *(f"{share:.1%}" for share in shares), errors or "none")
+        if "keeper_counts" in result:
+            counts = [count for _, count in result["keeper_counts"]]
+            print(f"keepers: mean {statistics.mean(counts):.1f}, maximum {max(counts)}")
+            for name in ("audited_count", "handoff_count", "max_version_span", "rollout_seconds"):
+                print(f"{name}: {result[name]}")
+    create_console().print(table)
 
 
 if __name__ == "__main__":

@@ -158,7 +158,9 @@ def test_host_whose_engine_reloads_in_place_retains_nothing():
     fleet.converge([1])
     assert [host.plan.reload_versions for host in fleet.hosts] == [(), (1,)]
     fleet.hosts[1].is_single_version = True
-    assert "no worker has it loaded" in fleet.converge([1]).unplaceable_versions[1]
+    assert not fleet.converge([1]).unplaceable_versions
+    assert fleet.get_retained() == [(), ()]
+    assert [host.plan.list_engine_loads() for host in fleet.hosts] == [(1,), ()]
 
 
 def test_version_that_an_in_place_engine_has_loaded_is_not_evicted_early():

@@ -4,10 +4,18 @@ from collections import Counter
 
 from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.gateway.worker_table import WorkerTable
-from weightcast.versions.state import HostState, ResidentVersion, WorkerState
+from weightcast.versions.state import (
+    EngineAction,
+    EngineAssignment,
+    HostState,
+    ResidentVersion,
+    WorkerState,
+)
 
 
-def add_host(table, name, versions=(1,), evicting=(), retained=(), refusal_code="", **fields):
+def add_host(
+    table, name, versions=(1,), evicting=(), retained=(), refusal_code="", action="wait", **fields
+):
     fields = {"capacity": 1000, "serving_version": max(versions)} | fields
     worker = WorkerState(name, loaded_version=fields["serving_version"], **fields)
     state = HostState(
@@ -17,7 +25,10 @@ def add_host(table, name, versions=(1,), evicting=(), retained=(), refusal_code=
         versions=tuple(ResidentVersion(v, is_evicting=v in evicting) for v in versions),
         workers=(worker,),
     )
-    table.update_host(name, HostReport(name, "", state, RetentionPlan(retained_versions=retained)))
+    version = 0 if action == "wait" else worker.loaded_version
+    assignments = {name: EngineAssignment(EngineAction(action), version)}
+    plan = RetentionPlan(retained_versions=retained, engine_assignments=assignments)
+    table.update_host(name, HostReport(name, "", state, plan))
 
 
 def assign_requests(table, request_count, version=None):
@@ -106,6 +117,17 @@ def test_single_version_worker_gets_only_requests_that_its_engine_can_run():
     assert assign_requests(table, 20, version=1) == {"holder": 20}
     assert assign_requests(table, 20, version=5) == {"reloaded": 20}
     assert assign_requests(table, 20) == {"reloaded": 20}
+
+
+def test_keeper_gets_the_handoffs_and_new_requests_only_as_a_fallback():
+    table = WorkerTable(seed=1)
+    fields = {"versions": (2,), "serving_version": 1, "is_single_version": True}
+    add_host(table, "keeper", action="keep", **fields)
+    add_host(table, "waiting", **fields)
+    assert assign_requests(table, 20, version=1) == {"keeper": 20}
+    assert assign_requests(table, 100) == {"waiting": 100}
+    table.update_host("waiting", None)
+    assert (assign_requests(table, 5), table.admitting_count) == ({"keeper": 5}, 1)
 
 
 def test_causes_of_a_refusal_end_with_the_next_report():

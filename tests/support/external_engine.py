@@ -12,10 +12,14 @@ from weightcast.worker.executor import Executor
 
 
 def run_external_executor(
-    directory: Path, **options: Any
+    directory: Path, drain_seconds=0.05, max_loaded_versions=None, **options: Any
 ) -> contextlib.AbstractAsyncContextManager[Executor]:
-    server = ServerOptions(**{"stagger_seconds": 0.0, "drain_seconds": 0.05} | options)
-    return run_executor(directory, create_engine("external", EngineOptions(server=server)))
+    engine_options = EngineOptions(
+        drain_seconds=drain_seconds,
+        max_loaded_versions=max_loaded_versions,
+        server=ServerOptions(**options),
+    )
+    return run_executor(directory, create_engine("external", engine_options))
 
 
 async def wait_for_engine_error(executor: Executor, cause: str = "") -> str:

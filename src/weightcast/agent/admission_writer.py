@@ -100,7 +100,7 @@ class AdmissionWriter:
             return self._highest_activated_version
         head_version = max(self._newest_known_version, self._highest_activated_version)
         needed_versions = set(self.fallback_versions.values()).union(
-            *(report.get_needed_versions() for report in self._get_reports())
+            *(report.get_needed_versions(head_version) for report in self._get_reports())
         )
         versions = [item for item in needed_versions if not exceeds_lag(item, head_version)]
         return max(min([self._highest_activated_version, *versions]), self.record.lease_version)

@@ -130,7 +130,9 @@ class FleetReporter:
                 (w.address, w.is_draining, w.serving_version, w.loaded_version, w.refusal_code)
                 for w in state.workers
             ],
+            [(bool(w.remaining_reload_count), w.failed_version) for w in state.workers],
             report.plan.sequence,
+            report.plan.engine_assignments,
         )
 
     def _build_report(self) -> HostReport:

@@ -7,6 +7,8 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from weightcast.agent.fleet_reporter import ReportedHost
 from weightcast.errors import WeightcastError
 from weightcast.fleet.eviction import (
@@ -58,7 +60,12 @@ class RetentionController:
         host.add_change_callback(self._has_changed.set)
 
     def set_plan(self, plan: RetentionPlan) -> None:
-        self._plan = plan
+        engine_loads = plan.list_engine_loads()
+        self._plan = replace(
+            plan,
+            retained_versions=plan.retained_versions + engine_loads,
+            reload_versions=plan.reload_versions + engine_loads,
+        )
         self._has_changed.set()
 
     def get_failed_reload_versions(self) -> tuple[int, ...]:

@@ -134,7 +134,9 @@ def _render_summary(status: FleetStatus, steps_per_second: float | None, row_cou
     add_row(
         "Workers",
         f"{totals.worker_count:,}, {totals.admitting_worker_count:,} admitting, "
-        f"{totals.loading_worker_count:,} loading, {totals.draining_worker_count:,} draining",
+        f"{totals.loading_worker_count:,} loading, {totals.draining_worker_count:,} draining"
+        + f", {totals.keeping_worker_count:,} keeping old versions"
+        * bool(totals.keeping_worker_count),
         "" if totals.admitting_worker_count or not totals.worker_count else "red",
     )
     add_row(
@@ -151,8 +153,10 @@ def _render_summary(status: FleetStatus, steps_per_second: float | None, row_cou
 
 
 def _render_versions(status: FleetStatus, row_count: int) -> Table:
+    has_keepers = bool(status.totals.keeping_worker_count)
     table = _create_table(
         ["Version", "Lag", "Workers", "Hosts", "Retaining", "Evicting", "Pins", "Sessions"]
+        + ["Keepers"] * has_keepers
     )
     for row in reversed(status.versions[-row_count:]):
         counts = (
@@ -163,6 +167,7 @@ def _render_versions(status: FleetStatus, row_count: int) -> Table:
             row.evicting_host_count,
             row.pin_count,
             row.session_count,
+            *[row.keeping_worker_count] * has_keepers,
         )
         table.add_row(str(row.version), *(f"{count:,}" for count in counts))
     if (hidden_count := len(status.versions) - row_count) > 0:

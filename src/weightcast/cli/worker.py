@@ -1,6 +1,7 @@
 """`weightcast worker`."""
 
 import asyncio
+import logging
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -38,6 +39,13 @@ def run_worker(
         int | None,
         typer.Option(min=1, help="Versions that the engine holds. With 1, it reloads in place."),
     ] = None,
+    reload_drain_seconds: Annotated[
+        float, typer.Option(min=0, help="How long requests that cannot move may delay a reload.")
+    ] = 10.0,
+    reload_deadline_seconds: Annotated[
+        float,
+        typer.Option(help="Reload in place within this time of a publish, even without a permit."),
+    ] = 30.0,
     max_concurrent_requests: Annotated[
         int, typer.Option(min=1, help="Requests beyond this are refused with `overloaded`.")
     ] = 4096,
@@ -63,18 +71,6 @@ def run_worker(
     load_timeout_seconds: Annotated[
         float, _create_server_option("A longer load has failed and is retried.", min=0.1)
     ] = 600.0,
-    reload_stagger_seconds: Annotated[
-        float, _create_server_option("Maximum random delay before a version is replaced.", min=0)
-    ] = 5.0,
-    reload_drain_seconds: Annotated[
-        float, _create_server_option("How long its requests may then take to end or move.", min=0)
-    ] = 10.0,
-    reload_group: Annotated[
-        str,
-        _create_server_option(
-            "Reload only for versions equal to INDEX modulo COUNT.", metavar="INDEX/COUNT"
-        ),
-    ] = "0/1",
     ignore_weights: Annotated[
         list[str] | None,
         _create_server_option(
@@ -82,6 +78,8 @@ def run_worker(
             metavar="PATTERN",
         ),
     ] = None,
+    reload_stagger_seconds: Annotated[float | None, typer.Option(hidden=True)] = None,
+    reload_group: Annotated[str | None, typer.Option(hidden=True)] = None,
     advertise: AdvertiseOption = None,
     origins: OriginsOption = None,  # Accepted like every server's; only the agent dials origins.
 ) -> None:
@@ -100,24 +98,29 @@ def run_worker(
         load_seconds=load_seconds,
         prefill_seconds_per_token=prefill_seconds_per_token,
         max_loaded_versions=max_loaded_versions,
+        drain_seconds=reload_drain_seconds,
         server=ServerOptions(
             server_type=server_type,
             command=server_command,
             url=server_url,
             loads_adapters=server_adapters,
-            max_loaded_versions=max_loaded_versions,
             timeout_seconds=server_timeout_seconds,
             load_timeout_seconds=load_timeout_seconds,
-            stagger_seconds=reload_stagger_seconds,
-            drain_seconds=reload_drain_seconds,
-            reload_group=reload_group,
             ignored_weights=tuple(ignore_weights or ()),
         ),
     )
 
     async def serve(stop: asyncio.Event) -> None:
+        if (reload_stagger_seconds, reload_group) != (None, None):
+            logging.getLogger(__name__).warning(
+                "--reload-stagger-seconds and --reload-group are ignored: the planner decides both"
+            )
         executor = Executor(
-            agent_directory, create_engine(engine, options), address, max_concurrent_requests
+            agent_directory,
+            create_engine(engine, options),
+            address,
+            max_concurrent_requests,
+            reload_deadline_seconds,
         )
         await serve_worker(config, listen, executor, drain_timeout_seconds, stop)
 

@@ -73,6 +73,10 @@ class Model(ABC):
         Raises InvalidRequestError if the engine cannot run `request`.
         """
 
+    def can_resume(self, request: GenerationRequest) -> bool:
+        """Return False if `request`, which has started, depends on state that cannot move."""
+        return True
+
     async def wait_for_failure(self) -> None:
         """Raise when a loaded model stops serving its version; the executor then reloads it."""
         await asyncio.Event().wait()
@@ -86,18 +90,12 @@ class Engine(ABC):
     # True: new requests stay on the previous version until `load` has returned.
     has_slow_load: bool = False
     # At the limit, the oldest model's requests are handed off before a newer version is opened.
-    # An engine that reloads in place sets 1. None: the host's slots are the only limit.
+    # With 1, the fleet's planner decides when. None: the host's slots are the only limit.
     max_loaded_versions: int | None = None
     # True: once `load` has returned, a model reads no file, so its version needs no slot.
     copies_weights: bool = False
-    # These hand-offs start after a random delay, so that a fleet does not reload all at once.
-    max_handoff_delay_seconds: float = 0.0
-    handoff_window_seconds: float = 5.0
+    handoff_window_seconds: float = 5.0  # Requests that cannot move are aborted after it.
     load_timeout_seconds: float = 600.0
-
-    def is_reload_due(self, loaded_version: int, current_version: int) -> bool:
-        """Return False to keep `loaded_version` at the limit, as a holder for its requests."""
-        return True
 
     @abstractmethod
     def open_model(self, pin: "VersionPin") -> Model:

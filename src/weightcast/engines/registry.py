@@ -15,6 +15,7 @@ ENGINE_MODULES = {
     "transformers": "weightcast.engines.transformers_engine",
     "external": "weightcast.engines.external.engine",
 }
+DEFAULT_RELOAD_DEADLINE_SECONDS = 30.0  # P4.
 
 
 @dataclass(frozen=True)
@@ -25,12 +26,8 @@ class ServerOptions:
     command: str = ""
     url: str = ""
     loads_adapters: bool = False
-    max_loaded_versions: int | None = None
     timeout_seconds: float = 120.0
     load_timeout_seconds: float = 600.0
-    stagger_seconds: float = 5.0
-    drain_seconds: float = 10.0
-    reload_group: str = "0/1"
     ignored_weights: tuple[str, ...] = ()
 
 
@@ -43,6 +40,7 @@ class EngineOptions:
     load_seconds: float = 0.0
     prefill_seconds_per_token: float = 0.0
     max_loaded_versions: int | None = None
+    drain_seconds: float = 10.0
     server: ServerOptions = ServerOptions()
 
 
@@ -59,6 +57,7 @@ def _import_engine(name: object) -> ModuleType:
 
 def create_engine(name: str, options: EngineOptions) -> Engine:
     engine: Engine = _import_engine(name).create_engine(options)
+    engine.handoff_window_seconds = options.drain_seconds
     return engine
 
 

@@ -35,8 +35,9 @@ def estimate_eviction_cost(
             return EvictionCost.LOAD
     # An engine that reloads in place uses its version between requests too, and moves on by itself.
     is_used = resident.pin_count > 0 or any(
-        worker.is_single_version and worker.loaded_version == resident.version
+        worker.loaded_version == resident.version
         for worker in state.workers
+        if worker.is_single_version and not worker.copies_weights
     )
     if resident.version in plan.retained_versions and not resident.is_evicting:
         return EvictionCost.RETAINED_ABORT if is_used else EvictionCost.RELOAD
@@ -93,15 +94,20 @@ def select_early_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
         if cost <= EvictionCost.HANDOFF and not resident.is_evicting
     ]
     # A worker reports within milliseconds of an activation whether it has opened the new version.
-    admitted_versions = {w.loaded_version for w in state.workers if not w.refusal_code}
+    admitted_versions = {
+        w.loaded_version for w in state.workers if not (w.refusal_code or w.kept_version)
+    }
     return [v for v in versions[: max(excess_count, 0)] if v not in admitted_versions]
 
 
 def select_reload(state: HostState, plan: RetentionPlan) -> int | None:
-    """Return a version to reload from the archive, if that leaves a slot free."""
-    if len(state.versions) + 2 > state.max_resident_versions:
-        return None
-    missing_versions = set(plan.reload_versions) - {v.version for v in state.versions}
+    """Return a version to reload from the archive, if that leaves a slot free.
+
+    An engine needs the files only while it loads, so they may take the last slot.
+    """
+    has_spare_slot = len(state.versions) + 2 <= state.max_resident_versions
+    versions = plan.reload_versions if has_spare_slot else plan.list_engine_loads()
+    missing_versions = set(versions) - {v.version for v in state.versions}
     return min((v for v in missing_versions if v < state.current_version), default=None)
 
 

@@ -3,7 +3,7 @@
 import msgspec
 
 from weightcast.log.entry import ClusterSettings
-from weightcast.versions.state import HostState
+from weightcast.versions.state import EngineAssignment, HostState
 
 
 class RetentionPlan(msgspec.Struct, frozen=True, array_like=True):
@@ -15,6 +15,11 @@ class RetentionPlan(msgspec.Struct, frozen=True, array_like=True):
     # Retained versions that no host holds. Explicit, because a host may evict a version while the
     # plan that retains it is in transit, and must then not reload what other hosts hold.
     reload_versions: tuple[int, ...] = ()
+    engine_assignments: dict[str, EngineAssignment] = {}  # By worker address.
+
+    def list_engine_loads(self) -> tuple[int, ...]:
+        """Return the old versions whose files a worker needs until it has loaded them."""
+        return tuple(a.version for a in self.engine_assignments.values() if a.needs_files)
 
 
 class HostReport(msgspec.Struct, frozen=True, array_like=True):

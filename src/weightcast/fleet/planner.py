@@ -11,24 +11,32 @@ what to evict at the moment that it activates.
 3. A version in demand that no host holds is reloaded from the archive by one host.
 4. When slots run out, requests outrank idle sessions, whose version can be reloaded later.
 
+`engine_planner` adds the assignments of the workers whose engines hold one version.
+
 All state comes from heartbeats: a planner that has just started continues from the plans that the
 hosts echo. A wrong or missing plan costs a reload or an explicit abort, never a wrong output.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
+from weightcast.errors import ErrorCode
+from weightcast.fleet.engine_planner import MAX_FAILED_RELOAD_COUNT, EnginePlanner, PlannedEngine
 from weightcast.fleet.messages import HostReport, RetentionPlan
+from weightcast.fleet.timing import compute_heartbeat_interval
+from weightcast.versions.state import EngineAssignment
 
 RESERVED_SLOT_COUNT = 2  # The current version and the next download.
 SLOTS_PER_VERSION_FOR_REDUNDANCY = 4  # With fewer, second copies would unbalance the load.
-MAX_FAILED_RELOAD_COUNT = 3  # Hosts that may fail to reload a version before it is given up.
+REPORT_DELAY_HEARTBEAT_COUNT = 2  # Until a request that has moved is in a report again.
 
 
 class PlanningResult(NamedTuple):
     changed_addresses: list[str]
     unplaceable_versions: dict[int, str]  # Requests need them; the values say why none is held.
+    next_planning_seconds: float = math.inf  # When to plan again even if nothing has changed.
 
 
 class _Host:
@@ -60,6 +68,12 @@ class _Host:
         if report.plan.sequence == self.plan.sequence:
             self.confirmed_versions = set(self.retained_versions)
         self.confirmed_versions.intersection_update(self.pin_counts)
+        assignments, default = self.plan.engine_assignments, EngineAssignment()
+        self.engines = [
+            PlannedEngine(report, worker, is_follower, assignments.get(worker.address, default))
+            for worker in workers
+            if worker.is_single_version and worker.refusal_code != ErrorCode.WORKER_LOST
+        ]
 
     def can_reload(self, version: int) -> bool:
         return (
@@ -72,6 +86,7 @@ class _Host:
 class RetentionPlanner:
     def __init__(self) -> None:
         self._hosts: dict[str, _Host] = {}
+        self._engine_planner = EnginePlanner()
 
     def update_host(self, report: HostReport, *, is_follower: bool, adopts_plan: bool) -> None:
         """Only a follower's plan is changed. `adopts_plan` discards what it has not received."""
@@ -92,6 +107,7 @@ class RetentionPlanner:
         *,
         session_counts: Mapping[int, int] | None = None,
         is_roster_complete: bool = True,
+        now_seconds: float = 0.0,
     ) -> PlanningResult:
         """Replan in O(N log N). A request is waiting for a holder of each awaited version.
 
@@ -102,6 +118,19 @@ class RetentionPlanner:
             self._hosts.values(), awaited_versions, session_counts or {}, is_roster_complete
         )
         unplaceable_versions = planning_round.assign_retainers()
+        next_planning_seconds = math.inf
+        if engines := [engine for host in self._hosts.values() for engine in host.engines]:
+            causes = self._engine_planner.update_assignments(
+                engines,
+                now_seconds,
+                REPORT_DELAY_HEARTBEAT_COUNT * compute_heartbeat_interval(len(self._hosts)),
+                awaited_versions=awaited_versions,
+                session_counts=session_counts or {},
+                retained_versions={v for h in self._hosts.values() for v in h.retained_versions},
+                is_roster_complete=is_roster_complete,
+            )
+            next_planning_seconds = self._engine_planner.next_planning_seconds
+            unplaceable_versions = {v: causes[v] for v in unplaceable_versions if v in causes}
         confirmed_versions = {v for v, count in planning_round.confirmed_counts.items() if count}
         changed_addresses = []
         for address, host in self._hosts.items():
@@ -114,10 +143,11 @@ class RetentionPlanner:
             )
             reloads = tuple([v for v in retained if v not in host.pin_counts])
             sequence = plan.sequence + (retained != plan.retained_versions)
-            host.plan = RetentionPlan(sequence, retained, released, reloads)
+            assignments = {engine.state.address: engine.assignment for engine in host.engines}
+            host.plan = RetentionPlan(sequence, retained, released, reloads, assignments)
             if host.plan != plan:
                 changed_addresses.append(address)
-        return PlanningResult(changed_addresses, unplaceable_versions)
+        return PlanningResult(changed_addresses, unplaceable_versions, next_planning_seconds)
 
 
 class _PlanningRound:
@@ -290,8 +320,8 @@ class _PlanningRound:
             return ""
         if not self._slot_count:
             return (
-                "no worker has it loaded, and none can add it: every engine reloads in place or "
-                f"its host has max_resident_versions={RESERVED_SLOT_COUNT}"
+                "no worker has it loaded, and none can add it: "
+                f"every host has max_resident_versions={RESERVED_SLOT_COUNT}"
             )
         if self._has_reload_failed(version):
             return "the hosts failed to reload it from the archive, which may have dropped it"

@@ -42,6 +42,7 @@ class VersionStatus(msgspec.Struct):
     evicting_host_count: int = 0
     pin_count: int = 0
     session_count: int = 0
+    keeping_worker_count: int = 0
 
 
 class HostStatus(msgspec.Struct):
@@ -72,6 +73,7 @@ class FleetTotals(msgspec.Struct):
     loading_worker_count: int
     failing_worker_count: int
     draining_worker_count: int
+    keeping_worker_count: int  # Their engines keep an old version; `max_lag` omits them.
     max_lag: int
     active_count: int
     capacity: int
@@ -112,6 +114,7 @@ def summarize_totals(reports: list[HostReport], head_version: int) -> FleetTotal
         loading_worker_count=sum(bool(worker.loading_version) for worker in workers),
         failing_worker_count=sum(bool(worker.engine_error) for worker in workers),
         draining_worker_count=sum(worker.is_draining for worker in workers),
+        keeping_worker_count=sum(bool(worker.kept_version) for worker in workers),
         max_lag=max([0, *(_compute_lag(state, head_version) for state in states)]),
         active_count=sum(worker.active_count for worker in workers),
         capacity=sum(worker.capacity for worker in workers),
@@ -128,11 +131,20 @@ def summarize_versions(
     reports: list[HostReport], session_counts: dict[int, int]
 ) -> list[VersionStatus]:
     rows = {v: VersionStatus(v, session_count=count) for v, count in session_counts.items()}
+
+    def get_row(version: int) -> VersionStatus:
+        return rows.setdefault(version, VersionStatus(version))
+
     for report in reports:
-        serving_versions = _list_admitting_versions(report.state)
+        for version in _list_admitting_versions(report.state):
+            get_row(version).serving_worker_count += 1
+        for worker in report.state.workers:
+            if worker.kept_version:
+                get_row(worker.kept_version).keeping_worker_count += 1
+            if worker.copies_weights and worker.loaded_version:
+                get_row(worker.loaded_version).pin_count += worker.active_count
         for resident in report.state.versions:
-            row = rows.setdefault(resident.version, VersionStatus(resident.version))
-            row.serving_worker_count += serving_versions.count(resident.version)
+            row = get_row(resident.version)
             row.resident_host_count += 1
             row.retaining_host_count += resident.version in report.plan.retained_versions
             row.evicting_host_count += resident.is_evicting
@@ -170,8 +182,10 @@ def _list_admitting_versions(state: HostState) -> list[int]:
 
 
 def _compute_lag(state: HostState, head_version: int) -> int:
-    """A worker whose engine is loading or has failed trails its host."""
-    serving_versions = [w.serving_version for w in state.workers if not w.is_draining]
+    """A worker whose engine is loading or has failed trails its host. A keeper is meant to."""
+    serving_versions = [
+        w.serving_version for w in state.workers if not (w.is_draining or w.kept_version)
+    ]
     return head_version - min([state.current_version, *serving_versions])
 
 
@@ -187,7 +201,8 @@ def _summarize_host(report: HostReport, head_version: int) -> HostStatus:
         update_error=state.update_error,
         max_resident_versions=state.max_resident_versions,
         resident_bytes=state.resident_bytes,
-        pin_count=sum(resident.pin_count for resident in state.versions),
+        pin_count=sum(resident.pin_count for resident in state.versions)
+        + sum(w.active_count for w in state.workers if w.copies_weights and w.loaded_version),
         retained_versions=report.plan.retained_versions,
         versions=list(map(msgspec.structs.asdict, state.versions)),
         workers=[

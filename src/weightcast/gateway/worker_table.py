@@ -8,7 +8,7 @@ from typing import Literal
 
 from weightcast.errors import ErrorCode
 from weightcast.fleet.messages import HostReport
-from weightcast.versions.state import WorkerState
+from weightcast.versions.state import EngineAction, EngineAssignment, WorkerState
 
 SAMPLE_COUNT = 3
 MAX_SAMPLE_COUNT = 24  # When the first samples are all full.
@@ -17,8 +17,10 @@ MAX_SAMPLE_COUNT = 24  # When the first samples are all full.
 OLDER_VERSION_LOAD_FACTOR = 1.25
 
 # Keys of the index: workers that admit new requests, that hold a version, or that will keep it.
-_IndexKey = tuple[Literal["admits", "holds", "retains"], int]
+_IndexKey = tuple[Literal["admits", "admits_as_keeper", "holds", "retains"], int]
 _ADMITTING: _IndexKey = ("admits", 0)
+# New requests would prolong the old version that these keep, so they get some only as a fallback.
+_ADMITTING_KEEPERS: _IndexKey = ("admits_as_keeper", 0)
 
 
 @dataclass(eq=False, slots=True)
@@ -50,12 +52,21 @@ class WorkerRecord:
         if self.own_count == 0:  # Otherwise its link carries fresher counts.
             self.other_count = state.active_count
         self.refusal_code = report.state.get_worker_refusal_code(state)
-        keys: list[_IndexKey] = [] if self.refusal_code else [_ADMITTING]
-        for resident in report.state.versions:
-            if not resident.is_evicting and state.can_run_version(resident.version):
-                keys.append(("holds", resident.version))
-                if resident.version in (state.serving_version, *report.plan.retained_versions):
-                    keys.append(("retains", resident.version))
+        admission_key = _ADMITTING
+        if state.is_single_version:
+            assignment = report.plan.engine_assignments.get(state.address, EngineAssignment())
+            versions, retained_versions = [state.loaded_version], [assignment.kept_version]
+            if assignment.action is EngineAction.KEEP:
+                admission_key = _ADMITTING_KEEPERS
+        else:
+            versions = [item.version for item in report.state.versions if not item.is_evicting]
+            retained_versions = [state.serving_version, *report.plan.retained_versions]
+        keys: list[_IndexKey] = [] if self.refusal_code else [admission_key]
+        for version in versions:
+            if version and state.can_run_version(version):
+                keys.append(("holds", version))
+                if version in retained_versions:
+                    keys.append(("retains", version))
         self.keys = frozenset(keys)
 
 
@@ -90,8 +101,8 @@ class WorkerTable:
 
     @property
     def admitting_count(self) -> int:
-        worker_set = self._sets.get(_ADMITTING)
-        return len(worker_set.workers) if worker_set else 0
+        keys = self._sets.keys() & {_ADMITTING, _ADMITTING_KEEPERS}
+        return sum(len(self._sets[key].workers) for key in keys)
 
     def get_refusal_code(self) -> str:
         """Return the most common reason for which workers refuse new requests."""
@@ -135,7 +146,8 @@ class WorkerTable:
     ) -> WorkerRecord | None:
         """Return a lightly loaded holder of `version`; with None, one that admits new requests."""
         if version is None:
-            return self._sample_worker(_ADMITTING, excluded)
+            key = _ADMITTING if _ADMITTING in self._sets else _ADMITTING_KEEPERS
+            return self._sample_worker(key, excluded)
         # A host that does not retain the version would hand the request off again.
         worker = self._sample_worker(("retains", version), excluded)
         if worker is None or worker.load > 1:

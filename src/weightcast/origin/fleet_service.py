@@ -6,6 +6,7 @@ that selected it (its followers).
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter, OrderedDict
 from collections.abc import Iterable
@@ -236,15 +237,22 @@ class FleetService:
         self._is_planning_due.set()
 
     async def _plan_forever(self) -> None:
+        timer: asyncio.TimerHandle | None = None
+        loop = asyncio.get_running_loop()
         while await self._is_planning_due.wait():
             self._is_planning_due.clear()
+            if timer is not None:
+                timer.cancel()
             start_seconds = time.thread_time()
             if any(link.selection_id for link in self._links.values()):
                 result = self._planner.update_plans(
                     self._request_deadlines,
                     session_counts=self.sessions.get_open_counts(),
                     is_roster_complete=self._has_roster_settled,
+                    now_seconds=loop.time(),
                 )
+                if result.next_planning_seconds < math.inf:
+                    timer = loop.call_at(result.next_planning_seconds, self._is_planning_due.set)
                 self._unplaceable_start_times = {
                     version: self._unplaceable_start_times.get(version, self._clock_seconds)
                     for version in result.unplaceable_versions

@@ -32,6 +32,7 @@ def report_metrics(log: LogService, content: ContentService, fleet: FleetService
         Metric("fleet_workers", "Workers in the roster.", totals.worker_count),
         Metric("fleet_admitting_workers", "Workers that admit.", totals.admitting_worker_count),
         Metric("fleet_failing_workers", "Workers that fail or hang.", totals.failing_worker_count),
+        Metric("fleet_keeping_workers", "Keepers of old versions.", totals.keeping_worker_count),
         Metric("fleet_max_lag_versions", "Lag of the slowest worker.", totals.max_lag),
         Metric("fleet_active_requests", "Generations in flight.", totals.active_count),
         Metric("fleet_resident_bytes", "Size of all hosts' slots.", totals.resident_bytes),

@@ -1,7 +1,8 @@
 """The Unix socket between an agent and its workers. Safety never depends on its messages.
 
 The agent sends its `agent_id` on connection and after each change to the shared files, which the
-worker then reads itself. A worker sends `WorkerReport`s. Each message replaces the previous one.
+worker then reads itself. For an engine that holds one version, a NUL and an `EngineNotice` follow.
+A worker sends `WorkerReport`s. Each message replaces the previous one.
 A worker repeats an unchanged report every second, so that the agent notices when it hangs.
 """
 
@@ -14,7 +15,8 @@ import socket
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -22,8 +24,9 @@ from msgspec.structs import replace
 
 from weightcast.config import KIB
 from weightcast.errors import ErrorCode
+from weightcast.log.lease_table import exceeds_lag
 from weightcast.versions.layout import SOCKET_FILE
-from weightcast.versions.state import WorkerState
+from weightcast.versions.state import EngineAssignment, WorkerState
 
 logger = logging.getLogger(__name__)
 
@@ -40,13 +43,26 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     lease_version: int = 0
     state: WorkerState | None = None  # None for a process that gateways cannot route to.
 
-    def get_needed_versions(self) -> set[int]:
+    def get_needed_versions(self, head_version: int) -> set[int]:
         """Return the versions on which the process admits now, or will once it has loaded."""
         versions = {self.lease_version}
         if (state := self.state) is not None:
             # Until a worker has opened the next version, it is not known that its engine can.
             versions |= {state.loaded_version, state.loading_version}
+            if exceeds_lag(state.kept_version, head_version + 1) and not self.lease_version:
+                versions.discard(state.kept_version)  # The next publish would wait for its lease.
         return versions - {0}
+
+
+class EngineNotice(msgspec.Struct, frozen=True, array_like=True):
+    head_version: int = 0  # It starts the worker's reload deadline before the host has the version.
+    assignment: EngineAssignment | None = None  # None until a planner knows the worker.
+
+
+@dataclass
+class EngineNotices:
+    head_version: int = 0
+    assignments: Mapping[str, EngineAssignment] = field(default_factory=dict)  # By worker address.
 
 
 @contextlib.contextmanager
@@ -66,11 +82,19 @@ def _create_socket() -> socket.socket:
 class LinkServer:
     """The agent's end, on its event loop. The caller holds the directory's lock."""
 
-    def __init__(self, directory: Path, agent_id: str, on_report: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        agent_id: str,
+        engine_notices: EngineNotices,
+        on_report: Callable[[], None],
+    ) -> None:
         self.reports: dict[socket.socket, WorkerReport] = {}
         # Counted per timer call, so that a pause of the agent does not count against its workers.
         self._missed_keepalive_counts: Counter[socket.socket] = Counter()
         self._notice = agent_id.encode()
+        self._engine_notices = engine_notices
+        self._sent_notices: dict[socket.socket, bytes] = {}
         self._on_report = on_report
         self._loop = asyncio.get_running_loop()
         self._socket_path = directory / SOCKET_FILE
@@ -91,9 +115,7 @@ class LinkServer:
 
     def notify_workers(self) -> None:
         for connection in self.reports:
-            # A full buffer already holds a notice, and a closed socket is about to be removed.
-            with contextlib.suppress(OSError):
-                connection.send(self._notice, socket.MSG_NOSIGNAL)
+            self._send_notice(connection)
 
     def close(self) -> None:
         self._timer.cancel()
@@ -110,7 +132,20 @@ class LinkServer:
             self.reports[connection] = WorkerReport()
             self._loop.add_reader(connection, self._receive_report, connection)
             self._on_report()  # Before the notice, which permits the first pin.
-            connection.send(self._notice, socket.MSG_NOSIGNAL)
+            self._send_notice(connection)
+
+    def _encode_notice(self, connection: socket.socket) -> bytes:
+        state, notices = self.reports[connection].state, self._engine_notices
+        if state is None or not state.is_single_version:
+            return self._notice
+        notice = EngineNotice(notices.head_version, notices.assignments.get(state.address))
+        return self._notice + b"\0" + msgspec.msgpack.encode(notice)
+
+    def _send_notice(self, connection: socket.socket) -> None:
+        # A full buffer already holds a notice, and a closed socket is about to be removed.
+        with contextlib.suppress(OSError):
+            connection.send(notice := self._encode_notice(connection), socket.MSG_NOSIGNAL)
+            self._sent_notices[connection] = notice
 
     def _mark_silent_workers(self) -> None:
         self._timer = self._loop.call_later(_KEEPALIVE_SECONDS, self._mark_silent_workers)
@@ -138,6 +173,10 @@ class LinkServer:
             self._loop.remove_reader(connection)
             connection.close()
             del self.reports[connection]
+            self._sent_notices.pop(connection, None)
+        else:
+            if self._encode_notice(connection) != self._sent_notices.get(connection):
+                self._send_notice(connection)
         if self.reports.get(connection) != previous:
             self._on_report()
 
@@ -152,6 +191,7 @@ class LinkClient:
         create_report: Callable[[], WorkerReport],
     ) -> None:
         self.last_error = "not connected yet"  # Empty while connected.
+        self.engine_notice = EngineNotice()
         self._directory = directory
         self._on_notice = on_notice
         self._create_report = create_report
@@ -209,7 +249,12 @@ class LinkClient:
             if poller.poll(REPORT_INTERVAL_SECONDS * 1000):
                 if not (notice := connection.recv(MAX_MESSAGE_BYTES)):
                     raise ConnectionResetError("the agent closed the connection")
+                notice, _, engine_notice = notice.partition(b"\0")
                 try:
+                    if engine_notice:
+                        self.engine_notice = msgspec.msgpack.decode(
+                            engine_notice, type=EngineNotice
+                        )
                     self._on_notice(notice.decode())
                 except Exception:
                     logger.exception("version callback failed directory=%s", self._directory)

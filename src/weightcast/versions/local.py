@@ -16,7 +16,7 @@ from weightcast.errors import (
 )
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.admission import AdmissionRecord, read_admission_record
-from weightcast.versions.link import LinkClient, WorkerReport
+from weightcast.versions.link import EngineNotice, LinkClient, WorkerReport
 from weightcast.versions.pin import Eviction, VersionPin
 from weightcast.versions.state import WorkerState
 
@@ -169,6 +169,9 @@ class LocalVersions:
                 return AdmissionRecord()
             self._sequence_number = record.sequence_number
             return record
+
+    def get_engine_notice(self) -> EngineNotice:
+        return self._link.engine_notice
 
     def report_state(self, state: WorkerState | None = None, lease_version: int = 0) -> None:
         """Send `state` to the agent, for routing.

@@ -1,5 +1,7 @@
 """What a host and its workers report about themselves."""
 
+from enum import StrEnum
+
 import msgspec
 
 from weightcast.errors import ErrorCode
@@ -24,6 +26,30 @@ class ResidentVersion(msgspec.Struct, frozen=True, array_like=True):
     is_in_service: bool = False  # A slow engine admits on it, or may return to it, under the lease.
 
 
+class EngineAction(StrEnum):
+    WAIT = "wait"  # For a permit, once the host has a newer version.
+    RELOAD = "reload"  # The permit to replace `version`.
+    RECEIVE = "receive"  # Keep `version`, on which other workers still admit new requests.
+    KEEP = "keep"  # Keep `version`. Gateways send new requests only if no other worker admits.
+    FETCH = "fetch"  # The host downloads the old `version`, which the worker loads next.
+    LOAD = "load"  # Load the old `version`, and keep it.
+
+
+class EngineAssignment(msgspec.Struct, frozen=True, array_like=True):
+    """What the planner asks of a worker whose engine holds one version."""
+
+    action: EngineAction = EngineAction.WAIT
+    version: int = 0
+
+    @property
+    def kept_version(self) -> int:
+        return 0 if self.action is EngineAction.RELOAD else self.version
+
+    @property
+    def needs_files(self) -> bool:
+        return self.action in (EngineAction.FETCH, EngineAction.LOAD)
+
+
 class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     address: str
     active_count: int = 0
@@ -41,8 +67,22 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     refusal_code: str = ""  # Why new requests are refused, capacity aside; empty if they are not.
     # Why the engine is stalled, or failed on a version; empty once that or a newer one is loaded.
     engine_error: str = ""
-    loading_version: int = 0  # Being loaded for new requests; 0 if none.
-    loaded_version: int = 0  # The newest that is loaded for new requests, admitted or not.
+    # For new requests, admitted or not; if `is_single_version`, for any request. 0 if none.
+    loading_version: int = 0
+    loaded_version: int = 0  # The newest.
+    # The rest is set only if `is_single_version`.
+    unloading_version: int = 0  # Its requests are being handed off.
+    kept_version: int = 0  # Older than the host's current one, and kept by the planner's choice.
+    failed_version: int = 0  # Assigned by the planner, and recently failed to load.
+    copies_weights: bool = False  # A loaded version needs no slot, and its requests no file pin.
+    reload_seconds: float = 0.0  # Expected, for the hand-offs and the load.
+    # Reloads in a row that fit before the worker's deadline; 0 unless it could reload now.
+    remaining_reload_count: int = 0
+
+    @property
+    def engine_version(self) -> int:
+        """The version of every request on a worker that `is_single_version`."""
+        return self.loaded_version or self.loading_version or self.unloading_version
 
     def can_run_version(self, version: int) -> bool:
         """Return whether in-flight work on `version`, if that is resident, can continue here."""

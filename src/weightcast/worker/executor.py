@@ -3,12 +3,14 @@
 import asyncio
 import logging
 import math
-import random
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
+from weightcast.engines.registry import DEFAULT_RELOAD_DEADLINE_SECONDS
 from weightcast.errors import (
     ConfigurationError,
     ErrorCode,
@@ -25,6 +27,7 @@ from weightcast.versions.state import WorkerState, truncate_cause
 from weightcast.worker.fallback_file import Fallback, FallbackFile
 from weightcast.worker.generation import Generation, GenerationCounters
 from weightcast.worker.load_failures import LoadFailure, LoadFailures
+from weightcast.worker.reload_schedule import ReloadSchedule
 from weightcast.worker.served_version import ServedVersion
 
 logger = logging.getLogger(__name__)
@@ -46,7 +49,12 @@ class Executor:
     """Runs at most `capacity` requests. Create and call it on the event loop."""
 
     def __init__(
-        self, agent_directory: Path, engine: Engine, address: str, capacity: int = DEFAULT_CAPACITY
+        self,
+        agent_directory: Path,
+        engine: Engine,
+        address: str,
+        capacity: int = DEFAULT_CAPACITY,
+        reload_deadline_seconds: float = DEFAULT_RELOAD_DEADLINE_SECONDS,
     ) -> None:
         if capacity < 1:
             raise ConfigurationError(f"{capacity=} is below the minimum of 1")
@@ -60,12 +68,12 @@ class Executor:
         # The last that new requests got. No other old version can return to service (P3).
         self._admitted_version, self._admitted_digest = 0, ""
         self._fallback_file = FallbackFile(agent_directory, address)
-        self._load_seconds = 0.0  # Of the version that was last in service.
         self._agent_id = ""
         self._restored_failure: LoadFailure | None = None  # After which it was last loaded again.
         self._progress_step_count, self._progress_boot_seconds = 0, get_boot_seconds()
         self._stall_message = ""
-        self._handoff_start_boot_seconds: float | None = None
+        self._is_single_version = engine.max_loaded_versions == 1
+        self._schedule = ReloadSchedule(reload_deadline_seconds)
         self._is_draining = False
         self._announced_admission: tuple[int, str] = (0, "")
         self._change_callbacks: list[Callable[[], None]] = []
@@ -144,7 +152,7 @@ class Executor:
     def get_state(self) -> WorkerState:
         refusal, serving = self.get_refusal(), self._get_serving_version()
         loading = self._get_loading_version()
-        return WorkerState(
+        state = WorkerState(
             address=self._address,
             active_count=self.active_count,
             capacity=self._capacity,
@@ -154,12 +162,35 @@ class Executor:
             completed_count=self._counters.completed_count,
             handoff_count=self._counters.handoff_count,
             abort_counts=dict(self._counters.abort_counts),
-            is_single_version=self._engine.max_loaded_versions == 1,
+            is_single_version=self._is_single_version,
             refusal_code=refusal.code if refusal else "",
             engine_error=self._stall_message or self._failures.unresolved_message,
             loading_version=loading.version if loading else 0,
             loaded_version=serving.version if serving else 0,
         )
+        return self._add_reload_state(state) if self._is_single_version else state
+
+    def _add_reload_state(self, state: WorkerState) -> WorkerState:
+        versions = {}
+        for served in self._served:
+            phase = "loaded" if served.is_loaded else "loading"
+            versions["unloading" if served.is_retiring else phase] = served.version
+        return replace(
+            state,
+            loading_version=versions.get("loading", 0),
+            loaded_version=versions.get("loaded", 0),
+            unloading_version=versions.get("unloading", 0),
+            kept_version=self._get_kept_version(),
+            failed_version=self._schedule.failed_version,
+            copies_weights=self._engine.copies_weights,
+            reload_seconds=self._schedule.reload_seconds,
+            remaining_reload_count=self._schedule.remaining_reload_count,
+        )
+
+    def _get_kept_version(self) -> int:
+        version = self._schedule.kept_version
+        is_old = version and version < self._versions.read_admission_record().current_version
+        return version if is_old and self._find_version(version) else 0
 
     def _check_not_draining(self) -> None:
         if self._is_draining:
@@ -202,10 +233,9 @@ class Executor:
             except RequestRefusedError:
                 pass
         version = self._versions.get_current_version()  # Raises the host's own refusal.
-        if serving is not None and not self._engine.is_reload_due(serving.version, version):
-            message = f"the engine keeps version={serving.version} for in-flight requests only"
-            raise RequestRefusedError(message, ErrorCode.NOT_READY)
         message = self._failures.unresolved_message or f"the engine is loading {version=}"
+        if kept_version := self._get_kept_version():
+            message = f"the engine keeps version={kept_version} for in-flight requests only"
         is_behind = self._admitted_version and exceeds_lag(self._admitted_version, version)
         raise RequestRefusedError(
             message, ErrorCode.VERSION_LAG_EXCEEDED if is_behind else ErrorCode.NOT_READY
@@ -237,7 +267,12 @@ class Executor:
             pin.release()
             cause = f"the engine cannot open {version=}: {error}"
             message = truncate_cause(cause)
-            logger.error("%s", cause, exc_info=not isinstance(error, WeightcastError | OSError))
+            logger.error(
+                "cannot open a version: version=%d error=%r",
+                version,
+                str(error),
+                exc_info=not isinstance(error, WeightcastError | OSError),
+            )
             self._failures.record_failure(version, message)
             raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE) from error
         self._served.append(served)
@@ -258,11 +293,20 @@ class Executor:
             for served in self._served:
                 for generation in served.generations:
                     generation.set_pin_timeout(record.max_pin_seconds)
-        if record.current_version and not self._is_draining:
+        self._schedule.apply_notice(
+            self._versions.get_engine_notice(),
+            self._served[0].version if self._served else 0,
+            self.active_count,
+            self.max_pin_seconds or math.inf,
+        )
+        victim = None
+        if record.current_version and not (self._is_draining or self._load_assigned_version()):
             self._restore_admitted_version(record)
-            self._load_current_version(record)
+            victim = self._load_current_version(record)
+        if victim is None or self._unload_if_due(victim, record):
+            self._schedule.end_wait()
         if (serving := self._get_serving_version()) is not None:
-            self._load_seconds = serving.load_seconds
+            self._schedule.record_loaded_version(serving.version, serving.load_seconds)
             self._failures.resolve_failures(serving.version, record.current_version)
 
     def _detect_stall(self) -> None:
@@ -289,20 +333,41 @@ class Executor:
                     0.0 if eviction.is_urgent else math.inf,
                 )
 
-    def _load_current_version(self, record: AdmissionRecord) -> None:
+    def _load_assigned_version(self) -> bool:
+        """Move to the old version that the planner has assigned. Return False if there is none."""
+        version = self._schedule.version_to_load
+        if not version or self._find_version(version):
+            return False
+        try:
+            self._versions.pin_version(version).release()
+        except RequestRefusedError:
+            return False
+        if self._served:
+            self._unload_version(self._served[0])
+        else:
+            self._schedule.record_load_attempt()
+            with suppress(RequestRefusedError):
+                self._open_version(version)
+        return True
+
+    def _load_current_version(self, record: AdmissionRecord) -> ServedVersion | None:
+        """Return the version that has to be unloaded first, if any."""
         version = record.current_version
         if (served := self._find_version(version)) is not None:
             served.was_current = True
         elif (loading := self._get_loading_version()) is not None:
             # Only a late load is abandoned, or frequent publishes would prevent every load.
-            expected_seconds = max(self._load_seconds, self._failures.unresolved_load_seconds)
+            expected_seconds = max(
+                self._schedule.load_seconds, self._failures.unresolved_load_seconds
+            )
             if expected_seconds and loading.version < version:
                 loading.limit_load(max(MIN_LATE_LOAD_SECONDS, _LATE_LOAD_RATIO * expected_seconds))
         elif self._failures.is_retry_due(version):
-            if self._has_engine_capacity():
-                self._open_for_new_requests(version)
-            else:
-                self._unload_version(record)
+            if not self._has_engine_capacity():
+                serving = self._get_serving_version()  # It is unloaded last.
+                return min(self._served, key=lambda s: (s is serving, not s.is_retiring, s.version))
+            self._open_for_new_requests(version)
+        return None
 
     def _restore_admitted_version(self, record: AdmissionRecord) -> None:
         """Load the previous version again if the current one has failed and the lease covers it."""
@@ -326,25 +391,29 @@ class Executor:
         with suppress(RequestRefusedError):
             self._open_version(version, digest).was_current = True
 
-    def _unload_version(self, record: AdmissionRecord) -> None:
-        """Free engine capacity for the current version. The one in service is unloaded last."""
-        now, serving = get_boot_seconds(), self._get_serving_version()
-        victim = min(self._served, key=lambda s: (s is serving, not s.is_retiring, s.version))
-        if not self._engine.is_reload_due(victim.version, record.current_version):
-            return
-        is_admissible = victim is serving and victim.version >= record.lease_version
+    def _unload_if_due(self, victim: ServedVersion, record: AdmissionRecord) -> bool:
+        """Return False if `victim` stays only because of the reload schedule."""
+        is_serving = victim is self._get_serving_version()
+        is_admissible = is_serving and victim.version >= record.lease_version
         if is_admissible and not self._should_unload(victim, record.current_version):
-            return
-        if self._handoff_start_boot_seconds is None and not victim.is_retiring:
-            delay_seconds = random.uniform(0.0, self._engine.max_handoff_delay_seconds)
-            self._handoff_start_boot_seconds = now + delay_seconds
-        if not is_admissible or now >= (self._handoff_start_boot_seconds or 0.0):
-            self._handoff_start_boot_seconds = None
-            deadline = now + self._engine.handoff_window_seconds
-            message = f"the engine is replacing version={victim.version}"
-            victim.retire(ErrorCode.VERSION_EVICTED, message, deadline, deadline)
-            if is_admissible:
-                self._failures.forget_failure(victim.version)
+            return True
+        is_scheduled = victim.is_loaded or victim.version == self._schedule.kept_version
+        is_scheduled &= self._is_single_version and not victim.is_retiring
+        if is_scheduled and not self._schedule.is_reload_due(victim.version):
+            return False
+        self._unload_version(victim)
+        if is_admissible:
+            self._failures.forget_failure(victim.version)
+        return True
+
+    def _unload_version(self, victim: ServedVersion) -> None:
+        now = get_boot_seconds()
+        handoff_deadline = abort_deadline = now + self._engine.handoff_window_seconds
+        if self._is_single_version:
+            abort_deadline = min(abort_deadline, self._schedule.drain_deadline_boot_seconds)
+            handoff_deadline = min(abort_deadline, now + self._schedule.handoff_seconds)
+        message = f"the engine is replacing version={victim.version}"
+        victim.retire(ErrorCode.VERSION_EVICTED, message, handoff_deadline, abort_deadline)
 
     def _should_unload(self, serving: ServedVersion, current_version: int) -> bool:
         failure = self._failures.get_failure(current_version)
@@ -361,6 +430,7 @@ class Executor:
         state = self.get_state()
         # A fast engine moves to the current version at once, so it reserves no slot.
         is_trailing = (self._engine.has_slow_load or state.engine_error) and not self._is_draining
+        is_trailing = is_trailing and self._schedule.needs_fallback
         lease_version = (state.loaded_version or state.serving_version) if is_trailing else 0
         self._versions.report_state(state, lease_version)
         admission = (state.serving_version, state.refusal_code)

@@ -155,6 +155,7 @@ class _WorkerRoutes:
             Metric("active_requests", "Generations in flight.", state.active_count),
             Metric("capacity", "Limit on generations in flight.", state.capacity),
             Metric("serving_version", "Last version of new requests.", state.serving_version),
+            Metric("kept_version", "Old version that the engine keeps, or 0.", state.kept_version),
             Metric("admitting", "1 if new requests are admitted.", int(not state.refusal_code)),
             Metric("engine_failing", "1 while the engine fails.", int(bool(state.engine_error))),
         ]

@@ -80,7 +80,11 @@ class ServedVersion:
         now = get_boot_seconds()
         if handoff_boot_seconds < self._handoff_deadline:
             self._handoff_deadline = handoff_boot_seconds
-            movable = [item for item in self.generations if item.request.can_hand_off]
+            movable = [
+                item
+                for item in self.generations
+                if item.request.can_hand_off and self._model.can_resume(item.request)
+            ]
             # The longest go first: they have to move anyway, and the others may finish here.
             movable.sort(key=lambda item: item.remaining_token_count, reverse=True)
             for index, generation in enumerate(movable):
@@ -118,7 +122,9 @@ class ServedVersion:
                 self._failures.record_failure(self.version, message, self.load_seconds)
             self._on_change()
             is_expected = isinstance(error, WeightcastError) or not self.pin.is_valid()
-            logger.error("%s", cause, exc_info=not is_expected)
+            logger.error(
+                "engine failed: version=%d error=%r", self.version, cause, exc_info=not is_expected
+            )
         finally:
             self.is_loaded = False
             self._handoff_deadline = 0.0
@@ -150,6 +156,8 @@ class ServedVersion:
             self._load_timeout = None
             self.load_seconds = get_boot_seconds() - self.open_boot_seconds
         self.pin.check_files()
+        if self._engine.copies_weights:
+            self.pin.mark_copied()
         self.is_loaded = True
         logger.info("loaded version=%d seconds=%.3f", self.version, self.load_seconds)
         for generation in list(self.generations):

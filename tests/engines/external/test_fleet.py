@@ -11,6 +11,7 @@ from tests.support.cluster import wait_until_async
 from tests.support.http_api import HttpApi, get_token_ids, open_http_api
 from tests.support.mock_server import MockServer, compute_output, create_weights, encode_files
 
+KEPT_VERSION = "weightcast_worker_kept_version"
 SERVING_VERSION = "weightcast_worker_serving_version"
 
 
@@ -19,13 +20,23 @@ class MockFleet:
         self.api, self.servers = api, servers
         self._publisher, self._directory = publisher, directory
 
-    async def publish_version(self, version: int, expected_versions: list[int]) -> None:
-        """Wait until each worker serves its entry of `expected_versions`."""
+    async def publish_version(self, version: int, keeper_count: int = 0) -> None:
+        """Wait until `keeper_count` workers keep version 1, and the others serve `version`."""
         for name, content in encode_files(create_weights(version)).items():
             (self._directory / name).write_bytes(content)
         await asyncio.to_thread(self._publisher.publish, self._directory)
-        for worker, expected in zip(self.api.cluster.workers, expected_versions, strict=True):
-            await self.api.wait_for_metric(SERVING_VERSION, expected, worker)
+        workers = self.api.cluster.workers
+        expected_versions = [1] * keeper_count + [version] * (len(workers) - keeper_count)
+
+        async def has_expected_versions() -> bool:
+            versions = [
+                await self.api.read_metric(KEPT_VERSION, worker)
+                or await self.api.read_metric(SERVING_VERSION, worker)
+                for worker in workers
+            ]
+            return sorted(versions) == expected_versions
+
+        await wait_until_async(has_expected_versions)
 
     async def create_session(self) -> str:
         async def request_session() -> str | None:
@@ -38,10 +49,10 @@ class MockFleet:
 async def start_fleet(start_cluster, tmp_path):
     async with contextlib.AsyncExitStack() as stack:
 
-        async def start(*reload_groups: str, server_type: str = "vllm") -> MockFleet:
+        async def start(worker_count: int, server_type: str = "vllm") -> MockFleet:
             cluster = await asyncio.to_thread(start_cluster, origin_count=1, agent_count=0)
             servers = []
-            for group in reload_groups:
+            for _ in range(worker_count):
                 servers.append(server := MockServer(server_type, create_weights(0)))
                 await server.start()
                 stack.push_async_callback(server.close)
@@ -49,8 +60,7 @@ async def start_fleet(start_cluster, tmp_path):
                 worker = cluster.workers[-1]
                 worker.command += [
                     *("--engine", "external", "--server-type", server.server_type),
-                    *("--server-url", server.url, "--reload-group", group),
-                    *("--reload-stagger-seconds", "0.3", "--reload-drain-seconds", "0.2"),
+                    *("--server-url", server.url, "--reload-drain-seconds", "0.2"),
                 ]
                 worker.environment["WEIGHTCAST_SERVER_API_KEY"] = server.admin_api_key
                 worker.restart()
@@ -62,13 +72,13 @@ async def start_fleet(start_cluster, tmp_path):
 
 
 async def test_token_ids_and_extensions_pass_through_three_turns(start_fleet):
-    fleet = await start_fleet("0/1", "1/8", server_type="sglang")
-    await fleet.publish_version(1, [1, 1])
+    fleet = await start_fleet(2, server_type="sglang")
+    await fleet.publish_version(1)
     session_id = await fleet.create_session()
     prompt = [97, 98, 99]  # The tokenizer would merge the first two.
     extensions = {"top_k": 5, "stop_token_ids": [1, 2]}
     for next_version in (2, 3, 4):
-        await fleet.publish_version(next_version, [next_version, 1])
+        await fleet.publish_version(next_version, keeper_count=1)
         await asyncio.sleep(1.0)  # The three idle gaps exceed the retirement of an unused version.
         status, response = await fleet.api.complete(
             session_id=session_id, prompt=prompt, max_tokens=8, logprobs=1, **extensions
@@ -77,26 +87,24 @@ async def test_token_ids_and_extensions_pass_through_three_turns(start_fleet):
         choice = response["choices"][0]
         expected = compute_output(create_weights(1), prompt, 8)
         assert (choice["token_ids"], choice["logprobs"]["token_logprobs"]) == expected
-        sent_body = fleet.servers[1].completion_bodies[-1]
+        bodies = [server.completion_bodies[-1] for server in fleet.servers]
+        (sent_body,) = [body for body in bodies if "top_k" in body and body["top_k"] == 5]
         assert sent_body | extensions | {"prompt": prompt} == sent_body
         prompt = [*prompt, *choice["token_ids"], 97, 98]
 
 
-async def test_long_requests_finish_on_the_holder_while_the_fleet_moves_on(start_fleet):
-    fleet = await start_fleet("0/1", "0/1", "1/8")
-    await fleet.publish_version(1, [1, 1, 1])
+async def test_long_requests_finish_on_a_keeper_while_the_fleet_moves_on(start_fleet):
+    fleet = await start_fleet(3)
+    await fleet.publish_version(1)
     await fleet.api.wait_for_metric("weightcast_gateway_admitting_workers", 3)
     for server in fleet.servers:
         server.step_interval_seconds = 0.05
     streams = [await fleet.api.open_stream(prompt=[index], max_tokens=4000) for index in range(12)]
     for version in range(2, 7):
-        await fleet.publish_version(version, [version, version, 1])
-
-    async def read_max_lag() -> int:
-        result = await asyncio.to_thread(fleet.api.cluster.run_command, "status", "--json")
-        return json.loads(result.stdout)["totals"]["max_lag"]
-
-    assert await read_max_lag() == 5
+        await fleet.publish_version(version, keeper_count=1)
+    result = await asyncio.to_thread(fleet.api.cluster.run_command, "status", "--json")
+    oldest = json.loads(result.stdout)["versions"][0]
+    assert (oldest["version"], oldest["keeping_worker_count"], oldest["pin_count"]) == (1, 1, 12)
     for server in fleet.servers:
         server.step_interval_seconds = 0.0
     assert (await fleet.api.complete(prompt="new"))[1]["weight_version"] == 6
@@ -107,13 +115,13 @@ async def test_long_requests_finish_on_the_holder_while_the_fleet_moves_on(start
     assert await fleet.api.read_metric("weightcast_gateway_resumes_total") > 0
 
 
-async def test_request_without_a_holder_is_aborted_with_a_reason(start_fleet):
-    fleet = await start_fleet("0/1")
-    await fleet.publish_version(1, [1])
+async def test_request_on_the_only_worker_is_aborted_with_a_reason(start_fleet):
+    fleet = await start_fleet(1)
+    await fleet.publish_version(1)
     await fleet.api.wait_for_metric("weightcast_gateway_admitting_workers", 1)
     fleet.servers[0].step_interval_seconds = 0.01
     stream = await fleet.api.open_stream(prompt=[1], max_tokens=1 << 20)
-    await fleet.publish_version(2, [2])
+    await fleet.publish_version(2)
     events = await asyncio.wait_for(stream.read(), 60)
     assert events[-1]["error"]["code"] == "version_unavailable" and not stream.has_done_marker
     token_ids = get_token_ids(events)

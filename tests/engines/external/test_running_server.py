@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tests.support.cluster import wait_until_async
+from tests.support.engine_assignments import assign_engine
 from tests.support.external_engine import complete_request, start_request
 from tests.support.host import install_version, wait_for_serving_version
 from tests.support.mock_server import (
@@ -276,17 +277,18 @@ async def test_server_that_stops_generating_is_reloaded(host, server, open_execu
         await wait_for_serving_version(executor, 1)
 
 
-async def test_reload_group_holds_its_version_until_its_next_turn(host, server, open_executor):
-    async with open_executor(reload_group="1/5") as executor:
+async def test_keeper_serves_its_version_without_a_slot(host, server, open_executor):
+    async with open_executor() as executor:
         await serve_weights(host, executor, 1)
-        await wait_until_async(
-            lambda: [w for w in host.get_state().workers if w.serving_version == 1]
-        )
+        await assign_engine(host, executor, "keep", 1)
         for version in range(2, 6):
             await install_weights(host, version)
+            await asyncio.wait_for(host.evict(1, 500.0), 60)
             await check_output(executor, 1, version=1)
         assert "in-flight requests only" in str(executor.get_refusal())
-        await serve_weights(host, executor, 6)
+        await install_weights(host, 6)
+        await assign_engine(host, executor, "reload", 1)
+        await wait_for_serving_version(executor, 6)
         assert server.reload_count == FIRST_RELOAD_COUNT + 1
 
 

@@ -36,17 +36,11 @@ def create_engine(options: EngineOptions) -> Engine:
         raise ConfigurationError("--engine external needs either --server-command or --server-url")
     if server.loads_adapters and not server.url:
         raise ConfigurationError("--server-adapters needs --server-url")
-    if server.reload_group != ServerOptions.reload_group and (
-        server.command or server.loads_adapters
-    ):
-        raise ConfigurationError("--reload-group applies only to a server that reloads in place")
     engine = (
         ProcessEngine(api_class, server) if server.command else _connect_engine(api_class, server)
     )
-    engine.max_loaded_versions = engine.max_loaded_versions or server.max_loaded_versions
+    engine.max_loaded_versions = engine.max_loaded_versions or options.max_loaded_versions
     engine.load_timeout_seconds = server.load_timeout_seconds
-    engine.max_handoff_delay_seconds = server.stagger_seconds
-    engine.handoff_window_seconds = server.drain_seconds
     return engine
 
 

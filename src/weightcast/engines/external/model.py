@@ -80,6 +80,9 @@ class ExternalModel(Model):
 
         return cancel_request
 
+    def can_resume(self, request: GenerationRequest) -> bool:
+        return not parse_request(request, self.api).stateful_fields
+
     async def wait_for_failure(self) -> None:
         timeout_seconds = self.api.client.timeout_seconds
         while True:

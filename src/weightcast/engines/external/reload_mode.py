@@ -20,7 +20,7 @@ from weightcast.engines.external.weight_check import (
 )
 from weightcast.engines.interface import Engine, Model
 from weightcast.engines.registry import ServerOptions
-from weightcast.errors import ConfigurationError, InvalidWeightsError, RequestRefusedError
+from weightcast.errors import InvalidWeightsError, RequestRefusedError
 from weightcast.versions.pin import VersionPin
 
 # The label records the configuration that the server has run, so a new worker knows it too.
@@ -32,30 +32,18 @@ def _format_label(name: str, configuration_digest: str) -> str:
     return f"{name}-configuration-{configuration_digest}"
 
 
-def parse_reload_group(text: str) -> tuple[int, int]:
-    match = re.fullmatch(r"(\d{1,9})/(\d{1,9})", text)
-    if match is None or not int(match[1]) < int(match[2]):
-        raise ConfigurationError(f"--reload-group {text!r} is not INDEX/COUNT with INDEX < COUNT")
-    return int(match[1]), int(match[2])
-
-
 class ReloadEngine(Engine):
     has_slow_load = True
+    copies_weights = True
 
     def __init__(self, api: ReloadableServerApi, options: ServerOptions) -> None:
         self.api = api
         self.options = options
         self.max_loaded_versions = 1
-        self._group_index, self._group_count = parse_reload_group(options.reload_group)
         self._reload_task: asyncio.Task[str] | None = None
         self._initial_checksums: Checksums | None = None  # Set by the first verified reload.
         self._verified_loader_inputs: deque[object] = deque(maxlen=2)
-        # SGLang answers a failed reload by reading the previous directory again.
-        self._rollback_pin: VersionPin | None = None
-
-    def is_reload_due(self, loaded_version: int, current_version: int) -> bool:
-        group_version = current_version - (current_version - self._group_index) % self._group_count
-        return loaded_version < group_version or loaded_version > current_version
+        self._loaded_pin: VersionPin | None = None
 
     def open_model(self, pin: VersionPin) -> Model:
         return _ReloadedModel(self, pin)
@@ -68,25 +56,23 @@ class ReloadEngine(Engine):
         """
         if self._reload_task is not None:
             await asyncio.wait([self._reload_task])
+        # SGLang answers a failed reload by reading the previous directory again.
+        rollback_pins = contextlib.ExitStack()
+        if self._loaded_pin is not None:
+            with contextlib.suppress(RequestRefusedError):  # The host has evicted it.
+                rollback_pins.callback(self._loaded_pin.duplicate().release)
         self._reload_task = asyncio.create_task(self._run_reload(pin, name))
         self._reload_task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        self._reload_task.add_done_callback(lambda _: rollback_pins.close())
         label = await asyncio.shield(self._reload_task)
-        self._release_rollback_pin()
-        with contextlib.suppress(RequestRefusedError):  # The host is already evicting it.
-            self._rollback_pin = pin.duplicate()
+        self._loaded_pin = pin
         return label
 
     async def close(self) -> None:
         if self._reload_task is not None:
             self._reload_task.cancel()
             await asyncio.wait([self._reload_task])
-        self._release_rollback_pin()
         await self.api.client.close()
-
-    def _release_rollback_pin(self) -> None:
-        if self._rollback_pin is not None:
-            self._rollback_pin.release()
-            self._rollback_pin = None
 
     async def _run_reload(self, pin: VersionPin, name: str) -> str:
         api = self.api
