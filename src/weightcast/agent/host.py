@@ -28,8 +28,8 @@ from weightcast.versions.layout import (
     RecordHeader,
     SlotState,
 )
-from weightcast.versions.link import LinkServer, WorkerReport
-from weightcast.versions.state import HostState, ResidentVersion, truncate_cause
+from weightcast.versions.link import EngineNotices, LinkServer, WorkerReport
+from weightcast.versions.state import EngineAssignment, HostState, ResidentVersion, truncate_cause
 
 logger = logging.getLogger(__name__)
 
@@ -86,6 +86,7 @@ class Host:
         self._update_error = ""
         self._lock_descriptor = -1
         self._link: LinkServer | None = None
+        self._engine_notices = EngineNotices()
         self._change_callbacks: list[Callable[[], object]] = []
 
     async def open(self) -> StoredVersions:
@@ -278,6 +279,14 @@ class Host:
             deadline_boot_seconds=deadline_boot_seconds, refusal_code=refusal_code
         )
 
+    def set_head_version(self, version: int) -> None:
+        self._engine_notices.head_version = version  # Sent in answer to each worker's next report.
+
+    def set_engine_assignments(self, assignments: dict[str, EngineAssignment]) -> None:
+        if assignments != self._engine_notices.assignments:
+            self._engine_notices.assignments = assignments
+            self._notify_workers()
+
     def set_settings(self, settings: ClusterSettings) -> None:
         self._admission.update(
             cluster_id=settings.cluster_id, max_pin_seconds=settings.max_pin_seconds
@@ -396,7 +405,9 @@ class Host:
         if self._link is not None:
             self._link.close()
         agent_id = self._admission.record.agent_id
-        self._link = LinkServer(self._directory, agent_id, self._handle_report)
+        self._link = LinkServer(
+            self._directory, agent_id, self._engine_notices, self._handle_report
+        )
 
     def _get_reports(self) -> list[WorkerReport]:
         return list(self._link.reports.values()) if self._link else []

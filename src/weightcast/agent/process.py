@@ -17,6 +17,7 @@ from weightcast.agent.relay import Relay
 from weightcast.agent.updater import Updater
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
+from weightcast.fleet.messages import RetentionPlan
 from weightcast.log.entry import LogEntry
 from weightcast.system.parallel import start_pool_threads
 from weightcast.system.runtime import run_until_stopped
@@ -65,7 +66,12 @@ async def serve_agent(
         def handle_head(entry: LogEntry) -> None:
             assert follower.settings is not None
             host.set_settings(follower.settings)
+            host.set_head_version(entry.version)
             updater.set_head(entry)
+
+        def apply_plan(plan: RetentionPlan) -> None:
+            updater.retention.set_plan(plan)
+            host.set_engine_assignments(plan.engine_assignments)
 
         async def run_updater() -> None:
             # The follower notices the loss of an adopted version only after its first read.
@@ -87,7 +93,7 @@ async def serve_agent(
             zone,
             host,
             node.set_parents,
-            updater.retention.set_plan,
+            apply_plan,
             updater.retention.get_failed_reload_versions,
         )
         server.http_routes["/metrics"] = lambda: report_metrics(

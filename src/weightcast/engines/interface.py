@@ -101,5 +101,8 @@ class Engine(ABC):
     def open_model(self, pin: "VersionPin") -> Model:
         """Return quickly. The executor holds `pin` until `Model.close` has returned."""
 
+    def release_files(self) -> None:  # noqa: B027
+        """Release the engine's own pins. Called while it keeps an old version."""
+
     async def close(self) -> None:  # noqa: B027
         """Called once at shutdown, after every model is closed."""

@@ -161,7 +161,8 @@ class EnginePlanner:
                 if not engine.is_follower:  # Its own planner has the same queue.
                     reloading_count += 1
                     continue
-                if now_seconds < self._next_permit_seconds:
+                is_urgent = engine.state.remaining_reload_count == 1
+                if now_seconds < self._next_permit_seconds and not is_urgent:
                     self._is_permit_delayed = True
                     continue
                 self._next_permit_seconds += engine.state.reload_seconds / permit_count

@@ -430,7 +430,9 @@ class Executor:
         state = self.get_state()
         # A fast engine moves to the current version at once, so it reserves no slot.
         is_trailing = (self._engine.has_slow_load or state.engine_error) and not self._is_draining
-        is_trailing = is_trailing and self._schedule.needs_fallback
+        if state.kept_version and not self._schedule.needs_fallback:
+            self._engine.release_files()
+            is_trailing = False
         lease_version = (state.loaded_version or state.serving_version) if is_trailing else 0
         self._versions.report_state(state, lease_version)
         admission = (state.serving_version, state.refusal_code)

@@ -43,7 +43,8 @@ class ReloadEngine(Engine):
         self._reload_task: asyncio.Task[str] | None = None
         self._initial_checksums: Checksums | None = None  # Set by the first verified reload.
         self._verified_loader_inputs: deque[object] = deque(maxlen=2)
-        self._loaded_pin: VersionPin | None = None
+        # SGLang answers a failed reload by reading the previous directory again.
+        self._rollback_pin: VersionPin | None = None
 
     def open_model(self, pin: VersionPin) -> Model:
         return _ReloadedModel(self, pin)
@@ -56,23 +57,25 @@ class ReloadEngine(Engine):
         """
         if self._reload_task is not None:
             await asyncio.wait([self._reload_task])
-        # SGLang answers a failed reload by reading the previous directory again.
-        rollback_pins = contextlib.ExitStack()
-        if self._loaded_pin is not None:
-            with contextlib.suppress(RequestRefusedError):  # The host has evicted it.
-                rollback_pins.callback(self._loaded_pin.duplicate().release)
         self._reload_task = asyncio.create_task(self._run_reload(pin, name))
         self._reload_task.add_done_callback(lambda task: task.cancelled() or task.exception())
-        self._reload_task.add_done_callback(lambda _: rollback_pins.close())
         label = await asyncio.shield(self._reload_task)
-        self._loaded_pin = pin
+        self.release_files()
+        with contextlib.suppress(RequestRefusedError):  # The host is already evicting it.
+            self._rollback_pin = pin.duplicate()
         return label
 
     async def close(self) -> None:
         if self._reload_task is not None:
             self._reload_task.cancel()
             await asyncio.wait([self._reload_task])
+        self.release_files()
         await self.api.client.close()
+
+    def release_files(self) -> None:
+        if self._rollback_pin is not None:
+            self._rollback_pin.release()
+            self._rollback_pin = None
 
     async def _run_reload(self, pin: VersionPin, name: str) -> str:
         api = self.api
