@@ -150,7 +150,7 @@ class EnginePlanner:
         waiting = [e for e in engines if e.is_waiting and e.state.remaining_reload_count]
         waiting.sort(key=lambda e: (e.state.remaining_reload_count, e.state.address))
         reloading_count = sum(engine.is_reloading for engine in engines)
-        permit_count = _compute_permit_count(engines, waiting)
+        permit_count = _compute_permit_count(engines, waiting, reloading_count)
         if not self._is_permit_delayed:  # Permits that no worker could take do not accumulate.
             self._next_permit_seconds = max(self._next_permit_seconds, now_seconds)
         self._is_permit_delayed = False
@@ -173,17 +173,24 @@ class EnginePlanner:
                 )
 
 
-def _compute_permit_count(engines: Sequence[PlannedEngine], waiting: list[PlannedEngine]) -> int:
+def _compute_permit_count(
+    engines: Sequence[PlannedEngine], waiting: list[PlannedEngine], reloading_count: int
+) -> int:
     """Return how many workers may reload at once. `waiting` is in the order of their deadlines."""
     moving_count = sum(not engine.assignment.kept_version for engine in engines)
     usual_count = min(
         math.ceil(moving_count / ROLLOUT_STAGE_COUNT), int(MAX_RELOADING_SHARE * len(engines))
     )
-    deadline_counts = [
-        math.ceil(position / max(engine.state.remaining_reload_count - 1, 1))
-        for position, engine in enumerate(waiting, start=1)
-    ]
-    return max(1, usual_count, *deadline_counts)
+    permit_count = float(max(usual_count, 1))
+    for position, engine in enumerate(waiting, start=1):
+        # The first of its remaining stages may go to the reloads that are in progress.
+        stage_count = engine.state.remaining_reload_count
+        permit_count = max(
+            permit_count,
+            (reloading_count + position) / stage_count,
+            position / max(stage_count - 1, 1),
+        )
+    return math.ceil(permit_count)
 
 
 class _KeeperSelection:
