@@ -147,7 +147,7 @@ SIMULATED_DEFECTS = {
     "table_digest_is_not_compared": SimulatedDefect(
         "forging_relay",
         "P1",
-        [Defect(Updater._download_version, "== entry.digests", "is not None")],
+        [Defect(Updater._download_version, "== entry.get_digests(data.partition)", "is not None")],
     ),
     "pack_is_not_compared_with_its_entry": SimulatedDefect(
         "corrupt_row",
@@ -202,7 +202,7 @@ SIMULATED_DEFECTS = {
     "restarted_agent_trusts_its_slots": SimulatedDefect(
         "agent_restart",
         "P1",
-        [Defect(SlotPool.recover_versions, "!= entry.digest", "is None")],
+        [Defect(SlotPool.recover_versions, "!= expected_digest", "is None")],
     ),
     "host_compares_only_version_numbers": SimulatedDefect(
         "restored_origins",

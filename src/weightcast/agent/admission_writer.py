@@ -7,6 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from weightcast.errors import ErrorCode
+from weightcast.format.partition import Partition
 from weightcast.log.lease_table import exceeds_lag
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.admission import AdmissionRecord, write_admission_record
@@ -24,9 +25,11 @@ class AdmissionWriter:
         get_reports: Callable[[], list[WorkerReport]],
         on_write: Callable[[], None],
         on_change: Callable[[], None],
+        partition: Partition,
+        replica: str,
     ) -> None:
         self.descriptor = -1
-        self.record = AdmissionRecord()
+        self.record = self._initial_record = AdmissionRecord(partition=partition, replica=replica)
         self._get_reports = get_reports
         self._on_write = on_write
         self._on_change = on_change
@@ -34,7 +37,9 @@ class AdmissionWriter:
 
     def reset(self, refusal_cause: str = "") -> None:
         """Close admission and take a new `agent_id`. Removes the lease callbacks."""
-        self.record = AdmissionRecord(agent_id=uuid.uuid4().hex, refusal_cause=refusal_cause)
+        self.record = replace(
+            self._initial_record, agent_id=uuid.uuid4().hex, refusal_cause=refusal_cause
+        )
         self.lease_callbacks: list[Callable[[int], None]] = []
         self._refusal_code: str = ErrorCode.NOT_READY  # As last announced.
         self._highest_activated_version = 0

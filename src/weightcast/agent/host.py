@@ -16,6 +16,7 @@ from weightcast.agent.slot_pool import SlotPool
 from weightcast.broadcast.pacer import Pacer
 from weightcast.errors import ConfigurationError
 from weightcast.format.manifest import Manifest
+from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import ClusterSettings, LogEntry
 from weightcast.system.directories import lock_directory
@@ -63,17 +64,20 @@ class Host:
         max_resident_versions: int,
         release_data: Callable[[VersionData], Awaitable[None]],
         pacer: Pacer | None = None,
+        partition: Partition = WHOLE_VERSION,
+        replica: str = "",
     ) -> None:
         if max_resident_versions < MIN_RESIDENT_VERSIONS:
             raise ConfigurationError(
                 f"{max_resident_versions=} is below the minimum of {MIN_RESIDENT_VERSIONS}"
             )
         self.max_resident_versions = max_resident_versions
+        self.partition = partition
         self.revocation_count = 0
         self._directory = directory
         self._release_data = release_data
         pacer = pacer or Pacer()
-        self._pool = SlotPool(directory, max_resident_versions, pacer)
+        self._pool = SlotPool(directory, max_resident_versions, pacer, partition)
         self._monitor = SlotMonitor(self.revoke_corrupt_version, pacer.wait_for_budget)
         self._residents: dict[int, _Resident] = {}
         self._filling_slots: dict[VersionData, Slot] = {}
@@ -81,7 +85,7 @@ class Host:
         self._releases: set[asyncio.Task[None]] = set()  # Each frees a slot within milliseconds.
         self._eviction_wakeup = asyncio.Event()
         self._admission = AdmissionWriter(
-            self._get_reports, self._notify_workers, self._announce_change
+            self._get_reports, self._notify_workers, self._announce_change, partition, replica
         )
         self._update_error = ""
         self._lock_descriptor = -1
@@ -214,6 +218,8 @@ class Host:
             workers=tuple(report.state for report in reports if report.state is not None),
             update_error=self._update_error or self._admission.record.refusal_cause,
             local_client_count=sum(report.state is None for report in reports),
+            partition=self.partition,
+            replica=self._admission.record.replica,
         )
 
     def set_update_error(self, cause: str) -> None:

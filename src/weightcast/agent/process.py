@@ -18,6 +18,7 @@ from weightcast.agent.updater import Updater
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.fleet.messages import RetentionPlan
+from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.log.entry import LogEntry
 from weightcast.system.parallel import start_pool_threads
 from weightcast.system.runtime import run_until_stopped
@@ -49,12 +50,21 @@ async def serve_agent(
     max_resident_versions: int,
     zone: str,
     stop: asyncio.Event,
+    partition: Partition = WHOLE_VERSION,
+    replica: str = "",
 ) -> None:
     lower_thread_priority(0)  # Workers keep their time slice, and the loop gets events in batches.
     start_pool_threads()  # A stream would start them at its own, low priority.
     node = BroadcastNode(config, NodeKind.AGENT, advertised_address)
     relay = Relay(node, lambda data, cause: host.revoke_corrupt_version(data, cause))
-    host: Host = Host(data_directory, max_resident_versions, relay.withdraw_version, node.pacer)
+    host: Host = Host(
+        data_directory,
+        max_resident_versions,
+        relay.withdraw_version,
+        node.pacer,
+        partition,
+        replica,
+    )
     server = Server(config, listen_address, Router())
     node.attach_server(server)
     server.http_routes["/health"] = lambda: report_health(host)
@@ -114,7 +124,13 @@ async def serve_agent(
     try:
         async with server:
             stored_versions = await host.open()
-            logger.info("agent started: address=%s zone=%r", advertised_address, zone)
+            logger.info(
+                "agent started: address=%s zone=%r partition=%s replica=%r",
+                advertised_address,
+                zone,
+                partition,
+                replica,
+            )
             await run_until_stopped(
                 stop,
                 relay.run(),

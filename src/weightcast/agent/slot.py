@@ -18,9 +18,10 @@ import msgspec
 from weightcast.config import KIB
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError
 from weightcast.format.manifest import FileSpec, Manifest, validate_manifest
+from weightcast.format.partition import Partition
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
-from weightcast.system.mapped_file import LazyMappedFile
+from weightcast.system.mapped_file import LazyMappedFile, get_empty_file
 from weightcast.versions import layout
 from weightcast.versions.integrity import FileStatus, compare_with_manifest, scan_files
 from weightcast.versions.layout import RecordHeader, SlotState
@@ -42,7 +43,10 @@ class Slot:
     A file never shrinks, because a worker whose pin was revoked may still read its mapping.
     """
 
-    def __init__(self, data_directory: Path, wait_for_budget: Callable[[], None]) -> None:
+    def __init__(
+        self, data_directory: Path, partition: Partition, wait_for_budget: Callable[[], None]
+    ) -> None:
+        self._partition = partition
         self._wait_for_budget = wait_for_budget
         self._data_directory = data_directory
         self._spare_path = data_directory / layout.SLOTS_DIRECTORY / uuid.uuid4().hex
@@ -79,11 +83,13 @@ class Slot:
         if not layout.is_content_intact(self._record_descriptor):
             raise ChecksumMismatchError("the record is damaged, removed or of another format")
         entry = layout.read_entry(self._record_descriptor)
-        manifest = layout.read_manifest(path)
+        manifest = layout.read_whole_manifest(path)
         validate_manifest(manifest)
         if (str(entry.version), entry.update_id) != (path.name, manifest.update_id):
             raise ChecksumMismatchError(f"the record of version {entry.version} does not match")
-        if difference := compare_with_manifest(self._files_path, manifest):
+        if (partition := layout.read_partition(path)) != self._partition:
+            raise ChecksumMismatchError(f"it holds partition {partition}, not {self._partition}")
+        if difference := compare_with_manifest(self._files_path, layout.read_manifest(path)):
             raise ChecksumMismatchError(difference)
         data = self._map_files(manifest)
         self._record_modification_times()
@@ -95,19 +101,22 @@ class Slot:
 
         `reserved_bytes` of the file system's free space are for other slots.
         """
+        specs = manifest.select_files(self._partition)
+        size = sum(spec.size for spec in specs)
         with self._lock:
             if self.is_corrupt or not self._has_only_own_files():
                 self._delete_directory()
             try:
                 self._path.mkdir(parents=True, exist_ok=True)
-                allocated_bytes = self._reuse_files(manifest)
+                allocated_bytes = self._reuse_files(set(specs))
                 allocated_bytes += self.size - self.count_unallocated_bytes()
-                required_bytes = manifest.total_size - allocated_bytes + _RESERVED_RECORD_BYTES
+                required_bytes = size - allocated_bytes + _RESERVED_RECORD_BYTES
                 usage = os.statvfs(self._path)
                 free_bytes = usage.f_bavail * usage.f_frsize - reserved_bytes
                 if usage.f_blocks and required_bytes > free_bytes:
                     raise InsufficientSpaceError
                 (self._path / layout.MANIFEST_FILE).write_bytes(msgspec.json.encode(manifest))
+                (self._path / layout.PARTITION_FILE).write_text(str(self._partition))
                 self._create_record()
                 data = self._map_files(manifest)
             except (InsufficientSpaceError, OSError) as error:
@@ -116,17 +125,17 @@ class Slot:
                 self._delete_directory()
                 raise InsufficientSpaceError(
                     f"no space in {self._data_directory} for a version: "
-                    f"required_bytes={manifest.total_size + _RESERVED_RECORD_BYTES}, "
+                    f"required_bytes={size + _RESERVED_RECORD_BYTES}, "
                     f"available_bytes={shutil.disk_usage(self._data_directory).free}"
                 ) from error
-            files = [self._files[spec] for spec in manifest.files]
+            files = [self._files[spec] for spec in specs]
             self._pending_steps = [
                 (file, offset) for file in files for offset in file.list_unallocated_steps()
             ]
             return data
 
     def has_files(self, manifest: Manifest) -> bool:
-        return self.size == manifest.total_size and all(f in self._files for f in manifest.files)
+        return self._files.keys() == set(manifest.select_files(self._partition))
 
     def allocate_next_step(self) -> None:
         """Runs on any thread. It starts at the slot's end, so a download rarely waits for it."""
@@ -182,10 +191,11 @@ class Slot:
 
     def _map_files(self, manifest: Manifest) -> VersionData:
         self.copy_id = (self._path / layout.MANIFEST_FILE).stat().st_mtime_ns
-        for spec in manifest.files:
+        for spec in manifest.select_files(self._partition):
             if spec not in self._files:
                 self._map_file(spec)
-        return VersionData(manifest, [self._files[spec] for spec in manifest.files])
+        files = [self._files.get(spec) or get_empty_file() for spec in manifest.files]
+        return VersionData(manifest, files, self._partition)
 
     def _map_file(self, spec: FileSpec) -> None:
         path = self._files_path / spec.name
@@ -196,15 +206,15 @@ class Slot:
         path.chmod(_READ_ONLY_MODE)
         self._statuses[spec.name] = FileStatus(spec.size, path.stat().st_ino, 0)
 
-    def _reuse_files(self, manifest: Manifest) -> int:
+    def _reuse_files(self, specs: set[FileSpec]) -> int:
         """Rename obsolete files to new ones of at least their size, and delete the others.
 
         A reader's mapping keeps the pages of a deleted file allocated, so a new file might not fit.
         Return the allocated bytes of the renamed files, which are not mapped yet.
         """
         get_sort_key = operator.attrgetter("size", "name")
-        old_specs = sorted(self._files.keys() - set(manifest.files), key=get_sort_key)
-        new_specs = sorted(set(manifest.files) - self._files.keys(), key=get_sort_key)
+        old_specs = sorted(self._files.keys() - specs, key=get_sort_key)
+        new_specs = sorted(specs - self._files.keys(), key=get_sort_key)
         target_paths, allocated_bytes, can_remove_pages = {}, 0, self._can_remove_pages()
         for spec in reversed(old_specs):
             if new_specs and new_specs[-1].size >= spec.size:

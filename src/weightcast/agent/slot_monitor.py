@@ -111,7 +111,7 @@ class SlotMonitor:
         """Return how `data` has changed, if it has, and the CPU time that this took."""
         start_seconds, cause = time.thread_time(), ""
         with contextlib.suppress(ValueError):  # The version was removed, and its files closed.
-            for index in range(data.layout.chunk_count):
+            for index in data.layout.list_chunks(data.partition):
                 self._wait_for_budget()
                 if cause or data not in self._versions:
                     break

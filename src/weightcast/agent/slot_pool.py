@@ -15,6 +15,7 @@ from weightcast.broadcast.pacer import Pacer
 from weightcast.broadcast.streams import THREAD_NICENESS
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError, WeightcastError
 from weightcast.format.manifest import Manifest
+from weightcast.format.partition import Partition
 from weightcast.format.version_data import VersionData, hash_all_chunks
 from weightcast.log.entry import LogEntry
 from weightcast.system.parallel import get_thread_count
@@ -32,7 +33,10 @@ class SlotPool:
     A download allocates the pages that it reaches first. Background threads allocate the others.
     """
 
-    def __init__(self, directory: Path, max_slot_count: int, pacer: Pacer) -> None:
+    def __init__(
+        self, directory: Path, max_slot_count: int, pacer: Pacer, partition: Partition
+    ) -> None:
+        self._partition = partition
         self._pacer = pacer
         self._directory = directory
         self._max_slot_count = max_slot_count
@@ -70,14 +74,15 @@ class SlotPool:
         version_paths = [path for path in paths if path.name.isdecimal() and path.is_dir()]
         versions = []
         for path in sorted(version_paths, key=lambda path: int(path.name), reverse=True):
-            slot = Slot(self._directory, self._pacer.wait_for_budget)
+            slot = Slot(self._directory, self._partition, self._pacer.wait_for_budget)
             try:
                 entry, data = slot.load(path)
                 if not self.can_add_slot:
                     raise InsufficientSpaceError(f"max_resident_versions={self._max_slot_count}")
                 hash_all_chunks(data)
-                if (digest := data.compute_digest()) != entry.digest:
-                    raise ChecksumMismatchError(f"{digest=}, expected {entry.digest}")
+                expected_digest = entry.get_digests(self._partition).digest
+                if (digest := data.compute_digest()) != expected_digest:
+                    raise ChecksumMismatchError(f"{digest=}, {expected_digest=}")
             except (WeightcastError, OSError, msgspec.DecodeError, UnicodeError) as error:
                 logger.warning("deleting stored version path=%s cause=%s", path, error)
                 slot.remove_version()
@@ -145,7 +150,7 @@ class SlotPool:
     def _add_slot(self) -> Slot | None:
         if not self.can_add_slot:
             return None
-        slot = Slot(self._directory, self._pacer.wait_for_budget)
+        slot = Slot(self._directory, self._partition, self._pacer.wait_for_budget)
         self._slots.add(slot)
         self._spare_slots.append(slot)
         return slot

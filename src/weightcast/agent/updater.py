@@ -122,7 +122,10 @@ class Updater:
                 await self._host.evict(head.version, 0.0)
             else:
                 self._activate(head)
-        elif staged is not None and self._is_committed(staged.update_id):
+        elif staged is not None and (
+            self._is_committed(staged.update_id)
+            or self._host.partition.count not in (1, staged.partition_count)
+        ):
             self._staged.dismiss(staged.update_id)
         elif staged is not None and (data := await self._acquire_staging_slot(staged)) is not None:
             await self._download_version(data)
@@ -146,6 +149,7 @@ class Updater:
             return None
 
     async def _acquire_committed_slot(self, entry: LogEntry) -> VersionData:
+        entry.check_partition(self._host.partition)
         manifest = self._staged.get_manifest(entry.update_id)
         manifest = manifest or await self._archive.read_manifest(entry.update_id)
         while True:
@@ -167,7 +171,7 @@ class Updater:
                     entry = await self._wait_for_content_and_commit(download, report_progress)
                 if entry is None:
                     return
-                if data.table.compute_digests() == entry.digests:
+                if data.table.compute_digests(data.partition) == entry.get_digests(data.partition):
                     self._host.commit(data, entry)
                     self._activate(entry)
                     return
@@ -241,6 +245,7 @@ class Updater:
 
     async def _reload_version(self, version: int) -> None:
         entry = await self._log.read_entry(version, timeout_seconds=ORIGIN_TIMEOUT_SECONDS)
+        entry.check_partition(self._host.partition)
         manifest = await self._archive.read_manifest(entry.update_id)
         is_needed = self._host.get_data(version) is None and version < self._host.current_version
         if is_needed and (data := await self._host.acquire_slot(manifest)) is not None:

@@ -20,16 +20,40 @@ def run_agent(
         int, typer.Option(min=2, help="Version slots, counting the one being downloaded.")
     ] = 3,
     zone: Annotated[str, typer.Option(help="Hosts relay only to hosts of the same zone.")] = "",
+    partition: Annotated[
+        str,
+        typer.Option(
+            metavar="INDEX/COUNT",
+            help="Hold only this partition of each version. INDEX counts from 0.",
+            show_default="the whole version",
+        ),
+    ] = "0/1",
+    replica: Annotated[
+        str, typer.Option(metavar="NAME", help="Shared by the hosts that serve one copy together.")
+    ] = "",
 ) -> None:
     """Receive, relay and hold versions for the workers of this host."""
     from weightcast.agent.process import serve_agent
     from weightcast.config import load_config, select_advertised_address
+    from weightcast.format.partition import Partition, validate_replica_name
     from weightcast.system.heap import configure_server_heap
     from weightcast.system.runtime import run_service
 
+    held_partition = Partition.parse(partition)
+    validate_replica_name(replica, held_partition)
     address = select_advertised_address(listen, advertise)
     config = load_config(origins)
     configure_server_heap()
     run_service(
-        partial(serve_agent, config, listen, address, data_directory, max_resident_versions, zone)
+        partial(
+            serve_agent,
+            config,
+            listen,
+            address,
+            data_directory,
+            max_resident_versions,
+            zone,
+            partition=held_partition,
+            replica=replica,
+        )
     )

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from weightcast.format.partition import Partition
 from weightcast.log.entry import ClusterSettings
 from weightcast.versions.state import EngineAssignment, HostState
 
@@ -56,6 +57,14 @@ class HostAssignment(msgspec.Struct, frozen=True, array_like=True):
 
     parents: tuple[str, ...]
     plan: RetentionPlan
+
+
+class WatchTreeRoots(msgspec.Struct, frozen=True):
+    """Publisher to origin: push TreeRoots now, and after each change."""
+
+
+class TreeRoots(msgspec.Struct, frozen=True):
+    partitions: dict[str, Partition]  # By the address of each host that is the root of a stripe.
 
 
 class ReadRosterSummary(msgspec.Struct, frozen=True):

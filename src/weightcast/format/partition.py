@@ -7,6 +7,7 @@ import msgspec
 from weightcast.errors import ConfigurationError
 
 MAX_PARTITION_COUNT = 256
+MAX_REPLICA_NAME_LENGTH = 128
 
 
 class Partition(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -32,3 +33,12 @@ class Partition(msgspec.Struct, frozen=True, array_like=True, order=True):
 
 
 WHOLE_VERSION = Partition(0, 1)  # Every file, however many partitions the version has.
+
+
+def validate_replica_name(replica: str, partition: Partition) -> None:
+    if not replica and not partition.is_whole:
+        raise ConfigurationError(f"--partition {partition} requires --replica NAME")
+    if len(replica) > MAX_REPLICA_NAME_LENGTH or not replica.isprintable():
+        raise ConfigurationError(
+            f"replica={replica[:40]!r} is not up to {MAX_REPLICA_NAME_LENGTH} printable characters"
+        )

@@ -44,14 +44,15 @@ class LogEntry(msgspec.Struct, frozen=True):
 
     def get_digests(self, partition: Partition) -> UploadDigests:
         """Return what a host of `partition` verifies, or raise if it cannot hold this version."""
-        if partition.is_whole:
-            return self.digests
-        if partition.count != self.partition_count:
+        self.check_partition(partition)
+        return self.digests if partition.is_whole else self.partition_digests[partition.index]
+
+    def check_partition(self, partition: Partition) -> None:
+        if partition.count not in (1, self.partition_count):
             raise ConfigurationError(
                 f"version={self.version} was published with partition_count="
                 f"{self.partition_count}, but this agent runs with --partition {partition}"
             )
-        return self.partition_digests[partition.index]
 
 
 _LATER_FIELDS = [field for field in msgspec.structs.fields(LogEntry) if not field.required]

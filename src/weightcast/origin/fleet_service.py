@@ -32,6 +32,7 @@ from weightcast.fleet.roster import Roster
 from weightcast.fleet.timing import compute_heartbeat_interval
 from weightcast.log.entry import get_version
 from weightcast.origin.log_service import LogService
+from weightcast.origin.root_announcer import RootAnnouncer
 from weightcast.origin.session_service import SessionService
 from weightcast.system.runtime import wait_for_event
 from weightcast.transport.connection import Connection
@@ -80,6 +81,7 @@ class FleetService:
         self._log = log_service
         self._other_origins = [peer for peer in peers if peer.address != address]
         self._topology = Topology()
+        self._root_announcer = RootAnnouncer(router, self._topology.list_roots)
         self._planner = RetentionPlanner()
         self._links: dict[str, _HostLink] = {}
         self._addresses: dict[Connection, str] = {}
@@ -140,8 +142,9 @@ class FleetService:
             raise LimitExceededError(
                 f"this connection reports host {self._addresses[connection]}, not {address}"
             )
-        if previous is None or previous.zone != report.zone:
-            self._topology.add_host(address, report.zone)
+        group = report.zone, report.state.partition
+        if previous is None or (previous.zone, previous.state.partition) != group:
+            self._topology.add_host(address, *group)
         self._links[address] = link
         self._schedule_pushes([address])
         self._rebuild_trees()
@@ -164,6 +167,7 @@ class FleetService:
 
     def _rebuild_trees(self) -> None:
         self._schedule_pushes(self._topology.rebuild_trees(time.monotonic()))
+        self._root_announcer.announce_changes()
 
     def _schedule_pushes(self, addresses: Iterable[str]) -> None:
         for address in addresses:

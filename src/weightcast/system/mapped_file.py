@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import functools
 import mmap
 import os
 import resource
@@ -206,6 +207,12 @@ class LazyMappedFile(MappedFile):
             else:
                 self._before_step()
                 self._reserve_step(offset)
+
+
+@functools.cache
+def get_empty_file() -> MappedFile:
+    """Return the shared placeholder for a file that this process does not hold."""
+    return MappedFile.create_in_memory(0)
 
 
 def close_files(files: Iterable[MappedFile]) -> None:
