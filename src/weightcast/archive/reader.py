@@ -28,6 +28,7 @@ from weightcast.broadcast.state.topology import ORIGINS
 from weightcast.errors import (
     AuthenticationError,
     ConnectionFailedError,
+    LimitExceededError,
     VersionUnavailableError,
 )
 from weightcast.format.chunk_table import ChunkTable, UploadDigests
@@ -43,6 +44,7 @@ from weightcast.transport.router import Role
 
 POLL_SECONDS = 0.1
 REPAIR_TIMEOUT_SECONDS = 60.0
+LINK_LIMIT_TIMEOUT_SECONDS = 3600.0  # For other readers to finish, each of which may take long.
 
 ProgressCallback = Callable[[int, int], None]  # Completed and total bytes.
 
@@ -195,12 +197,12 @@ class ArchiveReader:
                 download = node.start_download(sink)
                 download.require_table(table)
                 download.transfer.add_chunks(skipped_chunks, is_verified=True)
-                await self._wait_for_download(download, on_progress)
+                await self._wait_for_download(node, download, on_progress)
             finally:
                 await node.withdraw_version(sink.manifest.update_id)
 
     async def _wait_for_download(
-        self, download: Download, on_progress: ProgressCallback | None
+        self, node: BroadcastNode, download: Download, on_progress: ProgressCallback | None
     ) -> None:
         total_size = download.sink.manifest.total_size
         while True:
@@ -209,7 +211,13 @@ class ArchiveReader:
                 on_progress(int(download.verified_share * total_size), total_size)
             if has_ended:
                 return download.raise_if_failed()
-            if time.monotonic() - download.progress_seconds > self._timeout_seconds:
+            idle_seconds = time.monotonic() - download.progress_seconds
+            if time.monotonic() - node.limit_refusal_seconds <= self._timeout_seconds:
+                if idle_seconds > LINK_LIMIT_TIMEOUT_SECONDS:
+                    raise LimitExceededError(
+                        f"the origins have been at their limit of readers for {idle_seconds:.0f} s"
+                    )
+            elif idle_seconds > self._timeout_seconds:
                 # The origins may have dropped a pack of the chain.
                 await self._client.read_chain(download.update_id, self._timeout_seconds, ())
                 raise ConnectionFailedError(

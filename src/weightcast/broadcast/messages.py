@@ -29,6 +29,10 @@ class OpenLink(msgspec.Struct, frozen=True):
     purpose: LinkPurpose
 
 
+class ProbeLink(msgspec.Struct, frozen=True):
+    """It has no effect, except that a machine that has lost the connection resets it."""
+
+
 class LinkMessage(msgspec.Struct, frozen=True, array_like=True):
     update_id: str
 
@@ -49,7 +53,11 @@ class UnsubscribeChunks(LinkMessage, frozen=True):
 
 
 class RejectChunk(LinkMessage, frozen=True):
-    """Receiver: this chunk failed verification."""
+    """Receiver: this chunk failed verification.
+
+    Raises VersionUnavailableError if the source has withdrawn the update. `sendfile` sends pages by
+    reference, so a chunk in transit changes when its slot is refilled, which is no corruption.
+    """
 
     index: int
 
