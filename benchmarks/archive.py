@@ -20,7 +20,8 @@ import safetensors.numpy
 
 import weightcast
 from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
-from weightcast.engines.standin import StandinWeights, compute_tokens
+from weightcast.engines.standin import compute_tokens
+from weightcast.engines.standin_weights import StandinWeights
 
 REPEAT_COUNT = 3
 TOKENS_PER_RECORD = 16

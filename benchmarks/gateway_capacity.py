@@ -27,7 +27,8 @@ import uvloop
 import weightcast
 from weightcast.config import MIB, ClusterConfig
 from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
-from weightcast.engines.standin import StandinEngine, StandinWeights, compute_tokens
+from weightcast.engines.standin import StandinEngine, compute_tokens
+from weightcast.engines.standin_weights import StandinWeights
 from weightcast.format.safetensors import encode_header
 from weightcast.system.runtime import raise_descriptor_limit
 from weightcast.worker.executor import Executor

@@ -23,7 +23,8 @@ from tests.support.host import (
     wait_for_serving_version,
 )
 from weightcast.engines.interface import GenerationRequest
-from weightcast.engines.standin import StandinEngine, StandinWeights, compute_tokens
+from weightcast.engines.standin import StandinEngine, compute_tokens
+from weightcast.engines.standin_weights import StandinWeights
 from weightcast.versions.local import LocalVersions
 
 MODEL_BYTES = 256 << 20

@@ -24,7 +24,8 @@ from policies import POLICIES
 
 import weightcast
 from weightcast.devtools.cluster import local
-from weightcast.engines.standin import StandinWeights, compute_tokens
+from weightcast.engines.standin import compute_tokens
+from weightcast.engines.standin_weights import StandinWeights
 from weightcast.fleet.status import summarize_totals
 from weightcast.fleet.view import FleetView
 from weightcast.format.safetensors import encode_header

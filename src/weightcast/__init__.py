@@ -15,6 +15,8 @@ if TYPE_CHECKING:
     from weightcast.publisher.distributed import DistributedPublisher as DistributedPublisher
     from weightcast.publisher.publisher import Publisher as Publisher
     from weightcast.publisher.request import PublishedVersion as PublishedVersion
+    from weightcast.replica.replica_versions import ReplicaPin as ReplicaPin
+    from weightcast.replica.replica_versions import ReplicaVersions as ReplicaVersions
     from weightcast.tensors.flat_tensor import RawTensor as RawTensor
     from weightcast.versions.local import LocalVersions as LocalVersions
     from weightcast.versions.pin import Eviction as Eviction
@@ -25,6 +27,8 @@ if TYPE_CHECKING:
 _EXPORT_MODULES = {
     "Eviction": "weightcast.versions.pin",
     "LocalVersions": "weightcast.versions.local",
+    "ReplicaPin": "weightcast.replica.replica_versions",
+    "ReplicaVersions": "weightcast.replica.replica_versions",
     "TensorView": "weightcast.versions.tensors",
     "VersionPin": "weightcast.versions.pin",
     "Client": "weightcast.gateway.client",

@@ -9,6 +9,7 @@ class ErrorCode(StrEnum):
     NOT_READY = auto()
     VERSION_LAG_EXCEEDED = auto()
     LEASE_EXPIRED = auto()
+    NOT_REPLICA_LEADER = auto()
     OVERLOADED = auto()
     VERSION_EVICTED = auto()
     VERSION_UNAVAILABLE = auto()

@@ -27,7 +27,8 @@ from weightcast.archive.retention import FULL_COPY_INTERVAL
 from weightcast.config import MIB
 from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND, LocalCluster
 from weightcast.devtools.cluster.process import ServerProcess
-from weightcast.engines.standin import StandinWeights, compute_tokens
+from weightcast.engines.standin import compute_tokens
+from weightcast.engines.standin_weights import StandinWeights
 from weightcast.errors import (
     AuthenticationError,
     ChecksumMismatchError,

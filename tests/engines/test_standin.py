@@ -8,7 +8,8 @@ from hypothesis import strategies as st
 from tests.support.host import encode_safetensors
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.registry import EngineOptions, create_engine, open_recomputer
-from weightcast.engines.standin import StandinWeights, compute_tokens
+from weightcast.engines.standin import compute_tokens
+from weightcast.engines.standin_weights import StandinWeights
 from weightcast.errors import ConfigurationError, InvalidWeightsError
 
 

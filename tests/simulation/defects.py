@@ -345,7 +345,7 @@ UNIT_TESTED_DEFECTS = {
     ),
     "admission_is_checked_before_the_pin": UnitTestedDefect(
         "versions/test_local_versions.py::test_admission_is_checked_after_the_pin",
-        [Defect(LocalVersions.pin_current_version, "self.check_admission(version)", "pass")],
+        [Defect(LocalVersions._admit_request, "self.check_admission(version)", "pass")],
     ),
     "agent_believes_any_commit_notice": UnitTestedDefect(
         "log/test_log_follower.py::test_notice_from_a_connection_that_the_agent_did_not_open_is_refused",

@@ -18,7 +18,8 @@ from tests.support.host import (
     wait_for_serving_version,
 )
 from weightcast.engines.interface import GenerationRequest
-from weightcast.engines.standin import StandinEngine, StandinWeights, compute_tokens
+from weightcast.engines.standin import StandinEngine, compute_tokens
+from weightcast.engines.standin_weights import StandinWeights
 from weightcast.errors import GenerationError
 
 STEP_INTERVAL_SECONDS = 0.005

@@ -16,7 +16,8 @@ from tests.support.host import (
     wait_for_serving_version,
 )
 from weightcast.engines.interface import GenerationRequest
-from weightcast.engines.standin import StandinEngine, StandinWeights, compute_tokens
+from weightcast.engines.standin import StandinEngine, compute_tokens
+from weightcast.engines.standin_weights import StandinWeights
 from weightcast.errors import ConfigurationError, RequestRefusedError
 from weightcast.versions.link import EngineNotice
 from weightcast.versions.state import EngineAssignment

@@ -46,6 +46,7 @@ class FleetReporter:
         on_parents: Callable[[tuple[str, ...]], object],
         on_plan: Callable[[RetentionPlan], object],
         get_failed_reload_versions: Callable[[], tuple[int, ...]] = tuple,
+        on_leader_address: Callable[[str], object] = lambda address: None,
     ) -> None:
         self._origins = origins
         self._address = address
@@ -53,6 +54,7 @@ class FleetReporter:
         self._host = host
         self._on_parents = on_parents
         self._on_plan = on_plan
+        self._on_leader_address = on_leader_address
         self._get_failed_reload_versions = get_failed_reload_versions
         self._parents: tuple[str, ...] | None = None
         self._plan = RetentionPlan()
@@ -161,6 +163,7 @@ class FleetReporter:
         index = self._selected_index
         if index is None or connection is not self._origins[index].connection:
             return
+        self._on_leader_address(assignment.leader_address)
         if assignment.parents != self._parents:
             self._parents = assignment.parents
             self._on_parents(assignment.parents)

@@ -217,6 +217,7 @@ class Host:
             ),
             workers=tuple(report.state for report in reports if report.state is not None),
             update_error=self._update_error or self._admission.record.refusal_cause,
+            client_addresses=tuple(filter(None, (report.listen_address for report in reports))),
             local_client_count=sum(report.state is None for report in reports),
             partition=self.partition,
             replica=self._admission.record.replica,
@@ -292,6 +293,9 @@ class Host:
         if assignments != self._engine_notices.assignments:
             self._engine_notices.assignments = assignments
             self._notify_workers()
+
+    def set_leader_address(self, address: str) -> None:
+        self._admission.update(leader_address=address)
 
     def set_settings(self, settings: ClusterSettings) -> None:
         self._admission.update(

@@ -105,6 +105,7 @@ async def serve_agent(
             node.set_parents,
             apply_plan,
             updater.retention.get_failed_reload_versions,
+            host.set_leader_address,
         )
         server.http_routes["/metrics"] = lambda: report_metrics(
             origins, node, host, follower, updater.retention

@@ -128,6 +128,14 @@ def _render_summary(status: FleetStatus, steps_per_second: float | None, row_cou
     add_row("Hosts", f"{totals.host_count:,}, {totals.admitting_host_count:,} admitting")
     if totals.refusing_host_counts:
         add_row("Refusing", _format_counts(totals.refusing_host_counts), "yellow")
+    if status.replicas:
+        admitting_count = sum(replica.is_admitting for replica in status.replicas)
+        add_row("Replicas", f"{len(status.replicas):,}, {admitting_count:,} admitting")
+    replica_errors = [f"{r.name}: {text}" for r in status.replicas if (text := r.describe_errors())]
+    for replica_error in replica_errors[:failure_count]:
+        add_row("", replica_error, "red")
+    if (hidden_count := len(replica_errors) - failure_count) > 0:
+        add_row("", f"{hidden_count:,} other replicas with errors are in --json", "red")
     if status.departed_hosts:
         latest = ", ".join(status.departed_hosts[-MAX_LISTED_ADDRESS_COUNT:])
         add_row("Departed", f"{len(status.departed_hosts):,}, latest {latest}", "yellow")
@@ -182,7 +190,9 @@ def _render_hosts(status: FleetStatus, row_count: int) -> Table:
     table.columns[0].no_wrap = table.columns[-1].no_wrap = True
     for host in sorted(status.hosts, key=_rank_by_severity)[:row_count]:
         cells = (
-            host.address + f" ({host.zone})" * bool(host.zone),
+            host.address
+            + f" ({host.zone})" * bool(host.zone)
+            + f" {host.replica}:{host.partition}" * bool(host.replica),
             str(host.current_version or "-"),
             str(host.lag),
             str(len(host.workers)),

@@ -96,6 +96,9 @@ class Engine(ABC):
     copies_weights: bool = False
     handoff_window_seconds: float = 5.0  # Requests that cannot move are aborted after it.
     load_timeout_seconds: float = 600.0
+    # In a replica, what steps have read from this host's partition.
+    partition_read_count: int = 0
+    partition_read_bytes: int = 0
 
     @abstractmethod
     def open_model(self, pin: "VersionPin") -> Model:

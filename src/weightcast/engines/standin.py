@@ -1,20 +1,20 @@
 """The stand-in engine: each token is a hash of the context and of a window of the weights."""
 
 import asyncio
-import functools
+import math
 import struct
 import time
-from bisect import bisect_right
+from bisect import insort
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from hashlib import sha256
-from itertools import accumulate
+from operator import attrgetter
 from pathlib import Path
 from typing import Annotated, Any, Self
 
 import msgspec
 
-from weightcast.config import GIB, KIB
+from weightcast.config import GIB, KIB, MIB
 from weightcast.engines.fields import check_fields, parse_options
 from weightcast.engines.interface import (
     Engine,
@@ -25,10 +25,15 @@ from weightcast.engines.interface import (
     Recomputer,
 )
 from weightcast.engines.registry import EngineOptions
-from weightcast.errors import ConfigurationError, InvalidWeightsError
-from weightcast.format.safetensors import SAFETENSORS_SUFFIX, decode_header, parse_data_offset
+from weightcast.engines.replica import ReplicaEngine
+from weightcast.engines.standin_replica import ReplicaWeights, answer_call
+from weightcast.engines.standin_weights import StandinWeights, append_token
+from weightcast.errors import ConfigurationError
+from weightcast.replica.group_pin import GroupPin
+from weightcast.replica.link import PinPhase
+from weightcast.replica.member import PartitionModel
+from weightcast.system.tasks import run_all
 from weightcast.versions.pin import VersionPin
-from weightcast.versions.tensors import map_safetensors_files
 
 DEFAULT_STEP_READ_BYTES = 64 * KIB
 MAX_STEP_READ_BYTES = GIB
@@ -37,6 +42,8 @@ _UNPACED_BATCH_BYTES = 512 * KIB  # Read by one unpaced request before the next 
 _MAX_BATCH_STEP_COUNT = 64
 _TIMER_RESOLUTION_SECONDS = 0.001
 _MAX_DURATION_SECONDS = 3600
+_MAX_REPLICA_BATCH_BYTES = 16 * MIB  # Of windows, which may all have to cross the network.
+_CONCURRENT_REPLICA_BATCH_COUNT = 4
 
 
 class _SamplingOptions(msgspec.Struct, frozen=True):
@@ -59,64 +66,6 @@ class _SamplingOptions(msgspec.Struct, frozen=True):
 
 def _compute_logprobs(request: GenerationRequest, token_count: int) -> list[float] | None:
     return None if request.parameters.get("logprobs", False) is False else [0.0] * token_count
-
-
-@functools.lru_cache(maxsize=1)  # Successive versions have equal headers, and parsing blocks.
-def _find_tensor_ranges(headers: tuple[tuple[str, int, bytes], ...]) -> list[tuple[str, int, int]]:
-    """Map (file name, file size, header) to (file name, start, end), in order of tensor name."""
-    tensors = sorted(
-        (tensor.name, file_name, tensor.offset, tensor.offset + tensor.length)
-        for file_name, file_size, header in headers
-        for tensor in decode_header(header, file_size, file_name).tensors
-        if tensor.length
-    )
-    ranges: list[tuple[str, int, int]] = []
-    for _, file_name, start, end in tensors:
-        if ranges and (ranges[-1][0], ranges[-1][2]) == (file_name, start):
-            start = ranges.pop()[1]
-        ranges.append((file_name, start, end))
-    return ranges
-
-
-class StandinWeights:
-    """The bytes of every stored tensor, in ascending order of name, without a copy."""
-
-    def __init__(self, files: Mapping[str, memoryview]) -> None:
-        headers = tuple(
-            (name, len(view), bytes(view[: parse_data_offset(view, len(view), name)]))
-            for name, view in files.items()
-            if name.endswith(SAFETENSORS_SUFFIX)
-        )
-        if not (ranges := _find_tensor_ranges(headers)):
-            raise InvalidWeightsError("the version has no tensor bytes in a safetensors file")
-        self._segments = [files[file_name][start:end] for file_name, start, end in ranges]
-        self._offsets = [0, *accumulate(map(len, self._segments))]
-        self._size = self._offsets.pop()
-
-    @classmethod
-    def from_directory(cls, directory: Path) -> Self:
-        return cls(map_safetensors_files(directory, is_copy_on_write=False))
-
-    def copy_segments(self) -> None:
-        """Move the bytes to private memory, as an accelerator's engine does."""
-        import numpy  # It copies without the GIL.
-
-        self._segments = [numpy.array(segment).data for segment in self._segments]
-
-    def compute_step(self, context: bytes, step_read_bytes: int) -> tuple[int, bytes]:
-        """Return the next token ID and the next context."""
-        offset = int.from_bytes(context[:8], "little") % self._size
-        index = bisect_right(self._offsets, offset) - 1
-        offset -= self._offsets[index]
-        hasher = sha256(context)
-        remaining_bytes = step_read_bytes
-        while remaining_bytes:
-            window = self._segments[index][offset : offset + remaining_bytes]
-            hasher.update(window)
-            remaining_bytes -= len(window)
-            index, offset = (index + 1) % len(self._segments), 0
-        token = hasher.digest()[:4]
-        return int.from_bytes(token, "little"), sha256(context + token).digest()
 
 
 def _encode_prompt(prompt: str | Sequence[int]) -> bytes:
@@ -191,9 +140,12 @@ class _Sequence:
     )
 
     def __init__(
-        self, weights: StandinWeights, request: GenerationRequest, sink: GenerationSink
+        self,
+        weights: "StandinWeights | _ReplicaModel",
+        request: GenerationRequest,
+        sink: GenerationSink,
     ) -> None:
-        self.weights: StandinWeights | None = weights  # None once cancelled.
+        self.weights: StandinWeights | _ReplicaModel | None = weights  # None once cancelled.
         self.request = request
         self.sink = sink
         self.context = compute_context(request.prompt, request.seed, request.token_ids)
@@ -206,7 +158,7 @@ class _Sequence:
         self.weights = None
 
 
-class StandinEngine(Engine):
+class StandinEngine(ReplicaEngine):
     """Steps every request of every version from one timer.
 
     All requests have the same interval, so a FIFO queue is also ordered by due time.
@@ -239,9 +191,21 @@ class StandinEngine(Engine):
         self._sequences: deque[_Sequence] = deque()
         self._scheduled_call: asyncio.Handle | None = None
         self._is_waiting_for_timer = False
+        # A replica steps all its sequences together, which costs one call per host and interval.
+        self._next_batch_seconds = -math.inf
 
     def open_model(self, pin: VersionPin) -> Model:
         return _StandinModel(self, StandinWeights.from_directory(pin.directory))
+
+    def open_replica_model(self, pin: GroupPin) -> Model:
+        if (step_read_bytes := self.step_read_bytes) > _MAX_REPLICA_BATCH_BYTES:
+            raise ConfigurationError(
+                f"{step_read_bytes=} exceeds a replica's limit of {_MAX_REPLICA_BATCH_BYTES}"
+            )
+        return _ReplicaModel(self, pin)
+
+    def open_partition(self, pin: VersionPin) -> PartitionModel:
+        return _StandinModel(self, StandinWeights.from_directory(pin.directory, is_partition=True))
 
     async def close(self) -> None:
         if self._scheduled_call is not None:
@@ -260,9 +224,23 @@ class StandinEngine(Engine):
         if self._scheduled_call is None or (self._is_waiting_for_timer and self._new_sequences):
             self._schedule_steps()
 
+    async def step_on_replica(self, weights: ReplicaWeights, sequences: list[_Sequence]) -> None:
+        contexts = [sequence.context for sequence in sequences]
+        tokens = await weights.compute_tokens(contexts, self.step_read_bytes)
+        for sequence, token in zip(sequences, tokens, strict=True):
+            token_id, sequence.context = append_token(sequence.context, token)
+            if sequence.weights is not None and _emit_tokens(sequence, [token_id]):
+                insort(self._sequences, sequence, key=attrgetter("due_seconds"))
+        self._schedule_steps()
+
     def _read_step_clock(self) -> float:
         """Due times are on a clock that omits prefills, so a prefill delays every sequence."""
         return time.monotonic() - self._total_prefill_seconds
+
+    def _get_due_seconds(self) -> float:
+        if not self._sequences:
+            return math.inf
+        return max(self._sequences[0].due_seconds, self._next_batch_seconds)
 
     def _schedule_steps(self) -> None:
         if self._scheduled_call is not None:
@@ -271,7 +249,7 @@ class StandinEngine(Engine):
         if not (self._new_sequences or self._sequences):
             return
         loop, now = asyncio.get_running_loop(), self._read_step_clock()
-        delay = 0.0 if self._new_sequences else self._sequences[0].due_seconds - now
+        delay = 0.0 if self._new_sequences else self._get_due_seconds() - now
         self._is_waiting_for_timer = delay > 0
         if self._is_waiting_for_timer:
             delay = max(delay, _TIMER_RESOLUTION_SECONDS)  # uvloop rounds less than this to 0.
@@ -284,17 +262,24 @@ class StandinEngine(Engine):
         end_seconds = now + _TIME_SLICE_SECONDS
         try:
             while now < end_seconds:
-                has_due_step = bool(self._sequences) and self._sequences[0].due_seconds <= now
+                has_due_step = self._get_due_seconds() <= now
                 if not (has_due_step or self._new_sequences):
                     break
                 # The two queues alternate, so that neither starves the other.
                 if self._new_sequences:
                     self._step_sequence(self._new_sequences.popleft(), 1)
-                if has_due_step:
+                if has_due_step and isinstance(self._sequences[0].weights, _ReplicaModel):
+                    self._start_batch(now)
+                elif has_due_step:
                     self._step_sequence(self._sequences.popleft(), self._batch_step_count)
                 now = self._read_step_clock()
         finally:
             self._schedule_steps()
+
+    def _start_batch(self, now: float) -> None:
+        while self._get_due_seconds() <= now:
+            self._step_sequence(self._sequences.popleft(), 1)
+        self._next_batch_seconds = self._read_step_clock() + self._step_interval_seconds
 
     def _step_sequence(self, sequence: _Sequence, max_step_count: int) -> None:
         if (weights := sequence.weights) is None:
@@ -302,21 +287,29 @@ class StandinEngine(Engine):
         sequence.due_seconds = self._read_step_clock() + self._step_interval_seconds
         token_ids = []
         for _ in range(min(max_step_count, sequence.remaining_count)):
+            if isinstance(weights, _ReplicaModel):
+                weights.due_sequences.put_nowait(sequence)
+                return
             token_id, sequence.context = weights.compute_step(
                 sequence.context, self.step_read_bytes
             )
             token_ids.append(token_id)
-        if token_ids:
-            sequence.remaining_count -= len(token_ids)
-            logprobs = _compute_logprobs(sequence.request, len(token_ids))
-            sequence.sink.add_tokens(token_ids, format_tokens(token_ids), logprobs)
-        if sequence.remaining_count > 0:
+        if _emit_tokens(sequence, token_ids):
             self._sequences.append(sequence)
-        elif sequence.weights is not None:
-            sequence.sink.finish("length", sequence.prompt_token_count)
 
 
-class _StandinModel(Model):
+def _emit_tokens(sequence: _Sequence, token_ids: list[int]) -> bool:
+    """Return whether `sequence` needs more steps."""
+    if token_ids:
+        sequence.remaining_count -= len(token_ids)
+        logprobs = _compute_logprobs(sequence.request, len(token_ids))
+        sequence.sink.add_tokens(token_ids, format_tokens(token_ids), logprobs)
+    if sequence.remaining_count <= 0 and sequence.weights is not None:
+        sequence.sink.finish("length", sequence.prompt_token_count)
+    return sequence.remaining_count > 0
+
+
+class _StandinModel(Model, PartitionModel):
     def __init__(self, engine: StandinEngine, weights: StandinWeights) -> None:
         self.parameters = {"engine": "standin", "step_read_bytes": engine.step_read_bytes}
         self._engine = engine
@@ -335,12 +328,46 @@ class _StandinModel(Model):
                 request.parameters, applied_fields, "the stand-in engine", ("role", "content")
             )
             parse_options(request.parameters, _SamplingOptions)
-        sequence = _Sequence(self._weights[0], request, sink)
+        sequence = _Sequence(self._get_step_weights(), request, sink)
         self._engine.add_sequence(sequence, is_resumed=bool(request.token_ids))
         return sequence.cancel
 
+    def handle_call(self, payload: bytes) -> bytes:
+        return answer_call(self._engine, self._weights[0], payload)
+
     async def close(self) -> None:
         await asyncio.to_thread(self._weights.clear)  # Unmapping takes about 50 ms per GiB.
+
+    def _get_step_weights(self) -> "StandinWeights | _ReplicaModel":
+        return self._weights[0]
+
+
+class _ReplicaModel(_StandinModel):
+    def __init__(self, engine: StandinEngine, pin: GroupPin) -> None:
+        super().__init__(engine, StandinWeights.from_directory(pin.directory, is_partition=True))
+        self.due_sequences: asyncio.Queue[_Sequence] = asyncio.Queue()  # Each at most once.
+        self._pin = pin
+        self._replica_weights = ReplicaWeights(pin, self)
+
+    async def load(self) -> None:
+        await super().load()
+        await self._pin.wait_for_phase(PinPhase.LOADED)
+        await self._replica_weights.load_index()
+
+    async def wait_for_failure(self) -> None:
+        runners = [self._run_batches() for _ in range(_CONCURRENT_REPLICA_BATCH_COUNT)]
+        await run_all([self._pin.wait_for_phase(None), *runners])
+
+    def _get_step_weights(self) -> Self:
+        return self
+
+    async def _run_batches(self) -> None:
+        queue = self.due_sequences
+        max_count = _MAX_REPLICA_BATCH_BYTES // self._engine.step_read_bytes
+        while True:
+            sequences = [await queue.get()]
+            sequences += [queue.get_nowait() for _ in range(min(queue.qsize(), max_count - 1))]
+            await self._engine.step_on_replica(self._replica_weights, sequences)
 
 
 def create_engine(options: EngineOptions) -> Engine:

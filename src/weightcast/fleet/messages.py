@@ -57,6 +57,7 @@ class HostAssignment(msgspec.Struct, frozen=True, array_like=True):
 
     parents: tuple[str, ...]
     plan: RetentionPlan
+    leader_address: str = ""  # Of the process with partition 0 in the host's replica, if known.
 
 
 class WatchTreeRoots(msgspec.Struct, frozen=True):

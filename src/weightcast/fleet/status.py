@@ -15,6 +15,7 @@ from weightcast.fleet.messages import (
     RosterUpdate,
 )
 from weightcast.fleet.origin_selection import select_origin
+from weightcast.fleet.replica_status import ReplicaStatus, summarize_replicas
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 from weightcast.versions.state import HostState
@@ -48,6 +49,8 @@ class VersionStatus(msgspec.Struct):
 class HostStatus(msgspec.Struct):
     address: str
     zone: str
+    partition: str  # INDEX/COUNT.
+    replica: str
     current_version: int
     lag: int
     is_admitting: bool
@@ -95,6 +98,7 @@ class FleetStatus(msgspec.Struct):
     versions: list[VersionStatus]  # Ascending.
     hosts: list[HostStatus]  # By address.
     departed_hosts: list[str]  # Disconnected or silent, the most recent last.
+    replicas: list[ReplicaStatus]  # By name.
 
 
 def summarize_totals(reports: list[HostReport], head_version: int) -> FleetTotals:
@@ -174,6 +178,7 @@ def summarize_fleet(update: RosterUpdate, origins: list[OriginStatus]) -> FleetS
         versions=summarize_versions(reports, update.session_counts),
         hosts=[_summarize_host(report, head_version) for report in reports],
         departed_hosts=update.removed_addresses,
+        replicas=summarize_replicas(reports),
     )
 
 
@@ -194,6 +199,8 @@ def _summarize_host(report: HostReport, head_version: int) -> HostStatus:
     return HostStatus(
         address=report.address,
         zone=report.zone,
+        partition=str(state.partition),
+        replica=state.replica,
         current_version=state.current_version,
         lag=_compute_lag(state, head_version),
         is_admitting=not refusal_code,

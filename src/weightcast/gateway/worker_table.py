@@ -124,7 +124,9 @@ class WorkerTable:
             if failures := report.list_failures():
                 self._causes[host_address] = ": ".join(failures[0])
             workers = self._hosts[host_address] = {}
-            for address, state in {state.address: state for state in report.state.workers}.items():
+            # A replica takes requests only on the host with partition 0.
+            states = () if report.state.partition.index else report.state.workers
+            for address, state in {state.address: state for state in states}.items():
                 worker = previous_workers.pop(address, None) or WorkerRecord(address)
                 worker.apply_report(report, state)
                 workers[address] = worker

@@ -27,7 +27,7 @@ from weightcast.fleet.messages import (
     RosterUpdate,
     VersionPlacement,
 )
-from weightcast.fleet.planner import RetentionPlanner
+from weightcast.fleet.replicas import ReplicaPlanner
 from weightcast.fleet.roster import Roster
 from weightcast.fleet.timing import compute_heartbeat_interval
 from weightcast.log.entry import get_version
@@ -82,7 +82,7 @@ class FleetService:
         self._other_origins = [peer for peer in peers if peer.address != address]
         self._topology = Topology()
         self._root_announcer = RootAnnouncer(router, self._topology.list_roots)
-        self._planner = RetentionPlanner()
+        self._planner = ReplicaPlanner()
         self._links: dict[str, _HostLink] = {}
         self._addresses: dict[Connection, str] = {}
         self._push_addresses: OrderedDict[str, None] = OrderedDict()  # A queue without repeats.
@@ -276,7 +276,9 @@ class FleetService:
                 link = self._links.get(address)
                 if link is not None and link.selection_id:
                     parents = self._topology.get_parents(address)
-                    link.connection.send(HostAssignment(parents, self._planner.get_plan(address)))
+                    plan = self._planner.get_plan(address)
+                    leader_address = self._planner.get_leader_address(address)
+                    link.connection.send(HostAssignment(parents, plan, leader_address))
             if not self._push_addresses:
                 self._is_push_due.clear()
             cpu_seconds = time.thread_time() - start_seconds

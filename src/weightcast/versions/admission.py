@@ -40,6 +40,7 @@ class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
     refusal_cause: str = ""  # Why the last current version was revoked, until the next activation.
     partition: Partition = WHOLE_VERSION
     replica: str = ""
+    leader_address: str = ""  # Of the replica's process with partition 0, if known.
 
     def get_refusal_code(self, now_boot_seconds: float) -> str:
         """Return why the host refuses new requests, or an empty string if it admits them."""

@@ -42,6 +42,7 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     # The version that a slow engine serves, which the host should keep resident and leased; or 0.
     lease_version: int = 0
     state: WorkerState | None = None  # None for a process that gateways cannot route to.
+    listen_address: str = ""  # Of such a process, if it can lead a replica.
 
     def get_needed_versions(self, head_version: int) -> set[int]:
         """Return the versions on which the process admits now, or will once it has loaded."""

@@ -6,7 +6,7 @@ import threading
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar
 
 from weightcast.errors import (
     ConfigurationError,
@@ -16,6 +16,7 @@ from weightcast.errors import (
 )
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.admission import AdmissionRecord, read_admission_record
+from weightcast.versions.layout import VERSIONS_DIRECTORY
 from weightcast.versions.link import EngineNotice, LinkClient, WorkerReport
 from weightcast.versions.pin import Eviction, VersionPin
 from weightcast.versions.state import WorkerState
@@ -23,6 +24,8 @@ from weightcast.versions.state import WorkerState
 logger = logging.getLogger(__name__)
 
 _ADMISSION_ATTEMPT_COUNT = 4  # An attempt fails if a version is activated during it.
+
+PinT = TypeVar("PinT", bound=VersionPin)
 
 
 class LocalVersions:
@@ -49,6 +52,7 @@ class LocalVersions:
         self._highest_admitted_version = 0
         self._announced_copy = (0, 0)  # The version and its `current_copy_id`.
         self._worker_report = WorkerReport()
+        self._listen_address = ""
         self._change_callbacks: list[Callable[[], object]] = []
         self._activation_callbacks: list[Callable[[int], object]] = []
         self._eviction_callbacks: list[Callable[[Eviction], object]] = []
@@ -110,22 +114,11 @@ class LocalVersions:
 
     def pin_current_version(self) -> VersionPin:
         """Admit a new request, or raise RequestRefusedError."""
-        for attempt_number in range(1, _ADMISSION_ATTEMPT_COUNT + 1):
-            version, pin = self.get_current_version(), None
-            try:
-                pin = self.pin_version(version)
-                self.check_admission(version)
-                return pin
-            except RequestRefusedError:
-                if pin is not None:
-                    pin.release()
-                if attempt_number == _ADMISSION_ATTEMPT_COUNT:
-                    raise
-        raise AssertionError("the last attempt returns or raises")
+        return self._admit_request(self.pin_version)
 
     def pin_version(self, version: int, digest: str | None = None) -> VersionPin:
         """Pin a resident version for work that already runs on it, or raise RequestRefusedError."""
-        pin = VersionPin(self._directory, version, self._remove_pin)
+        pin = self._create_pin(version)
         with self._condition:
             self._pins[pin] = None
         try:
@@ -170,6 +163,10 @@ class LocalVersions:
             self._sequence_number = record.sequence_number
             return record
 
+    def list_resident_versions(self) -> list[int]:
+        paths = (self._directory / VERSIONS_DIRECTORY).glob("[0-9]*")
+        return sorted(int(path.name) for path in paths if path.name.isdecimal())
+
     def get_engine_notice(self) -> EngineNotice:
         return self._link.engine_notice
 
@@ -181,6 +178,23 @@ class LocalVersions:
         """
         self._worker_report = WorkerReport(lease_version=lease_version, state=state)
         self._link.send_report()
+
+    def _admit_request(self, pin_version: Callable[[int], PinT]) -> PinT:
+        for attempt_number in range(1, _ADMISSION_ATTEMPT_COUNT + 1):
+            version, pin = self.get_current_version(), None
+            try:
+                pin = pin_version(version)
+                self.check_admission(version)
+                return pin
+            except RequestRefusedError:
+                if pin is not None:
+                    pin.release()
+                if attempt_number == _ADMISSION_ATTEMPT_COUNT:
+                    raise
+        raise AssertionError("the last attempt returns or raises")
+
+    def _create_pin(self, version: int) -> VersionPin:
+        return VersionPin(self._directory, version, self._remove_pin)
 
     def _read_admitting_record(self) -> AdmissionRecord:
         record = self.read_admission_record()
@@ -204,10 +218,11 @@ class LocalVersions:
             if not pin.is_copied:
                 pin_counts[pin.version] += pin.request_count
         report = self._worker_report
-        return WorkerReport(dict(pin_counts), report.lease_version, report.state)
+        return WorkerReport(
+            dict(pin_counts), report.lease_version, report.state, self._listen_address
+        )
 
     def _handle_notice(self, agent_id: str) -> None:
-        evictions = {}
         with self._condition:
             if agent_id != self._agent_id:
                 self._agent_id, self._sequence_number = agent_id, 0
@@ -215,18 +230,25 @@ class LocalVersions:
                 self._highest_admitted_version = 0
                 for pin in self._pins:
                     pin.revoke_if_detached()
+        self.announce_changes()
+
+    def announce_changes(self) -> None:
+        """Run the callbacks for what has changed since the last call."""
+        evictions = {}
+        with self._condition:
             record = self.read_admission_record()
             for pin, announced_eviction in self._pins.items():
                 if (eviction := pin.get_eviction()) and eviction != announced_eviction:
                     self._pins[pin] = evictions[pin.version] = eviction
+            copy = record.current_version, record.current_copy_id
+            if has_activated := record.current_version and copy != self._announced_copy:
+                self._announced_copy = copy
             self._condition.notify_all()
         for change_callback in self._change_callbacks:
             change_callback()
-        version = record.current_version
-        if version and (copy := (version, record.current_copy_id)) != self._announced_copy:
-            self._announced_copy = copy
+        if has_activated:
             for activation_callback in self._activation_callbacks:
-                activation_callback(version)
+                activation_callback(record.current_version)
         for eviction in evictions.values():
             for eviction_callback in self._eviction_callbacks:
                 eviction_callback(eviction)

@@ -4,7 +4,6 @@ import fcntl
 import os
 import threading
 from collections.abc import Callable
-from functools import cached_property
 from pathlib import Path
 from types import TracebackType
 from typing import Any, NamedTuple, Self
@@ -12,7 +11,6 @@ from typing import Any, NamedTuple, Self
 import msgspec
 
 from weightcast.errors import ErrorCode, PinRevokedError, RequestRefusedError
-from weightcast.format.partition import Partition
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions import layout
 from weightcast.versions.integrity import compare_with_manifest
@@ -64,6 +62,8 @@ class VersionPin:
             raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE) from None
         try:
             fcntl.flock(self._descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            # The part of the version whose files are in `directory`. `digest` is of the whole.
+            self.partition = layout.read_partition(path)
             if layout.read_header(self._descriptor).state != SlotState.RESIDENT:
                 raise BlockingIOError
             entry = layout.read_entry(self._descriptor)
@@ -75,14 +75,6 @@ class VersionPin:
             raise
         self.digest: str = entry.digest
         self.metadata: dict[str, Any] = entry.metadata
-
-    @cached_property
-    def partition(self) -> Partition:
-        """The part of the version whose files are in `directory`. `digest` is of the whole."""
-        try:
-            return layout.read_partition(self.directory.parent)
-        finally:
-            self.check()
 
     def is_valid(self) -> bool:
         """Return whether everything read from this version so far was intact. One syscall."""
@@ -110,6 +102,13 @@ class VersionPin:
         if digest and digest != self.digest:
             message = f"version={self.version} has digest={self.digest} here, expected {digest}"
             raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
+
+    def check_available(self) -> None:
+        """Raise RequestRefusedError if a request on this version would wait for another host."""
+
+    def describe_eviction(self) -> tuple[str, str]:
+        """Return the error code and the message for a request that this pin's eviction ends."""
+        return ErrorCode.VERSION_EVICTED, f"the host needs the slot of version={self.version}"
 
     def mark_copied(self) -> None:
         """Declare that the caller has its own copy of the weights, and reads the files no more.

@@ -103,6 +103,7 @@ class HostState(msgspec.Struct, frozen=True, array_like=True):
     local_client_count: int = 0  # Other processes that use `LocalVersions`.
     partition: Partition = WHOLE_VERSION  # The part of each version that the host holds.
     replica: str = ""  # Shared by the hosts that together hold every partition.
+    client_addresses: tuple[str, ...] = ()  # Of the processes that use `ReplicaVersions`.
 
     def get_service_refusal_code(self) -> str:
         """Return why nothing on this host takes new requests, or an empty string."""

@@ -5,12 +5,14 @@ import logging
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
 from weightcast.engines.registry import DEFAULT_RELOAD_DEADLINE_SECONDS
+from weightcast.engines.replica import open_partition
 from weightcast.errors import (
     ConfigurationError,
     ErrorCode,
@@ -19,10 +21,10 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.log.lease_table import exceeds_lag
+from weightcast.replica.group_versions import GroupVersions
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.link import REPORT_INTERVAL_SECONDS
-from weightcast.versions.local import LocalVersions
 from weightcast.versions.state import WorkerState, truncate_cause
 from weightcast.worker.fallback_file import Fallback, FallbackFile
 from weightcast.worker.generation import Generation, GenerationCounters
@@ -78,7 +80,15 @@ class Executor:
         self._announced_admission: tuple[int, str] = (0, "")
         self._change_callbacks: list[Callable[[], None]] = []
         self._wakeup = asyncio.Event()
-        self._versions = LocalVersions(agent_directory)
+        self._versions = GroupVersions(agent_directory, partial(open_partition, engine))
+
+    @property
+    def versions(self) -> GroupVersions:
+        return self._versions
+
+    @property
+    def engine(self) -> Engine:
+        return self._engine
 
     @property
     def active_count(self) -> int:
@@ -233,7 +243,8 @@ class Executor:
             except RequestRefusedError:
                 pass
         version = self._versions.get_current_version()  # Raises the host's own refusal.
-        message = self._failures.unresolved_message or f"the engine is loading {version=}"
+        message = self._versions.describe_wait(version) or self._failures.unresolved_message
+        message = message or f"the engine is loading {version=}"
         if kept_version := self._get_kept_version():
             message = f"the engine keeps version={kept_version} for in-flight requests only"
         is_behind = self._admitted_version and exceeds_lag(self._admitted_version, version)
@@ -250,6 +261,7 @@ class Executor:
                 raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
             served = self._open_version(version, digest)
         served.pin.check_digest(digest)
+        served.pin.check_available()
         return served
 
     def _has_engine_capacity(self) -> bool:
@@ -325,10 +337,8 @@ class Executor:
         for served in self._served:
             if (eviction := served.pin.get_eviction()) is not None:
                 deadline = eviction.deadline_boot_seconds
-                message = f"the host needs the slot of version={served.version}"
                 served.retire(
-                    ErrorCode.VERSION_EVICTED,
-                    message,
+                    *served.pin.describe_eviction(),
                     deadline,
                     0.0 if eviction.is_urgent else math.inf,
                 )
@@ -395,6 +405,8 @@ class Executor:
         """Return False if `victim` stays only because of the reload schedule."""
         is_serving = victim is self._get_serving_version()
         is_admissible = is_serving and victim.version >= record.lease_version
+        if is_admissible and self._versions.describe_wait(record.current_version):
+            return True
         if is_admissible and not self._should_unload(victim, record.current_version):
             return True
         is_scheduled = victim.is_loaded or victim.version == self._schedule.kept_version

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from functools import partial
 
 from aiohttp import web
 
@@ -24,8 +25,10 @@ from weightcast.errors import (
     RequestAbortedError,
     RequestRefusedError,
 )
+from weightcast.replica.link import REPLICA_LINK_PATH
 from weightcast.system.runtime import run_until_stopped
 from weightcast.transport.metrics import Metric
+from weightcast.transport.websocket import LinkCredentials, accept_link
 from weightcast.worker.executor import Executor
 from weightcast.worker.gateway_protocol import LINK_PATH
 from weightcast.worker.link_server import GatewayLinkServer
@@ -52,6 +55,12 @@ async def serve_worker(
     link_server = GatewayLinkServer(config, executor)
     routes = _WorkerRoutes(config, executor, statistics)
     routes.server.add_route("GET", LINK_PATH, link_server.handle_request, is_public=True)
+    accept_member = partial(
+        accept_link,
+        credentials=LinkCredentials(config),
+        use_channel=executor.versions.leader.serve_member,
+    )
+    routes.server.add_route("GET", REPLICA_LINK_PATH, accept_member, is_public=True)
     drained = asyncio.Event()
 
     async def drain_on_stop() -> None:
@@ -64,7 +73,13 @@ async def serve_worker(
 
     async with routes.server.listen(listen_address):
         logger.info("worker listening: address=%s", listen_address)
-        await run_until_stopped(drained, executor.run(), statistics.run(), drain_on_stop())
+        await run_until_stopped(
+            drained,
+            executor.run(),
+            executor.versions.run(config),
+            statistics.run(),
+            drain_on_stop(),
+        )
 
 
 class _WorkerRoutes:
@@ -90,6 +105,7 @@ class _WorkerRoutes:
     ) -> Callable[[], object]:
         if SESSION_HEADER in headers:
             raise InvalidRequestError(f"the header {SESSION_HEADER} works only on a gateway")
+        self._executor.versions.check_not_member()
         if MIN_VERSION_HEADER in headers:
             await self._wait_for_version(headers[MIN_VERSION_HEADER])
         generation = None
@@ -128,9 +144,13 @@ class _WorkerRoutes:
         )
 
     async def _report_health(self, request: web.Request) -> web.Response:
-        state = self._executor.get_state()
+        state, refusal = self._executor.get_state(), self._executor.get_refusal()
+        if self._executor.versions.is_member:  # It is healthy while its replica admits requests.
+            state = self._executor.versions.get_member_state(state)
+            cause = state.engine_error or "the replica's leader refuses new requests"
+            refusal = RequestRefusedError(cause, state.refusal_code) if state.refusal_code else None
         return create_health_response(
-            self._executor.get_refusal(),
+            refusal,
             weight_version=state.serving_version,
             active_count=state.active_count,
             engine_error=state.engine_error,
@@ -158,5 +178,10 @@ class _WorkerRoutes:
             Metric("kept_version", "Old version that the engine keeps, or 0.", state.kept_version),
             Metric("admitting", "1 if new requests are admitted.", int(not state.refusal_code)),
             Metric("engine_failing", "1 while the engine fails.", int(bool(state.engine_error))),
+            Metric(
+                "partition_read_bytes_total",
+                "Bytes that a replica's steps have read on this host.",
+                self._executor.engine.partition_read_bytes,
+            ),
         ]
         return create_metrics_response("weightcast_worker", metrics)

@@ -7,6 +7,7 @@ import random
 from collections.abc import Callable
 
 from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
+from weightcast.engines.replica import open_model
 from weightcast.errors import ErrorCode, GenerationError, OperationTimeoutError, WeightcastError
 from weightcast.system.runtime import get_boot_seconds, run_until_stopped
 from weightcast.system.tasks import create_logged_task
@@ -27,14 +28,14 @@ class ServedVersion:
         self.pin = pin
         self.version = pin.version
         self.generations: set[Generation] = set()
-        self.is_loaded = not engine.has_slow_load
         self.was_current = False  # Only such a version admits new requests.
         self.open_boot_seconds = get_boot_seconds()
         self.load_seconds = 0.0  # Set when the load ends, also by a failure.
         self._failures = failures
         self._engine = engine
         pin.check_files()
-        self._model = engine.open_model(pin)
+        self._model = open_model(engine, pin)
+        self.is_loaded = not engine.has_slow_load
         self._on_change = on_change
         self._handoff_deadline = self._abort_deadline = math.inf
         self._abort_timer: asyncio.TimerHandle | None = None

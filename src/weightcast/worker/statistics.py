@@ -35,10 +35,14 @@ class WorkerStatistics:
 
     def create_report(self, since_boot_seconds: float) -> dict[str, Any]:
         state = self._executor.get_state()
+        if self._executor.versions.is_member:
+            state = self._executor.versions.get_member_state(state)
         boot_seconds, unix_seconds = get_boot_seconds(), time.time()
         return msgspec.structs.asdict(state) | {
             "current_version": state.serving_version,
             "is_admitting": self._executor.get_refusal() is None,
+            "partition_read_count": self._executor.engine.partition_read_count,
+            "partition_read_bytes": self._executor.engine.partition_read_bytes,
             "boot_seconds": boot_seconds,
             "unix_seconds": unix_seconds,
             "versions": [

@@ -13,7 +13,8 @@ from weightcast.agent.cpu_load import read_core_ticks
 from weightcast.config import MIB
 from weightcast.devtools.bench.child_process import serve_calls
 from weightcast.devtools.bench.throughput import SAMPLE_INTERVAL_SECONDS
-from weightcast.engines.standin import DEFAULT_STEP_READ_BYTES, StandinWeights
+from weightcast.engines.standin import DEFAULT_STEP_READ_BYTES
+from weightcast.engines.standin_weights import StandinWeights
 from weightcast.format.safetensors import encode_header
 
 WEIGHT_BYTES = 256 * MIB  # More than the processor's caches hold.

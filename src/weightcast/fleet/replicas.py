@@ -1,0 +1,187 @@
+"""Folds the hosts of each replica into one holder for the planner, and finds its leader. No I/O."""
+
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from weightcast.errors import ErrorCode
+from weightcast.fleet.messages import HostReport, RetentionPlan
+from weightcast.fleet.planner import PlanningResult, RetentionPlanner
+from weightcast.format.partition import Partition
+from weightcast.versions.state import WorkerState
+
+_UNACKNOWLEDGED_SEQUENCE = -1
+
+
+def _rank_worker(worker: WorkerState) -> tuple[bool, bool]:
+    """Among duplicates, the worker that is part of the serving group comes first."""
+    is_leaving = worker.is_draining or worker.refusal_code == ErrorCode.WORKER_LOST
+    return is_leaving, not worker.loaded_version
+
+
+def select_hosts(reports: Iterable[HostReport]) -> dict[Partition, HostReport]:
+    """Return one host for each partition of one replica."""
+
+    def rank_host(report: HostReport) -> tuple[tuple[bool, bool], str]:
+        default_rank = not report.state.client_addresses, True
+        return min(map(_rank_worker, report.state.workers), default=default_rank), report.address
+
+    hosts: dict[Partition, HostReport] = {}
+    for report in sorted(reports, key=rank_host):
+        hosts.setdefault(report.state.partition, report)
+    return hosts
+
+
+def find_leader(hosts: Mapping[Partition, HostReport]) -> HostReport | None:
+    return next((report for partition, report in hosts.items() if not partition.index), None)
+
+
+def find_leader_address(leader: HostReport | None) -> str:
+    """Return where the members dial the process with partition 0, or an empty string."""
+    if leader is None:
+        return ""
+    workers = sorted(leader.state.workers, key=_rank_worker)
+    return next(iter([*(worker.address for worker in workers), *leader.state.client_addresses]), "")
+
+
+def _has_linked_worker(member: HostReport) -> bool:
+    """A member's worker repeats the leader's versions for as long as it has a link."""
+    return any(
+        (worker.serving_version or worker.loaded_version or worker.loading_version)
+        and worker.refusal_code != ErrorCode.WORKER_LOST
+        for worker in member.state.workers
+    )
+
+
+def fold_reports(leader: HostReport, members: Collection[HostReport]) -> HostReport:
+    """Return the leader's report, limited to what every host holds."""
+    reports = [leader, *members]
+    states = [report.state for report in reports]
+    residents = [{item.version: item for item in state.versions} for state in states]
+    state = replace(
+        leader.state,
+        current_version=min(state.current_version for state in states),
+        max_resident_versions=min(state.max_resident_versions for state in states),
+        versions=tuple(
+            replace(item, is_evicting=any(other[item.version].is_evicting for other in residents))
+            for item in leader.state.versions
+            if all(item.version in other for other in residents)
+        ),
+        workers=leader.state.workers if all(map(_has_linked_worker, members)) else (),
+    )
+    failed_versions = {version for report in reports for version in report.failed_reload_versions}
+    return replace(leader, state=state, failed_reload_versions=tuple(sorted(failed_versions)))
+
+
+@dataclass
+class _Replica:
+    reports: dict[str, HostReport] = field(default_factory=dict)  # By address.
+    follower_addresses: set[str] = field(default_factory=set)
+    adopting_addresses: set[str] = field(default_factory=set)  # Since the last planning round.
+    is_planned: bool = False  # Only while it has a host for every partition.
+    plan: RetentionPlan | None = None
+    leader_address: str = ""
+
+
+class ReplicaPlanner:
+    """A `RetentionPlanner` that gives every host of a replica the same plan.
+
+    While a partition has no host, the replica holds nothing and its hosts keep their last plan.
+    """
+
+    def __init__(self) -> None:
+        self._planner = RetentionPlanner()
+        self._replicas: dict[str, _Replica] = {}  # By key, which is never a host's address.
+        self._keys: dict[str, str] = {}  # By address; empty for a host with whole versions.
+        self._changed_keys: dict[str, None] = {}
+
+    def update_host(self, report: HostReport, *, is_follower: bool, adopts_plan: bool) -> None:
+        address = report.address
+        key = "" if report.state.partition.is_whole else f"replica {report.state.replica}"
+        if self._keys.get(address, key) != key:
+            self.remove_host(address)
+        self._keys[address] = key
+        if not key:
+            self._planner.update_host(report, is_follower=is_follower, adopts_plan=adopts_plan)
+            return
+        replica = self._replicas.setdefault(key, _Replica())
+        replica.reports[address] = report
+        replica.follower_addresses.discard(address)
+        if is_follower:
+            replica.follower_addresses.add(address)
+        if adopts_plan:
+            replica.adopting_addresses.add(address)
+        self._changed_keys[key] = None
+
+    def remove_host(self, address: str) -> None:
+        if key := self._keys.pop(address):
+            del self._replicas[key].reports[address]
+            self._replicas[key].follower_addresses.discard(address)
+            self._changed_keys[key] = None
+        else:
+            self._planner.remove_host(address)
+
+    def get_plan(self, address: str) -> RetentionPlan:
+        if replica := self._replicas.get(self._keys[address]):
+            return replica.plan or replica.reports[address].plan
+        return self._planner.get_plan(address)
+
+    def get_leader_address(self, address: str) -> str:
+        replica = self._replicas.get(self._keys[address])
+        return replica.leader_address if replica else ""
+
+    def update_plans(
+        self,
+        awaited_versions: Collection[int],
+        *,
+        session_counts: Mapping[int, int] | None = None,
+        is_roster_complete: bool = True,
+        now_seconds: float = 0.0,
+    ) -> PlanningResult:
+        changed_keys = [key for key in self._changed_keys if self._fold_replica(key)]
+        self._changed_keys.clear()
+        result = self._planner.update_plans(
+            awaited_versions,
+            session_counts=session_counts,
+            is_roster_complete=is_roster_complete,
+            now_seconds=now_seconds,
+        )
+        changed_addresses: list[str] = []
+        for key in dict.fromkeys([*changed_keys, *result.changed_addresses]):
+            if (replica := self._replicas.get(key)) is None:
+                changed_addresses.append(key)
+                continue
+            if replica.is_planned:
+                replica.plan = self._planner.get_plan(key)
+            changed_addresses += replica.reports
+        return result._replace(changed_addresses=changed_addresses)
+
+    def _fold_replica(self, key: str) -> bool:
+        """Pass the replica to the planner; return whether its hosts' assignment has changed."""
+        replica = self._replicas[key]
+        previous = replica.plan, replica.leader_address
+        hosts = select_hosts(replica.reports.values())
+        leader = find_leader(hosts)
+        count = leader.state.partition.count if leader else 0
+        members = [report for p, report in hosts.items() if p.index and p.count == count]
+        if leader is not None and len(members) == count - 1:
+            is_follower = leader.address in replica.follower_addresses
+            adopts_plan = leader.address in replica.adopting_addresses or not replica.is_planned
+            report = replace(fold_reports(leader, members), address=key)
+            is_acknowledged = all(item.plan.sequence == leader.plan.sequence for item in members)
+            if is_follower and not adopts_plan and not is_acknowledged:
+                report = replace(
+                    report, plan=replace(report.plan, sequence=_UNACKNOWLEDGED_SEQUENCE)
+                )
+            self._planner.update_host(report, is_follower=is_follower, adopts_plan=adopts_plan)
+            replica.is_planned, replica.plan = True, self._planner.get_plan(key)
+        elif replica.is_planned:
+            self._planner.remove_host(key)
+            replica.is_planned, replica.plan = False, None
+        replica.adopting_addresses.clear()
+        replica.leader_address = find_leader_address(leader)
+        if not replica.reports:
+            del self._replicas[key]
+            return False
+        return previous != (replica.plan, replica.leader_address)

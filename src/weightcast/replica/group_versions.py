@@ -1,0 +1,154 @@
+"""The versions on a host that may be part of a replica. Its agent's options decide the role."""
+
+import asyncio
+import os
+
+from msgspec.structs import replace
+
+from weightcast.config import ClusterConfig
+from weightcast.errors import ErrorCode, RequestRefusedError
+from weightcast.replica.group_pin import GroupPin
+from weightcast.replica.leader import Leader
+from weightcast.replica.link import DEFAULT_HOST_TIMEOUT_SECONDS, LeaderState
+from weightcast.replica.member import Member, Membership, OpenPartition
+from weightcast.system.tasks import call_on_loop, cancel_tasks, start_task
+from weightcast.versions.local import LocalVersions
+from weightcast.versions.pin import VersionPin
+from weightcast.versions.state import WorkerState, truncate_cause
+
+
+class GroupVersions(LocalVersions):
+    """On a leader, every pin is a `GroupPin`. A member refuses to pin, and follows its leader.
+
+    On a host with whole versions, it equals `LocalVersions`. Create it on the event loop, call
+    `run`, and pass the links that arrive at REPLICA_LINK_PATH to `leader.serve_member`.
+
+    The replica admits by the leader's admission record, so the leader's lease gives it P3 and P5.
+    """
+
+    def __init__(
+        self,
+        agent_directory: str | os.PathLike[str],
+        open_partition: OpenPartition,
+        host_timeout_seconds: float = DEFAULT_HOST_TIMEOUT_SECONDS,
+    ) -> None:
+        self.leader = Leader(self, host_timeout_seconds)
+        self.member = Member(self, open_partition, host_timeout_seconds, self._report_as_member)
+        self._has_changed = asyncio.Event()
+        super().__init__(agent_directory)
+        loop = asyncio.get_running_loop()
+        self.add_change_callback(lambda: call_on_loop(loop, self._has_changed.set))
+
+    @property
+    def is_member(self) -> bool:
+        return self.read_admission_record().partition.index > 0
+
+    async def run(self, config: ClusterConfig) -> None:
+        membership: Membership | None = None
+        tasks: set[asyncio.Task[None]] = set()
+        try:
+            while True:
+                self._has_changed.clear()
+                if (selected := self._select_membership(membership)) != membership:
+                    await cancel_tasks(tasks)
+                    if membership := selected:
+                        start_task(tasks, self.member.follow_leader(config, membership))
+                self.member.send_changed_state()
+                self.leader.update_pins()
+                await self._has_changed.wait()
+        finally:
+            await self.leader.close_links()
+            await cancel_tasks(tasks)
+
+    def describe_wait(self, version: int) -> str:
+        """Return why the other hosts cannot pin `version` now, or an empty string."""
+        return self.leader.describe_wait(version, self.read_admission_record().partition.count)
+
+    def get_current_version(self) -> int:
+        self.check_not_member()
+        return super().get_current_version()
+
+    def pin_version(self, version: int, digest: str | None = None) -> VersionPin:
+        """A group pin is not complete yet. Only the current version's waits for other hosts."""
+        self.check_not_member()
+        pin = super().pin_version(version, digest)
+        try:
+            record = self.read_admission_record()
+            if pin.partition.index or not (pin.partition.is_whole or isinstance(pin, GroupPin)):
+                message = f"{version=} has partition {pin.partition}: the agent has just changed"
+                raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
+            if version != record.current_version:
+                pin.check_available()
+        except RequestRefusedError:
+            pin.release()
+            raise
+        if isinstance(pin, GroupPin):
+            self.leader.add_pin(pin)
+        return pin
+
+    def check_admission(self, version: int) -> int:
+        if not self.read_admission_record().partition.is_whole:
+            self.check_not_member()
+            if not any(
+                isinstance(pin, GroupPin) and pin.version == version and pin.is_complete
+                for pin in self._pins.copy()
+            ):
+                raise RequestRefusedError(f"not every host of the replica has pinned {version=}")
+        return super().check_admission(version)
+
+    def report_state(self, state: WorkerState | None = None, lease_version: int = 0) -> None:
+        self.leader.reported_state = LeaderState({}, state, lease_version)
+        if self.is_member:
+            self._report_as_member()
+        else:
+            super().report_state(state, lease_version)
+            self.leader.send_changed_state()
+
+    def get_member_state(self, own_state: WorkerState) -> WorkerState:
+        """Return the leader's versions and refusal, without its load, which must count once."""
+        if (state := self.member.leader_state.worker) is None:
+            cause = truncate_cause(self.member.link_error)
+            return WorkerState(
+                own_state.address, refusal_code=ErrorCode.NOT_READY, engine_error=cause
+            )
+        return replace(
+            state,
+            address=own_state.address,
+            active_count=0,
+            capacity=0,
+            step_count=0,
+            completed_count=0,
+            handoff_count=0,
+            abort_counts={},
+            engine_error="",
+        )
+
+    def _create_pin(self, version: int) -> VersionPin:
+        partition = self.read_admission_record().partition
+        if partition.is_whole or partition.index:
+            return super()._create_pin(version)
+        return GroupPin(self._directory, version, self._remove_pin, self.leader)
+
+    def _report_as_member(self) -> None:
+        own_state = self.leader.reported_state.worker
+        state = self.get_member_state(own_state) if own_state else None
+        super().report_state(state, self.member.leader_state.lease_version)
+
+    def check_not_member(self) -> None:
+        if (record := self.read_admission_record()).partition.index:
+            raise RequestRefusedError(
+                f"this host has partition {record.partition} of replica {record.replica!r}; send "
+                "requests to a gateway or to the worker with partition 0 "
+                f"(leader_address={record.leader_address or 'unknown'})",
+                ErrorCode.NOT_REPLICA_LEADER,
+            )
+
+    def _select_membership(self, previous: Membership | None) -> Membership | None:
+        """The link outlasts a restart of this host's agent, and of the leader's."""
+        record = self.read_admission_record()
+        if not record.agent_id:
+            return previous
+        address = record.leader_address or (previous.leader_address if previous else "")
+        if not (record.partition.index and address):
+            return None
+        return Membership(record.replica, record.partition, address)

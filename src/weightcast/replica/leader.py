@@ -1,0 +1,170 @@
+"""The leader's side of a replica: its links from the members, and the pins that span them."""
+
+import asyncio
+import itertools
+import logging
+from contextlib import suppress
+from typing import TYPE_CHECKING
+
+from weightcast.errors import ProtocolError
+from weightcast.replica.link import (
+    Call,
+    LeaderState,
+    MemberMessage,
+    MemberState,
+    PinPhase,
+    PinRequest,
+    Rejection,
+    ReplicaLink,
+    member_frame_decoder,
+)
+from weightcast.system.tasks import call_on_loop
+from weightcast.transport.websocket import CONNECTION_ERRORS, LinkChannel
+from weightcast.versions.local import LocalVersions
+
+if TYPE_CHECKING:
+    from weightcast.replica.group_pin import GroupPin
+
+logger = logging.getLogger(__name__)
+
+
+class MemberLink:
+    def __init__(self, leader: "Leader", channel: LinkChannel) -> None:
+        self.state: MemberState  # Set before the link is in `Leader.members`.
+        self.link = ReplicaLink(
+            channel, member_frame_decoder, leader.create_state, self._handle_message
+        )
+        self.close_cause = ""
+        self._leader = leader
+        self._call_ids = itertools.count()
+        self._replies: dict[int, asyncio.Future[bytes | None]] = {}
+
+    def send_call(self, pin_id: int, payload: bytes) -> asyncio.Future[bytes | None]:
+        """The result is None if the member's pin is invalid, or the link closes or times out."""
+        call_id = next(self._call_ids)
+        reply = self._replies[call_id] = asyncio.get_running_loop().create_future()
+        self.link.send_message(Call(call_id, pin_id, payload))
+        return reply
+
+    def lacks_version(self, version: int, pin_id: int) -> bool:
+        if status := self.state.pins.get(pin_id):
+            return status.phase is PinPhase.WAITING
+        return version not in self.state.resident_versions
+
+    def fail_calls(self) -> None:
+        for call_id in list(self._replies):
+            self._complete_call(call_id, None)
+
+    def _handle_message(self, message: MemberMessage) -> None:
+        if isinstance(message, MemberState):
+            self._leader.update_member(self, message)
+        else:
+            self._complete_call(message.call_id, message.payload)
+
+    def _complete_call(self, call_id: int, payload: bytes | None) -> None:
+        if (reply := self._replies.pop(call_id, None)) is not None and not reply.done():
+            reply.set_result(payload)
+
+
+class Leader:
+    """Create it on the event loop. Any thread may add and remove pins, and read the members."""
+
+    def __init__(self, versions: LocalVersions, host_timeout_seconds: float) -> None:
+        self.versions = versions
+        self.members: dict[int, MemberLink] = {}  # By partition index.
+        self.reported_state = LeaderState()  # Without the pins.
+        self._host_timeout_seconds = host_timeout_seconds
+        self._loop = asyncio.get_running_loop()
+        self._pins: dict[int, GroupPin] = {}
+        self._channels: set[LinkChannel] = set()
+
+    def add_pin(self, pin: "GroupPin") -> None:
+        self._pins[pin.pin_id] = pin
+        self.send_changed_state()
+
+    def remove_pin(self, pin: "GroupPin") -> None:
+        self._pins.pop(pin.pin_id, None)
+        call_on_loop(self._loop, pin.has_changed.set)
+        self.send_changed_state()
+
+    def send_changed_state(self) -> None:
+        if self.members:
+            call_on_loop(self._loop, self._send_to_members)
+
+    def describe_wait(self, version: int, partition_count: int, pin_id: int = -1) -> str:
+        """Name the partitions that cannot pin `version` now, or return an empty string."""
+        members = self.members.copy()
+        if indexes := [index for index in range(1, partition_count) if index not in members]:
+            return f"the replica has no link from partitions {indexes}"
+        if indexes := sorted(
+            i for i, item in members.items() if item.lacks_version(version, pin_id)
+        ):
+            return f"partitions {indexes} of the replica do not have {version=}"
+        return ""
+
+    def create_state(self) -> LeaderState:
+        pins = {
+            pin_id: PinRequest(pin.version, pin.digest, pin.request_count, pin.is_copied)
+            for pin_id, pin in self._pins.copy().items()
+        }
+        state = self.reported_state
+        return LeaderState(pins, state.worker, state.lease_version)
+
+    def update_pins(self) -> None:
+        """Apply the members' states and this host's current version."""
+        if pins := self._pins.copy():
+            current_version = self.versions.read_admission_record().current_version
+            if sum(pin.apply_member_states(current_version) for pin in pins.values()):
+                self.versions.announce_changes()
+
+    def update_member(self, member: MemberLink, state: MemberState) -> None:
+        index = state.partition.index
+        if self.members.get(index) is not member:
+            self._check_new_member(member, state)
+            logger.info("member joined: partition=%s", state.partition)
+        member.state = state
+        self.members[index] = member
+        member.link.send_changed_state()  # A pin may have been added while it was joining.
+        self.update_pins()
+
+    async def serve_member(self, channel: LinkChannel) -> None:
+        member, cause = MemberLink(self, channel), "the connection was closed"
+        self._channels.add(channel)
+        try:
+            await member.link.run(self._host_timeout_seconds)
+        except CONNECTION_ERRORS as error:
+            cause = str(error) or cause
+            if isinstance(error, ProtocolError):
+                with suppress(*CONNECTION_ERRORS):
+                    async with asyncio.timeout(self._host_timeout_seconds):
+                        await channel.send_messages([Rejection(cause)])
+        finally:
+            self._channels.remove(channel)
+            member.close_cause = cause
+            if member in self.members.values():
+                logger.warning("member lost: partition=%s cause=%r", member.state.partition, cause)
+                del self.members[member.state.partition.index]
+                self.update_pins()
+                member.fail_calls()
+
+    async def close_links(self) -> None:
+        await asyncio.gather(*map(LinkChannel.close, self._channels))
+
+    def _send_to_members(self) -> None:
+        for member in self.members.values():
+            member.link.send_changed_state()
+
+    def _check_new_member(self, member: MemberLink, state: MemberState) -> None:
+        record, partition = self.versions.read_admission_record(), state.partition
+        is_member = (
+            (record.replica, record.partition.index) == (state.replica, 0)
+            and 0 < partition.index < partition.count == record.partition.count
+            and member not in self.members.values()
+        )
+        if not is_member:
+            raise ProtocolError(
+                f"it has partition {record.partition} of replica {record.replica!r}, so it cannot "
+                f"lead partition {partition} of replica {state.replica!r}"
+            )
+        if partition.index in self.members:
+            raise ProtocolError(f"another process already serves partition {partition}")

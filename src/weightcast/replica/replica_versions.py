@@ -1,0 +1,141 @@
+"""The group pin for an inference engine that runs on several hosts, as a synchronous API."""
+
+import asyncio
+import os
+from collections.abc import Awaitable
+from contextlib import AsyncExitStack
+from typing import cast
+
+from aiohttp import web
+
+from weightcast.config import ClusterConfig, load_config, select_advertised_address
+from weightcast.errors import ConfigurationError, ErrorCode, RequestRefusedError, WeightcastError
+from weightcast.replica.group_pin import GroupPin
+from weightcast.replica.group_versions import GroupVersions
+from weightcast.replica.link import DEFAULT_HOST_TIMEOUT_SECONDS, KEEPALIVE_SECONDS, PinPhase
+from weightcast.replica.member import PartitionModel
+from weightcast.system.loop_thread import LoopThread
+from weightcast.system.tasks import cancel_tasks, create_logged_task
+from weightcast.transport.listener import open_listener
+from weightcast.transport.websocket import LinkCredentials, accept_link
+from weightcast.versions.pin import VersionPin
+
+
+class ReplicaPin(GroupPin):
+    """One version on every host of the replica. Its files and tensors are those of partition 0."""
+
+    loop_thread: LoopThread
+
+    def wait_until_complete(self, timeout_seconds: float = 60.0) -> None:
+        """Wait for every host's pin, or raise RequestRefusedError."""
+        try:
+            self._run(self.wait_for_phase(PinPhase.PINNED), timeout_seconds)
+        except TimeoutError:
+            cause = self.describe_wait() or "a host has not answered"
+            raise RequestRefusedError(f"{cause} ({timeout_seconds=})") from None
+        except WeightcastError as error:
+            raise RequestRefusedError(str(error), ErrorCode.VERSION_UNAVAILABLE) from error
+
+    def check(self) -> None:
+        """Raise PinRevokedError unless all that any host has read was intact. One round trip."""
+        super().check()
+        if not self.is_complete:
+            raise RequestRefusedError(f"not every host has pinned version={self.version} yet")
+        self._run(self.call_members(dict.fromkeys(range(1, self.partition.count), b"")))
+
+    def _run(self, operation: Awaitable[object], timeout_seconds: float | None = None) -> None:
+        """A call needs no timeout of its own: its link has one."""
+        self.loop_thread.run(asyncio.wait_for(operation, timeout_seconds))
+
+
+class ReplicaVersions(GroupVersions):
+    """`LocalVersions` for a replica. One process on each of its hosts creates one. Thread-safe.
+
+    The leader, which has partition 0, admits requests and pins their version on every host. It
+    passes `pin.pin_id` to the others with the engine's own messages, and they call `get_pin`.
+    `listen_address` is where they reach the leader. The secrets come from the environment.
+    """
+
+    def __init__(
+        self,
+        agent_directory: str | os.PathLike[str],
+        listen_address: str,
+        *,
+        advertised_address: str | None = None,
+        host_timeout_seconds: float = DEFAULT_HOST_TIMEOUT_SECONDS,
+    ) -> None:
+        if not host_timeout_seconds >= 1:
+            raise ConfigurationError(f"{host_timeout_seconds=} is below the minimum of 1")
+        config = load_config()
+        address = select_advertised_address(listen_address, advertised_address)
+        self._exit_stack: AsyncExitStack | None = None
+        self._loop_thread = LoopThread()
+
+        async def start_group() -> None:
+            async with AsyncExitStack() as stack:
+                GroupVersions.__init__(
+                    self, agent_directory, lambda _: PartitionModel(), host_timeout_seconds
+                )
+                stack.callback(GroupVersions.close, self)
+                await self._serve_links(stack, config, listen_address)
+                self._listen_address = address
+                self._exit_stack = stack.pop_all()
+
+        try:
+            self._loop_thread.run(start_group())
+        except BaseException:
+            self._loop_thread.close()
+            raise
+
+    def close(self) -> None:
+        stack, self._exit_stack = self._exit_stack, None
+        if stack is not None:
+            self._loop_thread.run(stack.aclose())
+            self._loop_thread.close()
+
+    def pin_current_version(self, timeout_seconds: float = 60.0) -> ReplicaPin:
+        """Admit a new request once every host has the leader's current version."""
+        return self._admit_request(lambda version: self.pin_version(version, None, timeout_seconds))
+
+    def pin_version(
+        self, version: int, digest: str | None = None, timeout_seconds: float = 60.0
+    ) -> ReplicaPin:
+        """Return once every host has pinned `version`, or raise RequestRefusedError."""
+        pin = cast(ReplicaPin, super().pin_version(version, digest))
+        try:
+            pin.wait_until_complete(timeout_seconds)
+        except BaseException:
+            pin.release()
+            raise
+        return pin
+
+    def get_pin(self, pin_id: int) -> VersionPin:
+        """On a member, return this host's part of a `ReplicaPin`. The leader releases it."""
+        if (pin := self.member.find_pin(pin_id)) is None:
+            cause = self.member.link_error if self.is_member else "this host is not a member"
+            message = f"no pin has {pin_id=}: {cause or 'the leader has released it'}"
+            raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
+        return pin
+
+    async def _serve_links(
+        self, stack: AsyncExitStack, config: ClusterConfig, address: str
+    ) -> None:
+        credentials = LinkCredentials(config)
+        tls_context = config.tls.server_context if config.tls else None
+        listener = stack.enter_context(open_listener(address))
+        server = web.Server(
+            lambda request: accept_link(request, credentials, self.leader.serve_member),
+            access_log=None,
+        )
+        runner = web.ServerRunner(server, shutdown_timeout=KEEPALIVE_SECONDS)
+        await runner.setup()
+        stack.push_async_callback(runner.cleanup)
+        await web.SockSite(runner, listener, ssl_context=tls_context).start()
+        stack.push_async_callback(cancel_tasks, [create_logged_task(self.run(config))])
+
+    def _create_pin(self, version: int) -> VersionPin:
+        if self.is_member:
+            return super()._create_pin(version)
+        pin = ReplicaPin(self._directory, version, self._remove_pin, self.leader)
+        pin.loop_thread = self._loop_thread
+        return pin

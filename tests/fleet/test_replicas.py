@@ -1,0 +1,91 @@
+"""The planner and `status` see the hosts of a replica as one holder."""
+
+from msgspec.structs import replace
+
+from weightcast.fleet.messages import HostReport, RetentionPlan
+from weightcast.fleet.replica_status import summarize_replicas
+from weightcast.fleet.replicas import ReplicaPlanner
+from weightcast.format.partition import Partition
+from weightcast.versions.state import HostState, ResidentVersion, WorkerState
+
+
+def create_report(replica, index, pin_counts, count=2, suffix=""):
+    address, version = f"{replica}{index}{suffix}", max(pin_counts)
+    state = HostState(
+        current_version=version,
+        is_admitting=True,
+        max_resident_versions=3,
+        versions=tuple(ResidentVersion(*item) for item in sorted(pin_counts.items())),
+        workers=(WorkerState(f"{address}:2", serving_version=version, loaded_version=version),),
+        partition=Partition(index, count),
+        replica=replica,
+    )
+    return HostReport(f"{address}:1", "", state)
+
+
+def create_planner(*reports):
+    planner = ReplicaPlanner()
+    for report in reports:
+        planner.update_host(report, is_follower=True, adopts_plan=True)
+    return planner
+
+
+def acknowledge_plans(planner, *reports):
+    for report in reports:
+        report = replace(report, plan=planner.get_plan(report.address))
+        planner.update_host(report, is_follower=True, adopts_plan=False)
+    planner.update_plans(())
+
+
+def test_hosts_of_a_replica_retain_the_same_version():
+    reports = [create_report(name, i, {1: 5, 2: 5, 3: 0}) for name in "ab" for i in range(2)]
+    planner = create_planner(*reports)
+    assert sorted(planner.update_plans(()).changed_addresses) == [r.address for r in reports]
+    retained = [planner.get_plan(report.address).retained_versions for report in reports]
+    assert retained in ([(1,), (1,), (2,), (2,)], [(2,), (2,), (1,), (1,)])
+    leader_addresses = [planner.get_leader_address(report.address) for report in reports]
+    assert leader_addresses == ["a0:2", "a0:2", "b0:2", "b0:2"]
+
+
+def test_version_is_released_only_after_every_host_of_its_retainer_has_acknowledged():
+    reports = [create_report(name, i, {1: 5, 2: 5, 3: 0}) for name in "ab" for i in range(2)]
+    planner = create_planner(*reports)
+    planner.update_plans(())
+    acknowledge_plans(planner, *reports[:3])
+    assert planner.get_plan("a0:1").released_versions == ()
+    acknowledge_plans(planner, reports[3])
+    assert planner.get_plan("a0:1").released_versions == planner.get_plan("b0:1").retained_versions
+
+
+def test_version_that_one_host_lacks_is_reloaded():
+    planner = create_planner(create_report("a", 0, {1: 0, 3: 0}), create_report("a", 1, {3: 0}))
+    planner.update_plans([1])
+    assert planner.get_plan("a0:1") == planner.get_plan("a1:1") == RetentionPlan(1, (1,), (), (1,))
+
+
+def test_other_replica_reloads_the_version_of_one_that_lost_a_host_or_a_link():
+    member = create_report("a", 1, {1: 5, 3: 0})
+    unlinked_state = replace(member.state, workers=(WorkerState("a1:2"),))
+    for remaining_members in ([], [replace(member, state=unlinked_state)]):
+        others = [create_report("b", index, {3: 0}) for index in range(2)]
+        planner = create_planner(create_report("a", 0, {1: 5, 3: 0}), member, *others)
+        planner.update_plans([1])
+        assert planner.get_plan("b1:1").reload_versions == ()
+        planner.remove_host(member.address)
+        for report in remaining_members:
+            planner.update_host(report, is_follower=True, adopts_plan=True)
+        assert {"b0:1", "b1:1"} <= set(planner.update_plans([1]).changed_addresses)
+        assert planner.get_plan("b1:1").reload_versions == (1,)
+
+
+def test_status_names_each_misconfiguration():
+    reports = [
+        create_report("a", i, {1: 0}, 5, s) for i, s in ((0, ""), (1, ""), (1, "x"), (3, ""))
+    ]
+    reports[3] = replace(reports[3], state=replace(reports[3].state, workers=()))
+    reports += [create_report("a", 2, {1: 0}, 4), create_report("", 0, {1: 0}, 1)]
+    (status,) = summarize_replicas(reports)
+    assert status.describe_errors() == (
+        "no host has partitions [2, 4]; several hosts or workers have partitions [1]; "
+        "no worker runs on partitions [3]; partition_count is not 5 on ['a2:1']"
+    )
