@@ -16,7 +16,7 @@ from weightcast.transport.router import Router
 async def begin_upload(store, node, manifest, free_space):
     router = Router()
     retention = Mock(get_version=lambda update_id: None, free_space=free_space)
-    UploadReceiver(router, node, Mock(highest_epoch=1, head=None), store, retention, Mock())
+    UploadReceiver(router, node, Mock(highest_epoch=1, head=None), store, retention, Mock(), Mock())
     await router.routes["BeginUpload"].handler(Mock(), BeginUpload(manifest, 1))
     return router
 

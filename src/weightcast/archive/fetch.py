@@ -5,19 +5,18 @@ import stat
 from functools import partial
 from pathlib import Path
 
-from weightcast.archive.reader import ArchiveReader, ProgressCallback
+from weightcast.archive.access import open_archive
+from weightcast.archive.interface import VersionReader
+from weightcast.archive.reader import ProgressCallback
 from weightcast.config import ClusterConfig
 from weightcast.errors import ConfigurationError, VersionUnavailableError
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
-from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.system.mapped_file import MappedFile, close_files
 from weightcast.system.parallel import get_thread_pool
 from weightcast.system.reaper import create_temporary_directory
 from weightcast.system.tasks import run_in_thread
-from weightcast.transport.persistent import OriginConnections
-from weightcast.transport.router import Role
 
 STAGING_PREFIX = ".weightcast-partial-"
 WEIGHT_FILE_PATTERNS = ("*.safetensors", "*.safetensors.index.json")
@@ -35,7 +34,7 @@ def map_directory(manifest: Manifest, directory: Path) -> VersionData:
     return VersionData(manifest, files)
 
 
-async def read_entry_manifest(reader: ArchiveReader, entry: LogEntry) -> Manifest:
+async def read_entry_manifest(reader: VersionReader, entry: LogEntry) -> Manifest:
     try:
         return await reader.read_manifest(entry.update_id)
     except VersionUnavailableError as error:
@@ -94,13 +93,13 @@ async def fetch_version(
     version: int | None,
     output_directory: Path,
     *,
+    archive_url: str | None = None,
     overwrite: bool = False,
     on_progress: ProgressCallback | None = None,
 ) -> tuple[LogEntry, Manifest]:
     """Write `version`, or the latest if None. No file appears until all of them are verified."""
     _check_output_directory(output_directory, overwrite)
-    async with OriginConnections(config, Role.FLEET) as origins:
-        log, reader = LogClient(origins), ArchiveReader(origins)
+    async with open_archive(config, archive_url) as (log, reader):
         entry = await (log.read_head() if version is None else log.read_entry(version))
         if entry is None:
             raise VersionUnavailableError("no version is published yet")

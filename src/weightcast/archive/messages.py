@@ -1,6 +1,7 @@
 """Messages that upload a version's bytes to the origins and read them back."""
 
 from collections.abc import Sequence
+from enum import IntEnum
 from itertools import accumulate, takewhile
 from typing import Self
 
@@ -41,6 +42,46 @@ class AbortUpload(Struct, frozen=True):
     """Publisher to origin: no entry will name this upload. Without it, the upload expires."""
 
     update_id: str
+
+
+class PrepareStorage(Struct, frozen=True):
+    """`init` to each origin in order: raise unless a new cluster can use `archive_url`."""
+
+    archive_url: str
+    cluster_id: str
+
+
+class BeginObjectUpload(Struct, frozen=True):
+    """Publisher to origin: announce this upload, which the ranks write to the storage."""
+
+    manifest: Manifest
+    publisher_epoch: int
+    upload_index: int
+
+
+class FinishObjectUpload(Struct, frozen=True):
+    """Publisher to origin: reply with UploadStored once the upload is found in the storage."""
+
+    update_id: str
+    publisher_epoch: int
+    upload_index: int
+    digests: UploadDigests
+
+
+class FullCopyNeed(IntEnum):
+    NONE = 0
+    AFTER_COMMIT = 1  # The chain is long.
+    BEFORE_COMMIT = 2  # The chain is damaged.
+
+
+class UploadStored(Struct, frozen=True):
+    full_copy_need: FullCopyNeed
+
+
+class ArchiveEntries(Struct, frozen=True):
+    """To an origin: reply once the storage has the cluster's claim, and entries to `version`."""
+
+    version: int
 
 
 class WatchUploads(Struct, frozen=True):

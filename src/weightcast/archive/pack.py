@@ -11,7 +11,8 @@ row of the table is the chunk's digest alone.
 import os
 import struct
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -24,7 +25,7 @@ from weightcast.errors import ChecksumMismatchError, ConfigurationError
 from weightcast.format.chunk_table import ROW_SIZE, ChunkRow, ChunkTable
 from weightcast.format.digest import DIGEST_SIZE
 from weightcast.format.encoding import Encoding
-from weightcast.format.manifest import ChunkLayout
+from weightcast.format.manifest import ChunkLayout, Manifest
 from weightcast.store.interface import FileRange, PayloadHeader
 
 PACK_FORMAT_VERSION = 2
@@ -43,13 +44,29 @@ class ChunkRecord(NamedTuple):
     encoding: int
     payload_digest: bytes
 
+    def get_header(self, row: ChunkRow) -> PayloadHeader:
+        return PayloadHeader(Encoding(self.encoding), self.payload_digest, row)
+
     def open_payload(self, descriptor: int, row: ChunkRow) -> tuple[PayloadHeader, FileRange]:
-        header = PayloadHeader(Encoding(self.encoding), self.payload_digest, row)
-        return header, FileRange(os.dup(descriptor), self.offset, self.length)
+        return self.get_header(row), FileRange(os.dup(descriptor), self.offset, self.length)
 
 
 def _compute_crc(fields: bytes) -> bytes:
     return zlib.crc32(fields).to_bytes(4, "little")
+
+
+def summarize_pack(
+    manifest: Manifest, records: Sequence[ChunkRecord], table: ChunkTable
+) -> PackSummary:
+    has_deltas = any(record.encoding == Encoding.DELTA for record in records)
+    digest, table_digest = table.compute_digests()
+    return PackSummary(
+        manifest=manifest,
+        digest=digest,
+        base_update_id=manifest.base_update_id if has_deltas else None,
+        payload_bytes=sum(record.length for record in records),
+        table_digest=table_digest,
+    )
 
 
 def encode_index(
@@ -64,30 +81,20 @@ def encode_index(
     return b"".join((record_bytes, table.rows, encoded_summary, footer, checksum))
 
 
-class PackFile:
-    """An open pack. It stays readable if the store replaces or removes the file meanwhile.
+class PackIndex:
+    """The parts of a pack after its payloads. `read(length, offset)` returns the pack's bytes.
 
     Every method raises ChecksumMismatchError if the part that it reads is corrupt.
     """
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
-        self._descriptor = os.open(path, os.O_RDONLY)
-        try:
-            self.size = os.fstat(self._descriptor).st_size
-            self._footer = self._read_bytes(self.size - _FOOTER_SIZE, _FOOTER_SIZE, "footer")
-        except BaseException:
-            os.close(self._descriptor)
-            raise
+    def __init__(self, name: str, size: int, read: Callable[[int, int], bytes]) -> None:
+        self.size = size
+        self._name = name
+        self._read = read
+        self._footer = self._read_bytes(size - _FOOTER_SIZE, _FOOTER_SIZE, "footer")
         self._magic, self._format_version, self._records_offset, self._summary_size = (
             _FOOTER_FIELDS.unpack_from(self._footer)
         )
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        os.close(self._descriptor)
 
     def read_summary(self) -> PackSummary:
         if self._magic != _MAGIC or self._summary_size > _MAX_SUMMARY_BYTES:
@@ -98,7 +105,7 @@ class PackFile:
             raise self._create_error("footer")
         if (format_version := self._format_version) not in _ROW_SIZES:
             raise ConfigurationError(
-                f"{self._path} has {format_version=}; this release reads 1 to {PACK_FORMAT_VERSION}"
+                f"{self._name} has {format_version=}; this release reads 1 to {PACK_FORMAT_VERSION}"
             )
         return msgspec.msgpack.decode(summary, type=PackSummary)
 
@@ -110,14 +117,15 @@ class PackFile:
             raise self._create_error("chunk table")
         return table
 
-    def open_payload(self, index: int, chunk_count: int) -> tuple[PayloadHeader, FileRange]:
-        """Whoever reads the payload verifies it."""
+    def read_record(self, index: int) -> ChunkRecord:
         part = f"record of chunk {index=}"
         record = self._read_bytes(self._records_offset + index * _RECORD_SIZE, _RECORD_SIZE, part)
         if _compute_crc(fields := record[: _RECORD_FIELDS.size]) != record[_RECORD_FIELDS.size :]:
             raise self._create_error(part)
-        row = ChunkRow.decode(self._read_rows(range(index, index + 1), chunk_count))
-        return ChunkRecord(*_RECORD_FIELDS.unpack(fields)).open_payload(self._descriptor, row)
+        return ChunkRecord(*_RECORD_FIELDS.unpack(fields))
+
+    def read_row(self, index: int, chunk_count: int) -> ChunkRow:
+        return ChunkRow.decode(self._read_rows(range(index, index + 1), chunk_count))
 
     def _read_rows(self, indexes: range, chunk_count: int) -> bytes:
         if (size := _ROW_SIZES.get(self._format_version)) is None:
@@ -130,9 +138,32 @@ class PackFile:
 
     def _read_bytes(self, offset: int, length: int, part: str) -> bytes:
         is_inside = 0 <= offset <= self.size - length
-        if not is_inside or len(content := os.pread(self._descriptor, length, offset)) < length:
+        if not is_inside or len(content := self._read(length, offset)) < length:
             raise self._create_error(part)
         return content
 
     def _create_error(self, part: str) -> ChecksumMismatchError:
-        return ChecksumMismatchError(f"the {part} of {self._path} is corrupt or truncated")
+        return ChecksumMismatchError(f"the {part} of {self._name} is corrupt or truncated")
+
+
+class PackFile(PackIndex):
+    """An open pack. It stays readable if the store replaces or removes the file meanwhile."""
+
+    def __init__(self, path: Path) -> None:
+        self._descriptor = descriptor = os.open(path, os.O_RDONLY)
+        try:
+            super().__init__(str(path), os.fstat(descriptor).st_size, partial(os.pread, descriptor))
+        except BaseException:
+            os.close(descriptor)
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        os.close(self._descriptor)
+
+    def open_payload(self, index: int, chunk_count: int) -> tuple[PayloadHeader, FileRange]:
+        """Whoever reads the payload verifies it."""
+        record, row = self.read_record(index), self.read_row(index, chunk_count)
+        return record.open_payload(self._descriptor, row)

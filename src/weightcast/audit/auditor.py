@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import AsyncExitStack
 from pathlib import Path
 
-from weightcast.archive.reader import ArchiveReader
+from weightcast.archive.access import open_archive
 from weightcast.audit.claim_spool import ClaimSpool, read_lines
 from weightcast.audit.recomputation import RecomputationProcess
 from weightcast.audit.records import Claim, InvalidRecordError
@@ -13,12 +13,9 @@ from weightcast.audit.report import AuditReport, Finding, Outcome
 from weightcast.audit.version_directory import VersionDirectory
 from weightcast.config import ClusterConfig, load_config
 from weightcast.errors import VersionUnavailableError
-from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.system.control_group import get_core_count
 from weightcast.system.tasks import run_all
-from weightcast.transport.persistent import OriginConnections
-from weightcast.transport.router import Role
 
 DEFAULT_LOGPROB_TOLERANCE = 1e-4
 MAX_BATCH_TOKEN_COUNT = 2048
@@ -108,6 +105,7 @@ async def audit_file(
     path: Path,
     config: ClusterConfig | None = None,
     *,
+    archive_url: str | None = None,
     process_count: int | None = None,
     logprob_tolerance: float = DEFAULT_LOGPROB_TOLERANCE,
     scratch_directory: Path | None = None,
@@ -120,8 +118,8 @@ async def audit_file(
     """
     report = AuditReport()
     async with AsyncExitStack() as stack:
-        origins = OriginConnections(config or load_config(), Role.FLEET)
-        stack.callback(origins.close)
+        archive = open_archive(config or load_config(), archive_url)
+        log, reader = await stack.enter_async_context(archive)
         spool = ClaimSpool(scratch_directory)
         stack.callback(spool.close)
         for line_number, line in enumerate(read_lines(path), 1):
@@ -132,9 +130,8 @@ async def audit_file(
             raise InvalidRecordError(f"{path} has no records")
         if not spool.token_counts:
             return report
-        log = LogClient(origins)
         head = await log.read_head()
-        directory = VersionDirectory(ArchiveReader(origins), scratch_directory)
+        directory = VersionDirectory(reader, scratch_directory)
         stack.callback(directory.close)
         processes = []
         for _ in range(process_count or _choose_process_count(spool)):

@@ -5,7 +5,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from weightcast.archive.fetch import map_directory, read_entry_manifest
-from weightcast.archive.reader import ArchiveReader
+from weightcast.archive.interface import VersionReader
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
@@ -19,7 +19,7 @@ MIN_SHARED_MEMORY_RATIO = 4  # Free space over version size: an agent may need t
 class VersionDirectory:
     """Loading versions in ascending order reads each delta once and applies it in place."""
 
-    def __init__(self, reader: ArchiveReader, scratch_directory: Path | None) -> None:
+    def __init__(self, reader: VersionReader, scratch_directory: Path | None) -> None:
         self._reader = reader
         self._scratch_directory = scratch_directory
         self._cleanup = ExitStack()

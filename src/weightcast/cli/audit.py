@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from weightcast.cli.options import JsonOption, OriginsOption
+from weightcast.cli.options import ArchiveUrlOption, JsonOption, OriginsOption
 from weightcast.cli.progress import run_with_progress
 from weightcast.system.diagnostics import escape_unprintable
 
@@ -34,6 +34,7 @@ def run_audit(
     ] = None,
     json_output: JsonOption = False,
     origins: OriginsOption = None,
+    archive_url: ArchiveUrlOption = None,
 ) -> None:
     """Recompute recorded outputs from the archived weights of the versions that they claim.
 
@@ -54,6 +55,7 @@ def run_audit(
             lambda on_progress: audit_file(
                 file,
                 load_config(origins),
+                archive_url=archive_url,
                 process_count=process_count,
                 logprob_tolerance=logprob_tolerance,
                 scratch_directory=scratch_directory,

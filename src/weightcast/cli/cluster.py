@@ -12,7 +12,7 @@ from typing import Annotated
 
 import typer
 
-from weightcast.cli.options import JsonOption, LogDirectoryOption
+from weightcast.cli.options import JsonOption, LogDirectoryOption, NewArchiveUrlOption
 from weightcast.config import load_config
 from weightcast.errors import ConfigurationError
 
@@ -49,6 +49,7 @@ def start_cluster(
             show_default="together, half of the free space in $TMPDIR",
         ),
     ] = None,
+    archive_url: NewArchiveUrlOption = None,
     engine: Annotated[str, typer.Option(help="The workers' engine.")] = "standin",
     step_interval_seconds: Annotated[float, typer.Option(min=0)] = 0.0,
     lease_seconds: Annotated[float, typer.Option(min=0)] = 60.0,
@@ -62,7 +63,7 @@ def start_cluster(
 ) -> None:
     """Start origins, hosts and gateways with new secrets, and print how to connect.
 
-    Runs until Ctrl-C or SIGTERM, then removes every process and every published version.
+    Runs until Ctrl-C or SIGTERM, then removes every process. Versions remain only at --archive-url.
     """
     import json
 
@@ -75,7 +76,7 @@ def start_cluster(
         extra_arguments = shlex.split(worker_arguments)
     except ValueError as error:
         raise ConfigurationError(f"cannot parse {worker_arguments=}: {error}") from error
-    if archive_limit_bytes is None:
+    if archive_limit_bytes is None and archive_url is None:
         free_bytes = shutil.disk_usage(tempfile.gettempdir()).free
         archive_limit_bytes = max(1, free_bytes // (2 * origin_count))
     spec = ClusterSpec(
@@ -84,7 +85,10 @@ def start_cluster(
         workers_per_agent=workers_per_agent,
         gateway_count=gateway_count,
         init_arguments=("--lease-seconds", str(lease_seconds)),
-        origin_arguments=("--archive-limit-bytes", str(archive_limit_bytes)),
+        origin_arguments=("--archive-limit-bytes", str(archive_limit_bytes))
+        if archive_limit_bytes
+        else (),
+        archive_url=archive_url,
         agent_arguments=("--max-resident-versions", str(max_resident_versions)),
         worker_arguments=(
             *("--engine", engine, "--step-interval-seconds", str(step_interval_seconds)),

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from weightcast.cli.options import JsonOption, OriginsOption
+from weightcast.cli.options import ArchiveUrlOption, JsonOption, OriginsOption
 from weightcast.cli.progress import run_with_progress
 from weightcast.errors import ConfigurationError
 
@@ -28,6 +28,7 @@ def run_fetch(
     ] = False,
     json_output: JsonOption = False,
     origins: OriginsOption = None,
+    archive_url: ArchiveUrlOption = None,
 ) -> None:
     """Write a verified copy of a version's files."""
     from weightcast.archive.fetch import fetch_version
@@ -37,7 +38,12 @@ def run_fetch(
     entry, manifest = run_with_progress(
         "Fetching",
         lambda on_progress: fetch_version(
-            config, number, output_directory, overwrite=overwrite, on_progress=on_progress
+            config,
+            number,
+            output_directory,
+            archive_url=archive_url,
+            overwrite=overwrite,
+            on_progress=on_progress,
         ),
     )
     if json_output:

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from weightcast.cli.options import OriginsOption
+from weightcast.cli.options import NewArchiveUrlOption, OriginsOption
 from weightcast.config import DEFAULT_MIN_LEASE_SECONDS, ClusterConfig, load_config
 from weightcast.errors import ConfigurationError
 
@@ -45,6 +45,7 @@ def run_init(
             show_default=f"{DEFAULT_MAX_PIN_SECONDS:g}",
         ),
     ] = None,
+    archive_url: NewArchiveUrlOption = None,
     timeout_seconds: Annotated[
         float, typer.Option(min=0, help="How long to wait for every origin.")
     ] = 300.0,
@@ -60,6 +61,7 @@ def run_init(
     """Create the manifest log, once per cluster. It never overwrites an existing log."""
     import uvloop
 
+    from weightcast.archive.objects.bucket import validate_archive_url
     from weightcast.log.entry import ClusterSettings
 
     given = {
@@ -70,6 +72,8 @@ def run_init(
     for name, value in given.items():
         if value is not None and not 0 < value < math.inf:
             raise ConfigurationError(f"{name}={value:g} is not a finite number above 0")
+    if archive_url is not None:
+        validate_archive_url(archive_url := archive_url.rstrip("/"))
     config = load_config(origins)
     proposed = ClusterSettings(
         cluster_id=secrets.token_hex(16),
@@ -77,6 +81,7 @@ def run_init(
         max_pin_seconds=max_pin_seconds or DEFAULT_MAX_PIN_SECONDS,
         origin_count=len(config.require_origins()),
         min_lease_seconds=min_lease_seconds or DEFAULT_MIN_LEASE_SECONDS,
+        archive_url=archive_url or "",
     )
     settings = uvloop.run(_initialize(config, proposed, accept_data_loss, timeout_seconds))
     for name, value in given.items():
@@ -85,6 +90,12 @@ def run_init(
                 f"the cluster is already initialized with {name}={getattr(settings, name):g}, "
                 f"which cannot be changed to {value:g}"
             )
+    if archive_url not in (None, settings.archive_url):
+        location = settings.archive_url or "the origins' disks"
+        raise ConfigurationError(
+            f"the cluster already keeps its archive on {location}, "
+            f"which cannot be changed to {archive_url}"
+        )
     if accept_data_loss:
         print(
             "warning: versions that only the lost origins stored are gone; restart every agent",
@@ -95,6 +106,7 @@ def run_init(
         f"cluster_id={settings.cluster_id} origin_count={settings.origin_count} "
         f"lease_seconds={settings.lease_seconds:g} max_pin_seconds={settings.max_pin_seconds:g} "
         f"min_lease_seconds={settings.min_lease_seconds:g}"
+        + (f" archive_url={settings.archive_url}" if settings.archive_url else "")
     )
 
 
@@ -104,7 +116,8 @@ async def _initialize(
     accept_data_loss: bool,
     timeout_seconds: float,
 ) -> "ClusterSettings":
-    from weightcast.log.bootstrap import initialize_cluster
+    from weightcast.archive.objects.setup import prepare_storage, wait_for_claim
+    from weightcast.log.bootstrap import initialize_cluster, is_cluster_new
     from weightcast.log.driver import run_operation
     from weightcast.transport.persistent import OriginConnections
     from weightcast.transport.router import Role
@@ -118,8 +131,15 @@ async def _initialize(
             print(f"waiting: {cause}", file=sys.stderr)
 
     async with OriginConnections(config, Role.PUBLISH) as connections:
-        operation = initialize_cluster(proposed, accept_data_loss)
         description = "initialize the cluster"
-        return await run_operation(
+        if bool(proposed.archive_url) and await run_operation(
+            connections, is_cluster_new(len(connections)), description, timeout_seconds, report_wait
+        ):
+            await prepare_storage(connections, proposed, timeout_seconds)
+        operation = initialize_cluster(proposed, accept_data_loss)
+        settings = await run_operation(
             connections, operation, description, timeout_seconds, report_wait
         )
+        if settings.archive_url:
+            await wait_for_claim(connections, timeout_seconds)
+        return settings

@@ -14,6 +14,25 @@ OriginsOption = Annotated[
         show_default=False,
     ),
 ]
+ArchiveUrlOption = Annotated[
+    str | None,
+    typer.Option(
+        "--archive-url",
+        metavar="URL",
+        help="Read the archive at this URL, with the provider's credentials. No cluster is needed.",
+        show_default=False,
+    ),
+]
+NewArchiveUrlOption = Annotated[
+    str | None,
+    typer.Option(
+        "--archive-url",
+        metavar="URL",
+        help="Keep the archive at s3://BUCKET/PREFIX, gs://BUCKET/PREFIX, az://CONTAINER/PREFIX or "
+        "file:///SHARED_DIRECTORY. An archive that a finished cluster left there is continued.",
+        show_default="the origins' disks",
+    ),
+]
 ListenOption = Annotated[
     str, typer.Option("--listen", metavar="HOST:PORT", help="The address to listen on.")
 ]

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from weightcast.cli.options import JsonOption, OriginsOption
+from weightcast.cli.options import ArchiveUrlOption, JsonOption, OriginsOption
 from weightcast.config import load_config
 from weightcast.system.diagnostics import escape_unprintable
 
@@ -14,22 +14,21 @@ SHORT_DIGEST_LENGTH = 16
 
 def run_versions(
     origins: OriginsOption = None,
+    archive_url: ArchiveUrlOption = None,
     json_output: JsonOption = False,
     timeout_seconds: Annotated[
         float, typer.Option(min=0, help="How long to wait for a majority of the origins.")
     ] = 15.0,
 ) -> None:
-    """List the published versions, read from a majority of the origins."""
+    """List the published versions, read from a majority of the origins or from --archive-url."""
     import uvloop
 
-    from weightcast.log.client import LogClient
+    from weightcast.archive.access import open_archive
     from weightcast.log.entry import LogEntry
-    from weightcast.transport.persistent import OriginConnections
-    from weightcast.transport.router import Role
 
     async def read_entries() -> list[LogEntry]:
-        async with OriginConnections(load_config(origins), Role.FLEET) as connections:
-            return await LogClient(connections).read_entries(timeout_seconds=timeout_seconds)
+        async with open_archive(load_config(origins), archive_url) as (log, _):
+            return await log.read_entries(timeout_seconds=timeout_seconds)
 
     entries = uvloop.run(read_entries())
     if json_output:

@@ -31,6 +31,12 @@ def initialize_cluster(
     return settings
 
 
+def is_cluster_new(origin_count: int) -> Operation[bool]:
+    """Wait for every origin, and return whether none has settings."""
+    states = yield from _read_all_states(origin_count)
+    return all(state.acceptor.settings is None for state in states.values())
+
+
 def _initialize_replica(index: int, settings: ClusterSettings) -> Operation[ClusterSettings]:
     while True:
         replies = yield from run_round(InitializeReplica(settings), ClusterSettings, [index], bool)

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from weightcast.archive import messages
+from weightcast.archive.catalog import PackCatalog
 from weightcast.archive.rebuild import PackSource
 from weightcast.archive.repair import scrub_pack, write_full_copy
 from weightcast.archive.retention import is_compaction_due, is_full_copy_due
@@ -28,6 +29,8 @@ from weightcast.log.entry import LogEntry
 from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
+from weightcast.origin.storage_service import StorageService
+from weightcast.origin.upload_announcer import UploadAnnouncer
 from weightcast.origin.upload_receiver import UploadReceiver
 from weightcast.system.tasks import run_all, run_in_thread
 from weightcast.transport.connection import Connection
@@ -38,6 +41,7 @@ logger = logging.getLogger(__name__)
 
 ARCHIVE_DIRECTORY_NAME = "archive"
 MAINTENANCE_INTERVAL_SECONDS = 0.5
+SETTINGS_POLL_SECONDS = 0.1
 SCRUB_START_DELAY_SECONDS = 60.0
 SCRUB_INTERVAL_SECONDS = 6 * 3600.0
 SCRUB_BYTES_PER_SECOND = 64 * MIB
@@ -67,8 +71,23 @@ class ContentService:
         self._refill: ArchiveRefill = ArchiveRefill(
             address, peers, log_service, self._store, self._retention
         )
+        self._announcer = UploadAnnouncer(server.router, log_service)
         self._receiver: UploadReceiver = UploadReceiver(
-            server.router, self.node, log_service, self._store, self._retention, self._refill
+            server.router,
+            self.node,
+            log_service,
+            self._store,
+            self._retention,
+            self._refill,
+            self._announcer,
+        )
+        self._storage = StorageService(
+            server.router,
+            self.node,
+            log_service,
+            self._announcer,
+            config.origins.index(address),
+            archive_limit_bytes,
         )
         log_service.can_accept = self._can_accept
         server.router.add(messages.ReadManifest, self._read_manifest)
@@ -80,6 +99,10 @@ class ContentService:
 
     async def run(self) -> None:
         try:
+            while self._log.settings is None:  # They say where the archive is.
+                await asyncio.sleep(SETTINGS_POLL_SECONDS)
+            if objects := self._storage.get_archive():
+                return await objects.run()
             await run_all(
                 [
                     self._receiver.run(),
@@ -95,16 +118,30 @@ class ContentService:
     @property
     def storage_error(self) -> str:
         """Why this origin last failed to store a version; empty once it has stored one."""
-        return self._store.storage_error
+        return self._catalog.storage_error
 
     @property
     def rebuild_error(self) -> str:
         """Why the head cannot be rebuilt from what its publisher sent, if that is known."""
         head = self._log.head
-        pack = self._store.find_invalid_pack(head.update_id) if head else None
+        pack = self._catalog.find_invalid_pack(head.update_id) if head else None
         return pack.rebuild_error if pack else ""
 
+    @property
+    def _catalog(self) -> PackCatalog:
+        return objects.catalog if (objects := self._storage.get_archive()) else self._store
+
+    def describe_recovery(self) -> str:
+        """Return why this origin's archive is not ready, or an empty string."""
+        if objects := self._storage.get_archive():
+            return objects.describe_recovery()
+        if missing_version_count := self.get_state().missing_version_count:
+            return f"the origin is refilling its archive: {missing_version_count=}"
+        return ""
+
     def get_state(self) -> messages.ArchiveState:
+        if objects := self._storage.get_archive():
+            return objects.get_state()
         return messages.ArchiveState(
             used_bytes=self._store.used_bytes,
             limit_bytes=self._store.limit_bytes,
@@ -116,6 +153,8 @@ class ContentService:
 
     def _can_accept(self, entry: LogEntry) -> bool:
         """An entry needs its stored upload. A refusal starts a copy, so that a retry succeeds."""
+        if objects := self._storage.get_archive():
+            return objects.can_accept(entry)
         self._retention.add_proposal(entry)
         if not self._store.is_rebuildable(entry.update_id):
             self._refill.wakeup.set()
@@ -123,9 +162,8 @@ class ContentService:
         return self._store.get_pack(entry.update_id).summary.digests == entry.digests
 
     def _open_source(self, update_id: str) -> PackSource | None:
-        return (
-            PackSource.open_pack(self._store, update_id) if update_id in self._store.packs else None
-        )
+        catalog = self._catalog
+        return PackSource.open_pack(catalog, update_id) if update_id in catalog.packs else None
 
     async def _maintain_retention(self) -> None:
         while True:
@@ -195,16 +233,16 @@ class ContentService:
     def _read_manifest(self, connection: Connection, message: messages.ReadManifest) -> Manifest:
         if (upload := self._receiver.uploads.get(message.update_id)) is not None:
             return upload.manifest
-        return self._store.get_pack(message.update_id).summary.manifest
+        return self._catalog.get_pack(message.update_id).summary.manifest
 
     async def _read_chunk_table(
         self, connection: Connection, message: messages.ReadChunkTable
     ) -> messages.ChunkTableRows:
-        read_table = partial(self._store.read_table, message.update_id)
+        read_table = partial(self._catalog.read_table, message.update_id)
         try:
-            table = await run_in_thread(self._store.executor, read_table)
+            table = await run_in_thread(self._catalog.executor, read_table)
         except ChecksumMismatchError:  # The reader verifies it, and may combine several.
-            table = await run_in_thread(self._store.executor, partial(read_table, verify=False))
+            table = await run_in_thread(self._catalog.executor, partial(read_table, verify=False))
         return messages.ChunkTableRows(bytes(table.rows))
 
     async def _read_range(
@@ -213,7 +251,7 @@ class ContentService:
         byte_range = message.byte_range
         if min(byte_range) < 0 or byte_range.length > messages.MAX_PAGE_BYTES:
             raise ProtocolError(f"{byte_range} is negative or over {messages.MAX_PAGE_BYTES} bytes")
-        source = PackSource.open_pack(self._store, message.update_id)
+        source = PackSource.open_pack(self._catalog, message.update_id)
         content = memoryview(bytearray(byte_range.length))
         await asyncio.to_thread(source.read_range, byte_range, content)
         return messages.RangeContent(bytes(content))
@@ -227,11 +265,11 @@ class ContentService:
 
     async def _load_schema(self, update_id: str) -> Schema:
         """A delta that does not rebuild must not block the publish that replaces it."""
-        source = PackSource.open_pack(self._store, update_id)
+        source = PackSource.open_pack(self._catalog, update_id)
         try:  # Not on the store's threads: waiting for a rebuild permit must delay no fsync.
             return await asyncio.to_thread(read_schema, source.manifest, source.read_range)
         except ChecksumMismatchError:
-            pack = self._store.find_invalid_pack(update_id)
+            pack = self._catalog.find_invalid_pack(update_id)
             if pack is None or pack.summary.base_update_id is None:
                 raise
             return await self._load_schema(pack.summary.base_update_id)
@@ -239,7 +277,7 @@ class ContentService:
     def _read_chain(
         self, connection: Connection, message: messages.ReadChain
     ) -> messages.PackChain:
-        self._store.get_pack(message.update_id)
-        if (chain := self._store.get_chain(message.update_id)) is None:
+        self._catalog.get_pack(message.update_id)
+        if (chain := self._catalog.get_chain(message.update_id)) is None:
             raise VersionUnavailableError(f"a base of update_id={message.update_id} is missing")
         return messages.PackChain.create_last_page([pack.summary for pack in chain])

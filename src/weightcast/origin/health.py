@@ -13,8 +13,8 @@ def get_health(log: LogService, content: ContentService, fleet: FleetService) ->
     recovery_cause = ""
     if not log.is_active:
         recovery_cause = log.inactive_reason
-    elif missing_version_count := content.get_state().missing_version_count:
-        recovery_cause = f"the origin is refilling its archive: {missing_version_count=}"
+    elif archive_cause := content.describe_recovery():
+        recovery_cause = archive_cause
     elif not fleet.sessions.has_caught_up.is_set():
         recovery_cause = CATCH_UP_REASON
     return OriginHealth(

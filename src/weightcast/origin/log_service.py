@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 import secrets
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -137,6 +137,13 @@ class LogService:
             return self._replica.get_entries(range(version, version + 1))[0]
         except EvictedEntriesError as error:
             return (await self._load_entries(error.versions))[0]
+
+    async def learn_entries(self, entries: Iterable[LogEntry]) -> None:
+        """Store entries that are known to be chosen, in ascending order."""
+        for entry in entries:
+            self._replica.learn_entry(entry)
+        self._announce_changes()
+        await self._save_replica()
 
     def get_undecided_entries(self) -> list[LogEntry]:
         """Return the accepted entries that may yet be chosen. Their weights must be kept."""

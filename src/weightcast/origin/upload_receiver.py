@@ -4,16 +4,12 @@ import asyncio
 import logging
 import time
 from dataclasses import dataclass, field
-from functools import partial
 
 from weightcast.archive.messages import (
     AbortUpload,
     BeginUpload,
     CheckUpload,
     FinishUpload,
-    UploadAbandoned,
-    UploadStaged,
-    WatchUploads,
 )
 from weightcast.archive.rebuild import PackSink
 from weightcast.archive.store import ArchiveStore
@@ -21,15 +17,14 @@ from weightcast.broadcast.node import BroadcastNode, Download
 from weightcast.errors import (
     ChecksumMismatchError,
     NotReadyError,
-    PublisherFencedError,
     VersionUnavailableError,
     WeightcastError,
 )
 from weightcast.format.manifest import Manifest, validate_manifest
-from weightcast.log.entry import get_version
 from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
+from weightcast.origin.upload_announcer import UploadAnnouncer
 from weightcast.system.tasks import create_logged_task, run_in_thread, wait_uninterrupted
 from weightcast.transport.connection import Connection
 from weightcast.transport.router import Role, Router
@@ -66,6 +61,7 @@ class UploadReceiver:
         store: ArchiveStore,
         retention: ArchiveRetention,
         refill: ArchiveRefill,
+        announcer: UploadAnnouncer,
     ) -> None:
         self.uploads: dict[str, Upload] = {}  # Until each is both committed and finished.
         self._node = node
@@ -73,9 +69,7 @@ class UploadReceiver:
         self._store = store
         self._retention = retention
         self._refill = refill
-        self._watchers: set[Connection] = set()
-        self._staged: UploadStaged | None = None
-        self._highest_epoch = 0
+        self._announcer = announcer
         self._latest_update_id = ""
         self._begin_lock = asyncio.Lock()
         log.add_head_callback(self.expire_uploads)
@@ -83,7 +77,6 @@ class UploadReceiver:
         router.add(CheckUpload, self._check_upload, Role.PUBLISH)
         router.add(FinishUpload, self._finish_upload, Role.PUBLISH)
         router.add(AbortUpload, self._abort_upload, Role.PUBLISH)
-        router.add(WatchUploads, self._add_watcher)
 
     async def run(self) -> None:
         try:
@@ -98,8 +91,6 @@ class UploadReceiver:
 
     def expire_uploads(self) -> None:
         """Forget the uploads that are committed and finished, and drop those that are stalled."""
-        if self._staged and self._retention.get_version(self._staged.manifest.update_id):
-            self._staged = None
         for update_id, upload in list(self.uploads.items()):
             idle_seconds = upload.idle_seconds
             is_connected = any(not connection.is_closed for connection in upload.connections)
@@ -115,13 +106,7 @@ class UploadReceiver:
     async def _begin_upload(self, connection: Connection, message: BeginUpload) -> None:
         manifest = message.manifest
         validate_manifest(manifest)
-        highest_epoch = max(self._highest_epoch, self._log.highest_epoch)
-        if message.publisher_epoch < highest_epoch:
-            raise PublisherFencedError(
-                f"a newer publisher has taken over: publisher_epoch={message.publisher_epoch}, "
-                f"{highest_epoch=}"
-            )
-        self._highest_epoch = message.publisher_epoch
+        self._announcer.check_epoch(message.publisher_epoch)
         if self._retention.get_version(manifest.update_id):
             return
         self._latest_update_id = manifest.update_id
@@ -165,8 +150,7 @@ class UploadReceiver:
         if upload.error is not None:
             raise upload.error
         if not self._retention.get_version(manifest.update_id):
-            self._staged = UploadStaged(manifest, get_version(self._log.head))
-            self._notify_watchers(self._staged)
+            self._announcer.stage_upload(manifest)
 
     async def _receive_upload(self, upload: Upload) -> None:
         # No suspension may separate this check from `open_writer`: a refill can start at any.
@@ -241,21 +225,12 @@ class UploadReceiver:
         upload = self.uploads.get(message.update_id)
         if upload is not None and not self._retention.is_named(message.update_id):
             self._abandon_upload(upload, "its publisher aborted it")
-
-    def _add_watcher(self, connection: Connection, message: WatchUploads) -> None:
-        if connection not in self._watchers:
-            self._watchers.add(connection)
-            connection.add_close_callback(partial(self._watchers.discard, connection))
-        if self._staged is not None:
-            connection.send(self._staged)
-
-    def _notify_watchers(self, message: UploadStaged | UploadAbandoned) -> None:
-        for connection in self._watchers:
-            connection.send(message)
+        elif upload is None and self._announcer.find_manifest(message.update_id):
+            self._announcer.abandon_upload(message.update_id)  # Its ranks store it themselves.
 
     def _abandon_upload(self, upload: Upload, cause: str) -> None:
         self._drop_upload(upload, cause)
-        self._notify_watchers(UploadAbandoned(upload.manifest.update_id))
+        self._announcer.abandon_upload(upload.manifest.update_id)
 
     def _drop_upload(self, upload: Upload, cause: str) -> None:
         """Stop the transfer. A sealed pack stays, in case an entry names it later."""
@@ -263,5 +238,4 @@ class UploadReceiver:
         logger.info("dropping upload: update_id=%s cause=%r", update_id, cause)
         del self.uploads[update_id]
         upload.task.cancel()
-        if self._staged is not None and self._staged.manifest.update_id == update_id:
-            self._staged = None
+        self._announcer.forget_upload(update_id)

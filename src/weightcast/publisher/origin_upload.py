@@ -10,6 +10,7 @@ from weightcast.errors import (
     NotReadyError,
     OperationTimeoutError,
     PublisherFencedError,
+    StorageUnavailableError,
     VersionUnavailableError,
     WeightcastError,
 )
@@ -29,6 +30,7 @@ _TRANSIENT_ERRORS = (
     ConnectionFailedError,
     NotReadyError,
     OperationTimeoutError,
+    StorageUnavailableError,
     VersionUnavailableError,  # The origin restarted and forgot the upload.
 )
 
@@ -55,11 +57,13 @@ class OriginUpload:
 
     def begin(self, epoch: int, request: PublishRequest) -> None:
         """Tell the origins to pull the chunks."""
-        begin_message = BeginUpload(self._manifest, epoch)
         self._tasks = [
-            create_logged_task(self._store_on_origin(origin, begin_message, request))
+            create_logged_task(self._store_on_origin(origin, epoch, request))
             for origin in self._origins
         ]
+
+    def is_limited_by_link(self) -> bool:
+        return self.buffer.is_limited_by_link()
 
     def add_chunks(self, indexes: range, results: list[ChunkResult], reserved_length: int) -> None:
         """Callable from any thread."""
@@ -112,16 +116,11 @@ class OriginUpload:
         await self._node.withdraw_version(self._manifest.update_id)
 
     async def _store_on_origin(
-        self, origin: PersistentConnection, begin_message: BeginUpload, request: PublishRequest
+        self, origin: PersistentConnection, epoch: int, request: PublishRequest
     ) -> None:
         while request.remaining_seconds:
             try:
-                await origin.call(begin_message, Empty, timeout_seconds=request.remaining_seconds)
-                while not await wait_for_event(self._has_digest, CHECK_INTERVAL_SECONDS):
-                    check = CheckUpload(self._manifest.update_id)
-                    await origin.call(check, Empty, timeout_seconds=request.remaining_seconds)
-                finish_message = FinishUpload(self._manifest.update_id, self._digests)
-                await origin.call(finish_message, Empty, timeout_seconds=request.remaining_seconds)
+                await self._send_messages(origin, epoch, request)
             except WeightcastError as error:
                 if request.remaining_seconds > RETRY_DELAY_SECONDS:
                     self._causes[origin.address] = str(error)
@@ -136,6 +135,17 @@ class OriginUpload:
                 if self._stored_count == self._origins.config.majority_count:
                     self._is_decided.set()
                 return
+
+    async def _send_messages(
+        self, origin: PersistentConnection, epoch: int, request: PublishRequest
+    ) -> None:
+        begin_message = BeginUpload(self._manifest, epoch)
+        await origin.call(begin_message, Empty, timeout_seconds=request.remaining_seconds)
+        while not await wait_for_event(self._has_digest, CHECK_INTERVAL_SECONDS):
+            check = CheckUpload(self._manifest.update_id)
+            await origin.call(check, Empty, timeout_seconds=request.remaining_seconds)
+        finish_message = FinishUpload(self._manifest.update_id, self._digests)
+        await origin.call(finish_message, Empty, timeout_seconds=request.remaining_seconds)
 
     def _record_refusal(self, error: WeightcastError) -> None:
         self._refusal_count += 1

@@ -69,7 +69,7 @@ class UploadPipeline:
                 upload.raise_if_failed(self._request)
                 if self._is_stopped:
                     return
-            results = self._encode_window(window, compress=upload.buffer.is_limited_by_link())
+            results = self._encode_window(window, compress=upload.is_limited_by_link())
         except BaseException:
             self._is_stopped = True  # After Ctrl-C, no other thread may wait for a stalled link.
             raise

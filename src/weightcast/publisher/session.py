@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from weightcast.archive.interface import VersionReader
 from weightcast.archive.reader import ArchiveReader
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
@@ -11,12 +12,15 @@ from weightcast.errors import PublishOutcomeUnknownError, RankFailedError
 from weightcast.format.chunk_table import UploadDigests
 from weightcast.format.encoding import Encoding
 from weightcast.format.safetensors import Header, Schema
+from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.base import Base
 from weightcast.publisher.base_download import BaseDownload
 from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_speed import LinkSpeed
 from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_digest
+from weightcast.publisher.object_storage import ObjectStorage
+from weightcast.publisher.object_upload import ObjectUpload
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.pipeline import UploadPipeline
 from weightcast.publisher.planning import UploadPlan, add_base, plan_delta_upload
@@ -40,6 +44,8 @@ class PublishSession:
         self._base: Base | None = None
         self._headers_and_schema: tuple[dict[str, Header], Schema] | None = None  # The last ones.
         self._upload: OriginUpload | None = None  # It outlasts its publish, for a slow origin.
+        self._has_settings = False
+        self._storage: ObjectStorage | None = None  # If the cluster has an archive URL.
         self._get_progress: Callable[[], float] = float
         self.encoders = EncoderPool()
         self._loop = LoopThread()
@@ -65,6 +71,11 @@ class PublishSession:
         if self._headers_and_schema and self._headers_and_schema[0] == snapshot.headers:
             snapshot.schema = self._headers_and_schema[1]  # Saves building it and comparing it.
         try:
+            if not self._has_settings:
+                self._group.run_on_all(
+                    lambda: self._loop.run(self._open_archive(request)), None, request
+                )
+                self._has_settings = True
             with self._log.record_fencing():
                 state = self._group.run_on_leader(
                     lambda: self._loop.run(self._prepare_publish(snapshot, request)),
@@ -79,6 +90,8 @@ class PublishSession:
                 entry = self._commit_snapshot(snapshot, request, state, digests)
             self._headers_and_schema = snapshot.headers, snapshot.schema
             self._replace_base(snapshot.convert_to_base(entry.digest))
+            if self._storage and self._base:
+                self._storage.start_due_full_copy(self._base)
             return entry
         except BaseException:
             self._record_uncommitted_deltas(snapshot)
@@ -99,13 +112,23 @@ class PublishSession:
     def _connect(self, config: ClusterConfig) -> None:
         self._origins = OriginConnections(config, Role.PUBLISH)
         self._log = LogWriter(self._origins)
-        self._archive = ArchiveReader(self._origins)
+        self._archive: VersionReader = ArchiveReader(self._origins)
         self._node = BroadcastNode(config, NodeKind.PUBLISHER)
         self._node.set_upload_addresses(config.origins)
         self._link_speed = LinkSpeed(self._node.list_sending_sockets)
 
+    async def _open_archive(self, request: PublishRequest) -> None:
+        log = LogClient(self._origins)
+        settings = await log.read_settings(timeout_seconds=request.read_timeout_seconds)
+        if settings.archive_url:
+            self._storage = ObjectStorage(settings.archive_url, self._origins)
+            self._archive = self._storage.reader
+            self._node.set_upload_addresses(())
+
     async def _prepare_publish(self, snapshot: Snapshot, request: PublishRequest) -> LogState:
         state = await self._log.prepare(request, snapshot)
+        if self._storage and state.existing_entry:
+            await self._storage.archive_entry(state.existing_entry, request)
         await self._withdraw_upload()  # Saves `_close_upload` a call on the loop.
         return state
 
@@ -136,7 +159,7 @@ class PublishSession:
         snapshot.set_manifest(plan.manifest)
         base = self._base if plan.manifest.base_update_id else None
         snapshot.allocate_files(base if plan.manifest.base_extents is None else None)
-        upload = self._loop.call(lambda: self._begin_upload(snapshot, request, state.epoch))
+        upload = self._loop.call(lambda: self._begin_upload(snapshot, request, state.epoch, plan))
         try:
             chunk_count = max(1, len(snapshot.list_ranges(plan.manifest.chunk_size)))
             self._get_progress = lambda: upload.buffer.sent_count / chunk_count
@@ -144,6 +167,8 @@ class PublishSession:
                 snapshot, base, upload, self.encoders, request, is_sparse=plan.is_sparse
             )
             digests = self._compute_digests(snapshot, pipeline.add_all_chunks, request)
+            if isinstance(upload, ObjectUpload):
+                upload.complete_pack(snapshot.data.table)
             self._loop.call_soon(upload.set_digests, digests)
             self.encoded_bytes += upload.buffer.encoded_bytes
 
@@ -152,6 +177,8 @@ class PublishSession:
 
             while not all(self._group.run_on_all(wait_until_durable, bool, request)):
                 pass
+            if self._storage and isinstance(upload, ObjectUpload):
+                self._storage.plan_full_copy(upload.full_copy_need, snapshot, self._group, request)
         except BaseException:
             if self._group.rank == 0:  # Only the leader knows that it will not commit.
                 self._loop.call_soon(upload.abort)
@@ -165,8 +192,11 @@ class PublishSession:
 
         def commit() -> LogEntry:
             operation = self._log.commit(request, snapshot, state.head, digests)
-            committed_entries.append(self._loop.run(operation))
-            return committed_entries[0]
+            entry = self._loop.run(operation)
+            if self._storage:
+                self._loop.run(self._storage.archive_entry(entry, request))
+            committed_entries.append(entry)
+            return entry
 
         try:
             return self._group.run_on_leader(commit, LogEntry, request)
@@ -192,6 +222,8 @@ class PublishSession:
         self, snapshot: Snapshot, request: PublishRequest, head: LogEntry | None
     ) -> UploadPlan:
         """Make the base the head, which is what origins and agents hold, or drop it."""
+        if self._storage and not snapshot.data.files:  # The encoders will overwrite the base.
+            self._storage.wait_for_full_copy(request)
         base = self._base
         if base is not None and (
             head is None
@@ -215,11 +247,24 @@ class PublishSession:
         return plan_delta_upload(snapshot, manifest, base.read_range)
 
     def _begin_upload(
-        self, snapshot: Snapshot, request: PublishRequest, epoch: int
+        self, snapshot: Snapshot, request: PublishRequest, epoch: int, plan: UploadPlan
     ) -> OriginUpload:
         self._link_speed.start_upload()
         buffer = UploadBuffer(snapshot.data, self._link_speed, is_spooled=snapshot.is_spooled)
-        self._upload = OriginUpload(self._origins, self._node, buffer)
+        if (storage := self._storage) is None:
+            self._upload = OriginUpload(self._origins, self._node, buffer)
+        else:
+            name = storage.name_upload(epoch, snapshot.data.update_id)
+            self._upload = ObjectUpload(
+                self._origins,
+                self._node,
+                buffer,
+                storage.bucket,
+                name,
+                self._group,
+                request,
+                is_sparse=plan.is_sparse,
+            )
         self._upload.begin(epoch, request)
         return self._upload
 
@@ -242,6 +287,8 @@ class PublishSession:
             ]
 
     def _replace_base(self, base: Base | None) -> None:
+        if self._storage:
+            self._storage.wait_for_full_copy()
         previous, self._base = self._base, base
         if previous is not None and not (base and base.data.files is previous.data.files):
             previous.release()

@@ -82,6 +82,10 @@ class UploadBuffer:
             chunk.encoding is not Encoding.DELTA or base_update_id == self.base_update_id
         ):
             return PayloadHeader(chunk.encoding, row.payload_digest, row), chunk.payload
+        return self.read_content(index)
+
+    def read_content(self, index: int) -> tuple[PayloadHeader, bytes | memoryview | FileRange]:
+        row = self._data.table.get_row(index)
         if self._spooled_chunks is not None:  # Its pages must not be mapped.
             return self._spooled_chunks.read_payload(index, None)
         # Sending from memory takes the GIL once, and sending from a file four times.

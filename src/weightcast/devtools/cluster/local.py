@@ -24,12 +24,13 @@ from weightcast.system.reaper import Reaper
 WEIGHTCAST_COMMAND = (sys.executable, "-m", "weightcast")
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 POLL_INTERVAL_SECONDS = 0.05
-# A process receives only the secrets of its role, as it would in production.
+STORAGE_VARIABLE_PREFIXES = ("AWS_", "AZURE_", "GOOGLE_")
+# A process receives only the secrets of its role, as it would in production. These are prefixes.
 WITHHELD_SECRETS = {
     "origin": ("WEIGHTCAST_API_KEY",),
-    "agent": ("WEIGHTCAST_API_KEY", "WEIGHTCAST_PUBLISH_TOKEN"),
+    "agent": ("WEIGHTCAST_API_KEY", "WEIGHTCAST_PUBLISH_TOKEN", *STORAGE_VARIABLE_PREFIXES),
     "worker": ("WEIGHTCAST_PUBLISH_TOKEN",),
-    "gateway": ("WEIGHTCAST_PUBLISH_TOKEN",),
+    "gateway": ("WEIGHTCAST_PUBLISH_TOKEN", *STORAGE_VARIABLE_PREFIXES),
 }
 
 
@@ -45,6 +46,7 @@ class ClusterSpec:
     agent_arguments: Sequence[str] = ()
     worker_arguments: Sequence[str] = ()
     gateway_arguments: Sequence[str] = ()
+    archive_url: str | None = None  # Default: the origins' disks. Its objects are kept.
     should_initialize: bool = True  # Whether `start` runs `weightcast init`.
     environment: Mapping[str, str] = field(default_factory=dict)  # Added to every process's.
     tls: TlsConfig | None = None
@@ -203,8 +205,12 @@ class LocalCluster:
             )
         self.wait_until_listening(self.origins)
         if spec.should_initialize:
+            url_arguments = [f"--archive-url={spec.archive_url}"] if spec.archive_url else []
             result = self.run_command(
-                "init", *spec.init_arguments, timeout_seconds=spec.start_timeout_seconds
+                "init",
+                *url_arguments,
+                *spec.init_arguments,
+                timeout_seconds=spec.start_timeout_seconds,
             )
             if result.returncode:
                 raise ConfigurationError(f"`weightcast init` failed: {result.stderr.strip()}")
@@ -235,7 +241,9 @@ class LocalCluster:
             host=host,
             command=[*command, *arguments],
             environment={
-                k: v for k, v in self.environment.items() if k not in WITHHELD_SECRETS[role]
+                k: v
+                for k, v in self.environment.items()
+                if not k.startswith(WITHHELD_SECRETS[role])
             },
             log_path=self.log_directory / f"{name}.log",
             process_group=self.reaper.process_group,

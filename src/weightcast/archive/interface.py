@@ -1,0 +1,44 @@
+"""What a client reads from an archive, through the origins or straight from the storage."""
+
+from contextlib import AbstractContextManager
+from typing import Protocol
+
+from weightcast.archive.reader import ProgressCallback
+from weightcast.format.chunk_table import ChunkTable, UploadDigests
+from weightcast.format.manifest import ChunkRange, Manifest
+from weightcast.format.version_data import VersionData
+from weightcast.log.entry import LogEntry
+from weightcast.store.interface import ChunkSink
+
+
+class EntryReader(Protocol):
+    """See LogClient."""
+
+    async def read_head(self) -> LogEntry | None: ...
+    async def read_entry(self, version: int) -> LogEntry: ...
+    async def read_entries(self, *, timeout_seconds: float) -> list[LogEntry]: ...
+
+
+class VersionReader(Protocol):
+    """See ArchiveReader."""
+
+    def keep_links_open(self) -> AbstractContextManager[None]: ...
+    async def read_manifest(self, update_id: str) -> Manifest: ...
+    async def read_table(self, manifest: Manifest, digests: UploadDigests) -> ChunkTable: ...
+    async def read_range(self, update_id: str, byte_range: ChunkRange) -> bytes: ...
+    async def read_version(
+        self,
+        entry: LogEntry,
+        data: VersionData,
+        on_progress: ProgressCallback | None = None,
+        *,
+        base: VersionData | None = None,
+    ) -> None: ...
+    async def read_chunks(
+        self,
+        sink: ChunkSink,
+        digests: UploadDigests,
+        on_progress: ProgressCallback | None = None,
+        *,
+        skipped_chunks: int = 0,
+    ) -> None: ...

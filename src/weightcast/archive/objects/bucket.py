@@ -1,0 +1,201 @@
+"""The objects under an archive URL. No other module calls the storage library."""
+
+import contextlib
+import logging
+import random
+import re
+import shutil
+import time
+from collections.abc import Callable, Iterator, Sequence
+from datetime import timedelta
+from functools import cached_property
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
+from urllib.parse import unquote, urlsplit
+
+from weightcast.errors import (
+    ConfigurationError,
+    InsufficientSpaceError,
+    StorageUnavailableError,
+    WeightcastError,
+)
+from weightcast.system.directories import sync_directory, sync_file
+
+if TYPE_CHECKING:
+    from obstore.store import ObjectStore
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
+URL_FORMS = "s3://BUCKET/PREFIX, gs://BUCKET/PREFIX, az://CONTAINER/PREFIX or file:///DIRECTORY"
+ROOT_PREFIX = "weightcast-archive/"  # Nothing outside it is listed, read, written or removed.
+DEFAULT_REQUEST_TIMEOUT_SECONDS = 20.0
+LIBRARY_RETRY_SECONDS = 5.0  # The library retries throttling, server errors and lost connections.
+MIN_RETRY_DELAY_SECONDS = 0.2
+MAX_RETRY_DELAY_SECONDS = 5.0
+# The library gives these no class of their own in a listing, or on a directory.
+_PERMANENT_CAUSE = re.compile(
+    r"status code: (301|401|403|404|405|501)|Received redirect|Permission denied|Read-only file"
+    r"|Not a directory"
+)
+_SPACE_CAUSE = re.compile(r"status code: 507|No space left|quota exceeded")
+_RANGE_CAUSE = re.compile(r"status code: 416|Requested range was invalid")
+
+
+def validate_archive_url(url: str) -> None:
+    if any(character in url for character in "?#") or re.match(r"\w+://[^/]*@", url):
+        raise ConfigurationError(
+            "archive_url has a user, a query or a fragment. Every host can read the URL, so "
+            "pass credentials and endpoints in the provider's environment variables"
+        )
+    if not (re.fullmatch(r"(s3|gs|az)://[\w.-]+(/.*)?|file:///.+", url) and url.isprintable()):
+        raise ConfigurationError(f"archive_url={url!r:.200} is not {URL_FORMS}")
+
+
+def retry_until(operation: Callable[[], ResultT], is_expired: Callable[[], bool]) -> ResultT:
+    """Repeat `operation` through an outage of the storage. Blocks."""
+    delay_seconds = MIN_RETRY_DELAY_SECONDS
+    while True:
+        try:
+            return operation()
+        except StorageUnavailableError as error:
+            if is_expired():
+                raise
+            logger.warning("retrying a storage request: error=%r", str(error))
+        time.sleep(delay_seconds * random.uniform(0.5, 1.0))
+        delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
+
+
+class Bucket:
+    """Every method blocks, and is thread-safe. A write is atomic, and durable when it returns.
+
+    Credentials and endpoints come from the provider's environment variables. A request that may
+    succeed later raises StorageUnavailableError, and a refused one ConfigurationError.
+    """
+
+    def __init__(self, url: str, timeout_seconds: float = DEFAULT_REQUEST_TIMEOUT_SECONDS) -> None:
+        """Does no I/O."""
+        validate_archive_url(url)
+        self.url = url
+        self._timeout_seconds = timeout_seconds
+        self._directory = Path(unquote(urlsplit(url).path)) if url.startswith("file:") else None
+
+    @cached_property
+    def _store(self) -> "ObjectStore":
+        from obstore.store import LocalStore, from_url
+
+        with self._convert_errors("open"):
+            if self._directory is not None:
+                return LocalStore(self._directory)
+            timeout = timedelta(seconds=self._timeout_seconds)
+            return from_url(
+                self.url,
+                # Only an endpoint that the user has set can be http://.
+                client_options={"allow_http": True, "timeout": timeout},
+                retry_config={
+                    "backoff": {"max_backoff": timedelta(seconds=1)},
+                    "retry_timeout": timedelta(seconds=LIBRARY_RETRY_SECONDS),
+                },
+            )
+
+    def create_directory(self) -> None:
+        """A bucket must exist already."""
+        if self._directory is not None:
+            with self._convert_errors("open"):
+                self._directory.mkdir(parents=True, exist_ok=True)
+                sync_directory(self._directory.parent)
+
+    def measure_free_bytes(self) -> int | None:
+        """Return None for a bucket."""
+        with self._convert_errors("measure"):
+            return None if self._directory is None else shutil.disk_usage(self._directory).free
+
+    def write_object(self, name: str, parts: Sequence[bytes | memoryview]) -> None:
+        """One request: a failed multipart upload would leave parts that no listing shows."""
+        with self._convert_errors(f"write {name} to"):
+            self._store.put(ROOT_PREFIX + name, iter(parts), use_multipart=False)
+            self._sync_object(name)
+
+    def create_object(self, name: str, content: bytes) -> bytes:
+        """Write the object unless it exists, and return the content that it has afterward."""
+        from obstore.exceptions import AlreadyExistsError
+
+        with self._convert_errors(f"write {name} to"):
+            try:
+                self._store.put(ROOT_PREFIX + name, content, mode="create")
+            except AlreadyExistsError as error:
+                if (existing := self.read_object(name)) is None:  # The other write may yet fail.
+                    raise StorageUnavailableError(
+                        f"another process is writing {name} in the archive {self.url}"
+                    ) from error
+                content = existing
+            self._sync_object(name)
+        return content
+
+    def read_object(self, name: str) -> bytes | None:
+        """Return None if the object does not exist."""
+        with self._convert_errors(f"read {name} from"), contextlib.suppress(FileNotFoundError):
+            return bytes(self._store.get(ROOT_PREFIX + name).bytes())
+        return None
+
+    def read_range(self, name: str, offset: int, length: int) -> memoryview:
+        """The result is shorter than `length` if the object is truncated or does not exist."""
+        try:
+            with self._convert_errors(f"read {name} from"), contextlib.suppress(FileNotFoundError):
+                if length:
+                    content = self._store.get_range(ROOT_PREFIX + name, start=offset, length=length)
+                    return memoryview(content)
+        except StorageUnavailableError as error:
+            if not _RANGE_CAUSE.search(str(error)):
+                raise
+        return memoryview(b"")
+
+    def list_objects(self, prefix: str) -> dict[str, int]:
+        """Return the size of each object under `prefix`, by the rest of its name."""
+        with self._convert_errors("list"):
+            items = self._store.list(ROOT_PREFIX + prefix).collect()
+        return {item["path"][len(ROOT_PREFIX + prefix) + 1 :]: item["size"] for item in items}
+
+    def list_prefixes(self, prefix: str) -> list[str]:
+        """Return the next name component of the objects under `prefix`. Some may be empty."""
+        with self._convert_errors("list"):
+            paths = self._store.list_with_delimiter(ROOT_PREFIX + prefix)["common_prefixes"]
+        return [path.rpartition("/")[2] for path in paths]
+
+    def remove_objects(self, prefix: str, names: Sequence[str]) -> None:
+        """Remove those of `names` under `prefix` that exist."""
+        paths = [f"{ROOT_PREFIX}{prefix}/{name}" for name in names]
+        with self._convert_errors("remove objects from"):
+            try:
+                self._store.delete(paths)
+            except FileNotFoundError:  # Another origin removed one, which ended the batch.
+                for path in paths:
+                    with contextlib.suppress(FileNotFoundError):
+                        self._store.delete(path)
+        if self._directory is not None:
+            with contextlib.suppress(OSError):  # It succeeds only if the directory is empty.
+                (self._directory / ROOT_PREFIX / prefix).rmdir()
+
+    def _sync_object(self, name: str) -> None:
+        """The library renames a file into a directory, but calls no fsync."""
+        if self._directory is not None:
+            sync_file(path := self._directory / ROOT_PREFIX / name)
+            for directory in path.parents[: name.count("/") + 2]:
+                sync_directory(directory)
+
+    @contextlib.contextmanager
+    def _convert_errors(self, action: str) -> Iterator[None]:
+        from obstore.exceptions import BaseError
+
+        try:
+            yield
+        except (BaseError, OSError, ValueError, NotImplementedError) as error:
+            cause = " ".join(str(error).partition("Debug source:")[0].split())
+            error_type: type[WeightcastError] = StorageUnavailableError
+            if _SPACE_CAUSE.search(cause):
+                error_type = InsufficientSpaceError
+            elif action == "open" or _PERMANENT_CAUSE.search(cause):
+                error_type = ConfigurationError
+                cause += "; check the URL, and this process's credentials and endpoint"
+            raise error_type(f"cannot {action} the archive {self.url}: {cause}") from error

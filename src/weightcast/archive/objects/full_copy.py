@@ -1,0 +1,73 @@
+"""A full copy of a version, which the ranks that hold its content write without coordination.
+
+Every chunk is raw, so the chunk table determines the segments and the index. Whichever rank finds
+all segments present writes the index.
+"""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.packs import (
+    SEGMENT_SIZE,
+    SEGMENT_STRIDE,
+    PackName,
+    compute_segment_sizes,
+    find_missing_segment,
+    write_index,
+)
+from weightcast.archive.pack import ChunkRecord
+from weightcast.errors import ChecksumMismatchError
+from weightcast.format.encoding import Encoding
+from weightcast.format.manifest import ChunkRange
+from weightcast.format.version_data import VersionData
+from weightcast.system.parallel import run_in_parallel
+
+THREAD_COUNT = 4
+
+
+def write_own_files(
+    bucket: Bucket,
+    name: PackName,
+    data: VersionData,
+    run_request: Callable[[Callable[[], None]], None],
+    on_written: Callable[[ChunkRange], object],
+) -> None:
+    """Write the files that `data` holds; those of other ranks are empty. Blocks.
+
+    `run_request` calls its argument, and may repeat it.
+    """
+    segments = [
+        ChunkRange(file_index, offset, min(SEGMENT_SIZE, file.size - offset))
+        for file_index, file in enumerate(data.manifest.files)
+        for offset in range(0, file.size, SEGMENT_SIZE)
+    ]
+
+    def write_segment(segment: ChunkRange) -> None:
+        indexes = data.layout.find_chunks(segment)
+        for index in indexes:
+            if not data.table.get_row(index).matches_content(data.get_chunk(index)):
+                raise ChecksumMismatchError(f"chunk {index=} has changed in the publisher's memory")
+        segment_name = name.get_segment_name(indexes.start)
+        run_request(partial(bucket.write_object, segment_name, [data.get_range(segment)]))
+        on_written(segment)
+
+    def write_index_if_complete() -> None:
+        records = [record for segment in segments for record in _list_records(data, segment)]
+        if find_missing_segment(bucket, name, compute_segment_sizes(records)) is None:
+            write_index(bucket, name, data.manifest, records, data.table)
+
+    own_segments = [segment for segment in segments if data.files[segment.file_index].size]
+    with ThreadPoolExecutor(THREAD_COUNT, "weightcast-full-copy") as pool:
+        run_in_parallel(write_segment, own_segments, THREAD_COUNT, pool)
+    run_request(write_index_if_complete)
+
+
+def _list_records(data: VersionData, segment: ChunkRange) -> list[ChunkRecord]:
+    records = []
+    for index in (indexes := data.layout.find_chunks(segment)):
+        _, offset, length = data.layout.locate_chunk(index)
+        offset += indexes.start * SEGMENT_STRIDE - segment.offset
+        records.append(ChunkRecord(offset, length, Encoding.RAW, data.table.get_row(index).digest))
+    return records

@@ -1,0 +1,99 @@
+"""The archive's copy of the manifest log, which also decides which cluster owns the archive.
+
+Records are numbered from 1 and written only if absent. A cluster appends a claim, then its entries
+in order. A later cluster's claim takes the number of the earlier cluster's next record, so that
+one can append nothing more. All functions block.
+"""
+
+import re
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+from blake3 import blake3
+
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.errors import ChecksumMismatchError, ConfigurationError
+from weightcast.format.digest import DIGEST_SIZE
+from weightcast.log.entry import LogEntry
+
+ARCHIVE_FORMAT_VERSION = 1
+LOG_PREFIX = "log"
+READ_THREAD_COUNT = 16
+_RECORD_NAME = re.compile(r"[0-9]{12}")
+
+
+class _FormatVersion(msgspec.Struct):
+    format_version: int
+
+
+class LogRecord(msgspec.Struct, frozen=True):
+    number: int
+    cluster_id: str
+    head_version: int
+    entry: LogEntry | None  # That of `head_version`, or None in a claim.
+    format_version: int = ARCHIVE_FORMAT_VERSION
+
+
+class ArchivedLog:
+    def __init__(self, bucket: Bucket) -> None:
+        self._bucket = bucket
+
+    def append_record(self, record: LogRecord) -> LogRecord:
+        """Return `record`, or the one that took its number."""
+        body = msgspec.msgpack.encode(record)
+        name = _get_name(record.number)
+        return self._decode(name, self._bucket.create_object(name, blake3(body).digest() + body))
+
+    def find_record(self, number: int) -> LogRecord | None:
+        content = self._bucket.read_object(name := _get_name(number))
+        return None if content is None else self._decode(name, content)
+
+    def find_last_record(self) -> LogRecord | None:
+        names = filter(_RECORD_NAME.fullmatch, self._bucket.list_objects(LOG_PREFIX))
+        number = max(map(int, names), default=0)
+        return self.read_record(number) if number else None
+
+    def read_entries(self, versions: range) -> list[LogEntry]:
+        """`versions` must be archived."""
+        if not versions:
+            return []
+        first = self._read_entry_record(versions[0])
+        last = self._read_entry_record(versions[-1]) if len(versions) > 1 else first
+        with ThreadPoolExecutor(READ_THREAD_COUNT) as pool:
+            later: Iterable[LogRecord] = pool.map(
+                self.read_record, range(first.number + 1, last.number + 1)
+            )
+            return [record.entry for record in (first, *later) if record.entry is not None]
+
+    def _read_entry_record(self, version: int) -> LogRecord:
+        """Its number is `version` plus the count of the claims before it."""
+        record = self.read_record(version + 1)
+        while record.head_version < version:
+            record = self.read_record(record.number + version - record.head_version)
+        return record
+
+    def read_record(self, number: int) -> LogRecord:
+        if (record := self.find_record(number)) is None:
+            raise ChecksumMismatchError(
+                f"{_get_name(number)} is missing from the archive {self._bucket.url}"
+            )
+        return record
+
+    def _decode(self, name: str, content: bytes) -> LogRecord:
+        body, location = content[DIGEST_SIZE:], f"{name} in the archive {self._bucket.url}"
+        if blake3(body).digest() != content[:DIGEST_SIZE]:
+            raise ChecksumMismatchError(f"{location} is corrupt")
+        format_version = msgspec.msgpack.decode(body, type=_FormatVersion).format_version
+        if format_version != ARCHIVE_FORMAT_VERSION:
+            raise ConfigurationError(
+                f"{location} has {format_version=}; this release reads {ARCHIVE_FORMAT_VERSION}"
+            )
+        record = msgspec.msgpack.decode(body, type=LogRecord)
+        if _get_name(record.number) != name:
+            raise ChecksumMismatchError(f"{location} holds the record of number={record.number}")
+        return record
+
+
+def _get_name(number: int) -> str:
+    return f"{LOG_PREFIX}/{number:012d}"

@@ -1,0 +1,65 @@
+"""How a new cluster takes over an archive. All functions block.
+
+Safety comes from the claim in the archived log. The heartbeats only keep a mistaken `init` from
+ending the publishing of a cluster that still runs.
+"""
+
+import secrets
+
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.log import ArchivedLog, LogRecord
+from weightcast.errors import ConfigurationError
+
+HEARTBEAT_INTERVAL_SECONDS = 3
+HEARTBEAT_TIMEOUT_SECONDS = 7
+_HEARTBEAT_PREFIX = "heartbeats"
+
+
+def write_heartbeat(bucket: Bucket, origin_index: int) -> None:
+    """Its content differs each time, so that no reader compares clocks."""
+    bucket.write_object(f"{_HEARTBEAT_PREFIX}/{origin_index}", [secrets.token_hex(8).encode()])
+
+
+def read_heartbeats(bucket: Bucket) -> dict[str, bytes | None]:
+    names = filter(str.isdecimal, bucket.list_objects(_HEARTBEAT_PREFIX))
+    return {name: bucket.read_object(f"{_HEARTBEAT_PREFIX}/{name}") for name in names}
+
+
+def register_cluster(bucket: Bucket, cluster_id: str) -> None:
+    """Fix the number of the cluster's claim, so that of two new clusters only one succeeds."""
+    last = ArchivedLog(bucket).find_last_record()
+    bucket.create_object(
+        _get_registration_name(cluster_id), b"%d" % (last.number + 1 if last else 1)
+    )
+
+
+def check_registration(bucket: Bucket, cluster_id: str) -> None:
+    """Raise unless this process sees the registration, may write, and cannot overwrite it."""
+    _read_claim_number(bucket, cluster_id)
+    if not bucket.create_object(_get_registration_name(cluster_id), b""):
+        raise ConfigurationError(
+            f"the storage of {bucket.url} overwrites an object despite `If-None-Match: *`, so it "
+            "cannot keep two clusters apart"
+        )
+
+
+def claim_archive(bucket: Bucket, cluster_id: str) -> LogRecord:
+    """Return the last record, which is another cluster's if the claim has failed. Idempotent."""
+    log, number = ArchivedLog(bucket), _read_claim_number(bucket, cluster_id)
+    head_version = log.read_record(number - 1).head_version if number > 1 else 0
+    claim = log.append_record(LogRecord(number, cluster_id, head_version, None))
+    return log.find_last_record() or claim
+
+
+def _read_claim_number(bucket: Bucket, cluster_id: str) -> int:
+    content = bucket.read_object(name := _get_registration_name(cluster_id))
+    if not (content and content.isdigit()):
+        raise ConfigurationError(
+            f"{name} is missing or corrupt in the archive {bucket.url}: every origin must see the "
+            "same storage, and the archive must not be removed"
+        )
+    return int(content)
+
+
+def _get_registration_name(cluster_id: str) -> str:
+    return f"clusters/{cluster_id}"

@@ -1,0 +1,110 @@
+"""A pack as immutable objects: segments of payloads, and one index. All functions block.
+
+    segments/NAME/NUMBER    payloads of one rank; NUMBER is the index of the first chunk
+    indexes/NAME            a pack file without payloads, written last and only if absent
+
+An empty index is a tombstone: it prevents a pack whose segments are being removed from completing.
+"""
+
+import re
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.pack import ChunkRecord, encode_index, summarize_pack
+from weightcast.config import MIB
+from weightcast.errors import PublisherFencedError
+from weightcast.format.chunk_table import ChunkTable
+from weightcast.format.manifest import UPDATE_ID_LENGTH, Manifest
+
+INDEX_PREFIX = "indexes"
+SEGMENT_PREFIX = "segments"
+SEGMENT_SIZE = 32 * MIB
+SEGMENT_STRIDE = 1 << 32  # A record's offset is this times its segment's number, plus the offset.
+_PACK_NAME = re.compile(
+    rf"([0-9]{{20}})-([0-9]{{10}})-([0-9a-f]{{{UPDATE_ID_LENGTH}}})\.(upload|full)"
+)
+_SEGMENT_NAME = re.compile(r"[0-9]{8}")
+
+
+class PackName(NamedTuple):
+    """Once an upload is committed, none with a lower `order` can be."""
+
+    publisher_epoch: int
+    upload_index: int  # Counts the uploads of one publisher.
+    update_id: str
+    is_full_copy: bool = False
+
+    def __str__(self) -> str:
+        kind = "full" if self.is_full_copy else "upload"
+        return f"{self.publisher_epoch:020d}-{self.upload_index:010d}-{self.update_id}.{kind}"
+
+    @property
+    def order(self) -> tuple[int, int]:
+        return self.publisher_epoch, self.upload_index
+
+    @property
+    def index_name(self) -> str:
+        return f"{INDEX_PREFIX}/{self}"
+
+    @property
+    def segment_prefix(self) -> str:
+        return f"{SEGMENT_PREFIX}/{self}"
+
+    def get_segment_name(self, number: int) -> str:
+        return f"{self.segment_prefix}/{number:08d}"
+
+
+def parse_pack_names(texts: Iterable[str]) -> list[PackName]:
+    """Skip the names that weightcast does not write. The result is in ascending order."""
+    matches = filter(None, map(_PACK_NAME.fullmatch, texts))
+    return sorted(PackName(int(m[1]), int(m[2]), m[3], m[4] == "full") for m in matches)
+
+
+def list_segments(bucket: Bucket, name: PackName) -> dict[int, int]:
+    """Return the size of each segment, by its number."""
+    sizes = bucket.list_objects(name.segment_prefix)
+    return {int(text): size for text, size in sizes.items() if _SEGMENT_NAME.fullmatch(text)}
+
+
+def compute_segment_sizes(records: Iterable[ChunkRecord]) -> dict[int, int]:
+    sizes: dict[int, int] = {}
+    for record in records:
+        number = record.offset // SEGMENT_STRIDE
+        sizes[number] = sizes.get(number, 0) + record.length
+    return sizes
+
+
+def find_missing_segment(bucket: Bucket, name: PackName, sizes: dict[int, int]) -> str | None:
+    """Return the name of a segment of `sizes` that is absent or has another size."""
+    missing = sizes.items() - list_segments(bucket, name).items()
+    return name.get_segment_name(min(missing)[0]) if missing else None
+
+
+def write_index(
+    bucket: Bucket,
+    name: PackName,
+    manifest: Manifest,
+    records: Sequence[ChunkRecord],
+    table: ChunkTable,
+) -> None:
+    """Complete a pack whose segments are durable. Idempotent."""
+    content = encode_index(summarize_pack(manifest, records, table), records, table, 0)
+    if bucket.create_object(name.index_name, content) != content:
+        raise PublisherFencedError(f"a later upload superseded update_id={name.update_id}")
+
+
+def remove_pack(bucket: Bucket, name: PackName) -> None:
+    """The index goes last, so that an interrupted removal is repeated."""
+    _remove_segments(bucket, name, list_segments(bucket, name))
+    bucket.remove_objects(INDEX_PREFIX, [str(name)])
+
+
+def remove_unfinished_pack(bucket: Bucket, name: PackName) -> None:
+    """Do nothing if its writer completes it first."""
+    if (numbers := list_segments(bucket, name)) and not bucket.create_object(name.index_name, b""):
+        _remove_segments(bucket, name, numbers)
+
+
+def _remove_segments(bucket: Bucket, name: PackName, numbers: Iterable[int]) -> None:
+    bucket.remove_objects(name.segment_prefix, [f"{number:08d}" for number in numbers])

@@ -1,0 +1,151 @@
+"""Reads entries and versions straight from the storage, with this process's credentials."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.catalog import MAX_REBUILD_COUNT, ObjectCatalog
+from weightcast.archive.objects.log import ArchivedLog
+from weightcast.archive.objects.packs import PackName
+from weightcast.archive.reader import ProgressCallback
+from weightcast.archive.rebuild import PackSource
+from weightcast.errors import (
+    ChecksumMismatchError,
+    ConfigurationError,
+    VersionUnavailableError,
+)
+from weightcast.format.chunk_table import ChunkTable, UploadDigests
+from weightcast.format.digest import hash_chunk
+from weightcast.format.encoding import Encoding
+from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
+from weightcast.format.version_data import VersionData
+from weightcast.log.entry import LogEntry
+from weightcast.store.content import ContentStore
+from weightcast.store.interface import ChunkSink, FileRange
+from weightcast.system.tasks import run_all
+
+
+class ObjectLogReader:
+    """An EntryReader. It keeps the head version that it first finds."""
+
+    def __init__(self, bucket: Bucket) -> None:
+        self._url = bucket.url
+        self._log = ArchivedLog(bucket)
+        self._head_version: int | None = None
+
+    async def read_head(self) -> LogEntry | None:
+        version = await self._read_head_version()
+        return await self.read_entry(version) if version else None
+
+    async def read_entry(self, version: int) -> LogEntry:
+        if not 1 <= version <= (head_version := await self._read_head_version()):
+            raise VersionUnavailableError(
+                f"version {version} is not published; the archive has {head_version=}"
+            )
+        return (await asyncio.to_thread(self._log.read_entries, range(version, version + 1)))[0]
+
+    async def read_entries(self, *, timeout_seconds: float) -> list[LogEntry]:
+        """`timeout_seconds` bounds a wait for origins. Each request to the storage has its own."""
+        versions = range(1, await self._read_head_version() + 1)
+        return await asyncio.to_thread(self._log.read_entries, versions)
+
+    async def _read_head_version(self) -> int:
+        if self._head_version is None:
+            if (record := await asyncio.to_thread(self._log.find_last_record)) is None:
+                raise ConfigurationError(f"there is no archive at {self._url}")
+            self._head_version = record.head_version
+        return self._head_version
+
+
+@contextlib.contextmanager
+def _convert_corruption(update_id: str) -> Iterator[None]:
+    try:
+        yield
+    except (ChecksumMismatchError, VersionUnavailableError) as error:
+        raise VersionUnavailableError(
+            f"{update_id=} is no longer archived intact ({error})"
+        ) from error
+
+
+class ObjectReader:
+    """A VersionReader. Create it on the event loop."""
+
+    def __init__(self, bucket: Bucket) -> None:
+        self._catalog = ObjectCatalog(bucket)
+        self._names: list[PackName] = []
+
+    def keep_links_open(self) -> contextlib.AbstractContextManager[None]:
+        return contextlib.nullcontext()
+
+    async def read_manifest(self, update_id: str) -> Manifest:
+        return (await self._open_pack(update_id)).manifest
+
+    async def read_table(self, manifest: Manifest, digests: UploadDigests) -> ChunkTable:
+        await self._open_pack(update_id := manifest.update_id)
+        with _convert_corruption(update_id):
+            if (stored_digests := self._catalog.get_pack(update_id).summary.digests) != digests:
+                raise ChecksumMismatchError(f"its index has {stored_digests}, expected {digests}")
+            return await self._catalog.call_storage(self._catalog.read_table, update_id)
+
+    async def read_range(self, update_id: str, byte_range: ChunkRange) -> bytes:
+        source, content = await self._open_pack(update_id), memoryview(bytearray(byte_range.length))
+        await self._catalog.call_storage(source.read_range, byte_range, content)
+        return bytes(content)
+
+    async def read_version(
+        self,
+        entry: LogEntry,
+        data: VersionData,
+        on_progress: ProgressCallback | None = None,
+        *,
+        base: VersionData | None = None,
+    ) -> None:
+        with contextlib.suppress(VersionUnavailableError):
+            return await self.read_chunks(ContentStore(data, base), entry.digests, on_progress)
+        # The base or the network may have been at fault.
+        await self.read_chunks(ContentStore(data), entry.digests, on_progress)
+
+    async def read_chunks(
+        self,
+        sink: ChunkSink,
+        digests: UploadDigests,
+        on_progress: ProgressCallback | None = None,
+        *,
+        skipped_chunks: int = 0,
+    ) -> None:
+        manifest, layout = sink.manifest, ChunkLayout(sink.manifest)
+        table = await self.read_table(manifest, digests)
+        indexes = (index for index in range(layout.chunk_count) if not skipped_chunks >> index & 1)
+        completed_bytes = 0
+
+        def copy_chunk(source: PackSource, index: int) -> None:
+            header, payload = source.read_payload(index, sink.base_update_id)
+            assert not isinstance(payload, FileRange), f"chunk {index=} is in a file"
+            header = header._replace(row=table.get_row(index))
+            digest = header.row.digest if header.encoding is Encoding.RAW else header.digest
+            if hash_chunk(payload) != digest:
+                raise ChecksumMismatchError(f"chunk {index=} differs from its digest")
+            sink.table.set_row(index, header.row)
+            if not sink.write_payload(index, header, memoryview(payload)):
+                sink.rebuild_chunk(index, header, memoryview(payload))
+
+        async def copy_chunks() -> None:
+            nonlocal completed_bytes
+            source = PackSource.open_pack(self._catalog, manifest.update_id)
+            for index in indexes:
+                await self._catalog.call_storage(copy_chunk, source, index)
+                completed_bytes += layout.locate_chunk(index).length
+                if on_progress is not None:
+                    on_progress(completed_bytes, manifest.total_size)
+
+        with _convert_corruption(manifest.update_id):
+            await run_all(copy_chunks() for _ in range(MAX_REBUILD_COUNT))
+
+    async def _open_pack(self, update_id: str) -> PackSource:
+        catalog = self._catalog
+        if catalog.get_chain(update_id) is None:
+            if all(name.update_id != update_id for name in self._names):
+                self._names, _ = await catalog.list_indexes()
+            await catalog.load_chain(update_id, self._names)
+        return PackSource.open_pack(catalog, update_id)

@@ -1,0 +1,191 @@
+"""An origin's part in an archive on storage: it checks the ranks' uploads, and archives the log."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from weightcast.archive import messages
+from weightcast.archive.messages import FullCopyNeed
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.catalog import ObjectCatalog
+from weightcast.archive.objects.ownership import HEARTBEAT_INTERVAL_SECONDS, write_heartbeat
+from weightcast.archive.objects.packs import PackName
+from weightcast.archive.rebuild import PackSource
+from weightcast.archive.retention import is_full_copy_due
+from weightcast.broadcast.node import BroadcastNode
+from weightcast.errors import (
+    ChecksumMismatchError,
+    ConfigurationError,
+    NotReadyError,
+    WeightcastError,
+)
+from weightcast.format.manifest import validate_manifest
+from weightcast.log.entry import ClusterSettings, LogEntry, get_version
+from weightcast.origin.log_archiver import LogArchiver
+from weightcast.origin.log_service import LogService
+from weightcast.origin.object_retention import ObjectRetention
+from weightcast.origin.upload_announcer import UploadAnnouncer
+from weightcast.origin.upload_receiver import STALL_TIMEOUT_SECONDS
+from weightcast.system.runtime import wait_for_event
+from weightcast.system.tasks import create_logged_task, run_all
+from weightcast.transport.connection import Connection
+
+logger = logging.getLogger(__name__)
+
+SCAN_INTERVAL_SECONDS = 10.0  # And after each commit.
+RETRY_SECONDS = 0.2
+SCAN_PAUSE_MULTIPLE = 4  # Of a scan's duration, so that a long archive is not listed continuously.
+
+
+class ObjectArchive:
+    def __init__(
+        self,
+        settings: ClusterSettings,
+        node: BroadcastNode,
+        log: LogService,
+        announcer: UploadAnnouncer,
+        origin_index: int,
+        limit_bytes: int | None,
+    ) -> None:
+        self.catalog = ObjectCatalog(Bucket(settings.archive_url))
+        self._node = node
+        self._log = log
+        self._announcer = announcer
+        self._origin_index = origin_index
+        self._archiver = LogArchiver(log, self.catalog, settings.cluster_id)
+        self._retention = ObjectRetention(log, self.catalog, settings.max_pin_seconds, limit_bytes)
+        self._scan_interval_seconds = min(SCAN_INTERVAL_SECONDS, settings.max_pin_seconds)
+        self._scan_requested = asyncio.Event()
+        self._has_scanned = False
+        self._connection: Connection | None = None  # Of the latest upload's publisher.
+        self._base_check: tuple[str, asyncio.Task[bool]] | None = None  # With that upload's ID.
+        log.add_head_callback(self._scan_requested.set)
+
+    async def run(self) -> None:
+        await run_all([self._repeat(self._write_heartbeat), self._repeat(self._scan_storage)])
+
+    def describe_recovery(self) -> str:
+        """Return why this origin cannot use the archive yet, or any more."""
+        if self._has_scanned and not self._archiver.is_superseded:
+            return ""
+        return self.catalog.storage_error or "the origin is reading the archive's indexes"
+
+    def get_state(self) -> messages.ArchiveState:
+        return self._retention.get_state()
+
+    def can_accept(self, entry: LogEntry) -> bool:
+        """A refusal starts a scan, so that a retry succeeds."""
+        is_owner = not self._archiver.is_superseded
+        if not (
+            is_owner
+            and 0 <= self._archiver.archived_version < entry.version
+            and self.catalog.is_rebuildable(entry.update_id)
+        ):
+            self._scan_requested.set()
+            return False
+        return self.catalog.get_pack(entry.update_id).summary.digests == entry.digests
+
+    def begin_upload(self, connection: Connection, message: messages.BeginObjectUpload) -> None:
+        validate_manifest(manifest := message.manifest)
+        self._archiver.raise_if_superseded()
+        self._announcer.check_epoch(message.publisher_epoch)
+        order = message.publisher_epoch, message.upload_index
+        head = self._log.head
+        if order < self._retention.latest_order or (head and head.update_id == manifest.update_id):
+            return
+        self._retention.latest_order = order
+        self._connection = connection
+        self._announcer.stage_upload(manifest)
+        expire = partial(self._abandon_upload, connection, manifest.update_id)
+        connection.add_close_callback(
+            partial(asyncio.get_running_loop().call_later, STALL_TIMEOUT_SECONDS, expire)
+        )
+        if manifest.base_update_id is not None:  # It overlaps the upload.
+            check = create_logged_task(self._try_checking_chain(manifest.base_update_id))
+            self._base_check = manifest.update_id, check
+
+    async def finish_upload(self, message: messages.FinishObjectUpload) -> messages.UploadStored:
+        self._announcer.check_epoch(message.publisher_epoch)
+        catalog, update_id = self.catalog, message.update_id
+        name = PackName(message.publisher_epoch, message.upload_index, update_id)
+        await run_all([self._archiver.synchronize_log(), catalog.load_packs([name])])
+        if (pack := catalog.stored_packs.get(name)) is None or pack.is_corrupt:
+            raise ConfigurationError(
+                f"{update_id=} is missing or incomplete in the archive {catalog.bucket.url}: "
+                "every rank and every origin must see the same storage"
+            )
+        if (digests := pack.summary.digests) != message.digests:
+            raise ChecksumMismatchError(f"{update_id=} has {digests}, expected {message.digests}")
+        await self._notify_subscribers(update_id)
+        if (base_update_id := pack.summary.base_update_id) is not None:
+            check = self._base_check
+            if not (check and check[0] == update_id and await asyncio.shield(check[1])):
+                await self._check_chain(base_update_id)
+        if not catalog.is_usable_base(update_id):
+            return messages.UploadStored(FullCopyNeed.BEFORE_COMMIT)
+        chain = [item.summary for item in catalog.get_chain(update_id) or ()]
+        is_due = is_full_copy_due(get_version(self._log.head) + 1, chain)
+        return messages.UploadStored(FullCopyNeed.AFTER_COMMIT if is_due else FullCopyNeed.NONE)
+
+    async def archive_entries(self, version: int) -> None:
+        await self._archiver.synchronize_log()
+        if self._archiver.archived_version < version:
+            raise NotReadyError(f"the origin has not learned version {version} yet")
+
+    async def _notify_subscribers(self, update_id: str) -> None:
+        """Hosts have subscribed to the upload before this origin could send it."""
+        if not self._node.has_version(update_id):
+            self._node.serve_version(PackSource.open_pack(self.catalog, update_id))
+            await self._node.withdraw_version(update_id)
+
+    def _abandon_upload(self, connection: Connection, update_id: str) -> None:
+        if self._connection is connection and self._announcer.find_manifest(update_id):
+            self._announcer.abandon_upload(update_id)
+
+    async def _check_chain(self, update_id: str) -> None:
+        """Confirm that the objects that rebuild `update_id` still exist."""
+        catalog = self.catalog
+        if update_id in catalog.names:  # Its publisher may just have completed a full copy.
+            await catalog.load_full_copy(update_id)
+        if not catalog.is_usable_base(update_id):
+            await catalog.load_chain(update_id, (await catalog.list_indexes())[0])
+        chain = catalog.get_chain(update_id) or ()
+        await run_all(catalog.check_objects(pack.summary.update_id) for pack in chain)
+
+    async def _try_checking_chain(self, update_id: str) -> bool:
+        try:
+            await self._check_chain(update_id)
+        except WeightcastError:
+            return False
+        return True
+
+    async def _repeat(self, step: Callable[[], Awaitable[None]]) -> None:
+        while True:
+            try:
+                await (step() if self._log.is_active else asyncio.sleep(RETRY_SECONDS))
+            except WeightcastError as error:
+                if not self.catalog.storage_error:
+                    logger.error("cannot use the archive's storage: error=%r", str(error))
+                self.catalog.storage_error = str(error)
+                await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+
+    async def _write_heartbeat(self) -> None:
+        await self._archiver.synchronize_log()
+        await self.catalog.call_storage(write_heartbeat, self.catalog.bucket, self._origin_index)
+        self.catalog.last_chunks.clear()
+        await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+
+    async def _scan_storage(self) -> None:
+        """A removal is decided before the ownership is confirmed, so it harms no later cluster."""
+        self._scan_requested.clear()
+        start_seconds = time.monotonic()
+        removals = await self._retention.plan_removals()
+        await self._archiver.synchronize_log()
+        self._has_scanned = True
+        pause_seconds = SCAN_PAUSE_MULTIPLE * (time.monotonic() - start_seconds)
+        await self._retention.apply_removals(removals)
+        self.catalog.storage_error = ""
+        await asyncio.sleep(min(pause_seconds, self._scan_interval_seconds))
+        await wait_for_event(self._scan_requested, self._scan_interval_seconds)

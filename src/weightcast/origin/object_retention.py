@@ -1,0 +1,154 @@
+"""Which objects leave the archive's storage. Every origin decides alone, from its own log.
+
+One that is behind only keeps more: no rule depends on an upload's age, or on knowing every entry.
+"""
+
+import logging
+from typing import NamedTuple
+
+from weightcast.archive.messages import ArchiveState
+from weightcast.archive.objects import packs
+from weightcast.archive.objects.catalog import ObjectCatalog
+from weightcast.archive.objects.packs import PackName
+from weightcast.archive.retention import PinHorizon, find_required_packs, select_packs_to_drop
+from weightcast.config import GIB
+from weightcast.log.entry import get_version
+from weightcast.origin.log_service import LogService
+from weightcast.system.runtime import get_boot_seconds
+
+logger = logging.getLogger(__name__)
+
+MIN_DEFAULT_LIMIT_BYTES = 256 * GIB
+DEFAULT_LIMIT_COPY_COUNT = 16
+FULL_COPY_VERSION_COUNT = 2  # A publisher ends its full copy of v before it commits v + 2.
+
+
+class Removals(NamedTuple):
+    packs: list[PackName]  # With their indexes or tombstones.
+    unfinished_packs: list[PackName]  # Only if their writers do not complete them first.
+
+
+class ObjectRetention:
+    def __init__(
+        self,
+        log: LogService,
+        catalog: ObjectCatalog,
+        max_pin_seconds: float,
+        limit_bytes: int | None,
+    ) -> None:
+        self.latest_order = (0, 0)  # Of the uploads that have begun.
+        self._log = log
+        self._catalog = catalog
+        self._max_pin_seconds = max_pin_seconds
+        self._has_default_limit = limit_bytes is None
+        self._limit_bytes = limit_bytes or MIN_DEFAULT_LIMIT_BYTES
+        self._horizon = PinHorizon()
+        self._versions: dict[str, int] = {}  # Of the committed uploads that have objects.
+        self._first_kept_version = 1
+
+    def get_state(self) -> ArchiveState:
+        return ArchiveState(
+            used_bytes=self._count_used_bytes(),
+            limit_bytes=self._limit_bytes,
+            pack_count=len(self._catalog.packs),
+            first_kept_version=self._first_kept_version,
+            first_protected_version=self._horizon.first_protected_version,
+            missing_version_count=0,
+        )
+
+    async def plan_removals(self) -> Removals:
+        """Bring the catalog up to date with the storage, and return what may leave both."""
+        catalog, bucket = self._catalog, self._catalog.bucket
+        indexed_names, tombstones = await catalog.list_indexes()
+        await catalog.load_packs(reversed(indexed_names))
+        prefixes = await catalog.call_storage(bucket.list_prefixes, packs.SEGMENT_PREFIX)
+        unfinished_names = set(packs.parse_pack_names(prefixes)).difference(indexed_names)
+        free_bytes = await catalog.call_storage(bucket.measure_free_bytes)
+        # No suspension follows, so that every decision uses one state of the log.
+        self._index_versions({*catalog.stored_packs, *indexed_names, *unfinished_names})
+        head_order = self._get_head_order()
+        dropped_ids = set(self._select_old_versions(head_order, free_bytes))
+        obsolete_names = [
+            name
+            for name in reversed(indexed_names)  # Dependents first.
+            if name.order < head_order and (name.update_id in dropped_ids or self._is_unused(name))
+        ]
+        return Removals(
+            [*obsolete_names, *(name for name in tombstones if name.order < head_order)],
+            [name for name in unfinished_names if self._is_abandoned(name, head_order)],
+        )
+
+    async def apply_removals(self, removals: Removals) -> None:
+        catalog = self._catalog
+        for name in removals.unfinished_packs:
+            await catalog.call_storage(packs.remove_unfinished_pack, catalog.bucket, name)
+        for name in removals.packs:
+            version = self._versions.get(name.update_id)
+            logger.info("dropping pack: version=%s update_id=%s", version, name.update_id)
+            catalog.forget_pack(name)
+            await catalog.call_storage(packs.remove_pack, catalog.bucket, name)
+
+    def _count_used_bytes(self) -> int:
+        return sum(pack.size for pack in self._catalog.stored_packs.values())
+
+    def _get_head_order(self) -> tuple[int, int]:
+        """An upload of a lower order is in this origin's log, or is never committed."""
+        if (head := self._log.head) is None:
+            return 0, 0
+        name = self._catalog.names.get(head.update_id)
+        return name.order if name else (head.publisher_epoch, 0)
+
+    def _index_versions(self, names: set[PackName]) -> None:
+        versions = {
+            name.update_id: self._versions.get(name.update_id)
+            or self._log.find_version(name.update_id)
+            for name in names
+        }
+        self._versions = {update_id: version for update_id, version in versions.items() if version}
+        kept_versions = filter(None, map(self._versions.get, self._catalog.packs))
+        self._first_kept_version = min(kept_versions, default=1)
+        self._horizon.observe_head(get_version(self._log.head), get_boot_seconds())
+        self._horizon.advance(get_boot_seconds(), self._max_pin_seconds)
+
+    def _is_unused(self, name: PackName) -> bool:
+        """A version without a readable index stays as long as it would otherwise, for a repair."""
+        first_version = min(self._first_kept_version, self._horizon.first_protected_version)
+        return self._versions.get(name.update_id, 0) < first_version and all(
+            pack.summary.base_update_id != name.update_id for pack in self._catalog.packs.values()
+        )
+
+    def _is_abandoned(self, name: PackName, head_order: tuple[int, int]) -> bool:
+        if name.is_full_copy and (version := self._versions.get(name.update_id)):
+            return version + FULL_COPY_VERSION_COUNT <= get_version(self._log.head)
+        return name.order < max(head_order, self.latest_order) and self._is_unused(name)
+
+    def _select_old_versions(
+        self, head_order: tuple[int, int], free_bytes: int | None
+    ) -> list[str]:
+        """Return the uploads to drop so that one more full version fits within the limit."""
+        catalog, used_bytes = self._catalog, self._count_used_bytes()
+        manifests = (pack.summary.manifest for pack in catalog.packs.values())
+        version_size = max((manifest.total_size for manifest in manifests), default=0)
+        if self._has_default_limit:
+            self._limit_bytes = max(
+                MIN_DEFAULT_LIMIT_BYTES, DEFAULT_LIMIT_COPY_COUNT * version_size
+            )
+            if free_bytes is not None:
+                self._limit_bytes = min(self._limit_bytes, (used_bytes + free_bytes) // 2)
+        sizes = dict.fromkeys(catalog.packs, 0)
+        for name, pack in catalog.stored_packs.items():
+            sizes[name.update_id] += pack.size
+        bases = {key: pack.summary.base_update_id for key, pack in catalog.packs.items()}
+        first_version = self._horizon.first_protected_version
+        committed_ids = {key for key, version in self._versions.items() if version >= first_version}
+        if find_required_packs(bases, committed_ids) - bases.keys():
+            return []  # An index that cannot be read may name any pack as its base.
+        return select_packs_to_drop(
+            bases=bases,
+            sizes=sizes,
+            candidates=sorted(catalog.packs, key=lambda key: self._versions.get(key, 0)),
+            protected_update_ids=committed_ids.union(
+                key for key, name in catalog.names.items() if name.order >= head_order
+            ),
+            excess_bytes=used_bytes + version_size - self._limit_bytes,
+        )

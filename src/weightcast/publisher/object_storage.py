@@ -1,0 +1,115 @@
+"""A rank's use of an archive URL beyond one upload: full copies, and the archived entry."""
+
+import asyncio
+import contextlib
+import logging
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+
+from weightcast.archive.client import ArchiveClient
+from weightcast.archive.messages import ArchiveEntries, FullCopyNeed
+from weightcast.archive.objects.bucket import Bucket, retry_until
+from weightcast.archive.objects.full_copy import write_own_files
+from weightcast.archive.objects.packs import PackName
+from weightcast.archive.objects.reader import ObjectReader
+from weightcast.errors import PublishOutcomeUnknownError, WeightcastError
+from weightcast.log.entry import LogEntry
+from weightcast.publisher.base import Base
+from weightcast.publisher.rank_group import RankGroup
+from weightcast.publisher.request import PublishRequest
+from weightcast.publisher.snapshot import Snapshot
+from weightcast.transport.connection import Empty
+from weightcast.transport.persistent import OriginConnections
+
+logger = logging.getLogger(__name__)
+
+REQUEST_TIMEOUT_SECONDS = 60.0  # Eight segments at 5 MB/s in total.
+RETRY_DELAY_SECONDS = 0.1
+FULL_COPY_DELAY_SECONDS = 3.0  # Until then the hosts need the link for the version's deltas.
+FULL_COPY_RETRY_SECONDS = 30.0  # For each request. A failed copy is repeated for a later version.
+
+
+class ObjectStorage:
+    """Create it on the event loop. Every rank makes the same calls, except `archive_entry`."""
+
+    def __init__(self, url: str, origins: OriginConnections) -> None:
+        self.bucket = Bucket(url, REQUEST_TIMEOUT_SECONDS)
+        self.reader = ObjectReader(self.bucket)
+        self._client = ArchiveClient(origins)
+        self._name = PackName(0, 0, "")  # Of the latest upload.
+        self._is_full_copy_due = False
+        self._copied_upload_index = -1
+        self._copy_thread: threading.Thread | None = None
+        self._is_copy_awaited = threading.Event()
+
+    def name_upload(self, epoch: int, update_id: str) -> PackName:
+        self._name = PackName(epoch, self._name.upload_index + 1, update_id)
+        return self._name
+
+    def plan_full_copy(
+        self, need: FullCopyNeed, snapshot: Snapshot, group: RankGroup, request: PublishRequest
+    ) -> None:
+        """Write one now if the leader's `need` requires it for the commit."""
+        need = group.run_on_leader(lambda: need, FullCopyNeed, request)
+        # The origins may not know of the copy that the previous upload started.
+        is_repeated = self._name.upload_index == self._copied_upload_index + 1
+        self._is_full_copy_due = need is FullCopyNeed.AFTER_COMMIT and not is_repeated
+        if need is FullCopyNeed.BEFORE_COMMIT:
+            logger.warning(
+                "storing a full copy, because the archive's earlier versions are damaged"
+            )
+            name = self._name._replace(is_full_copy=True)
+            run_request = partial(retry_until, is_expired=lambda: not request.remaining_seconds)
+            write = partial(
+                write_own_files, self.bucket, name, snapshot.data, run_request, snapshot.unmap_range
+            )
+            group.run_on_all(write, None, request)
+
+    def start_due_full_copy(self, base: Base) -> None:
+        """`base` is the committed upload, and must not change until `wait_for_full_copy`."""
+        if self._is_full_copy_due:
+            self._copied_upload_index = self._name.upload_index
+            self._is_copy_awaited.clear()
+            write = partial(self._write_full_copy, self._name._replace(is_full_copy=True), base)
+            thread = threading.Thread(target=write, name="weightcast-full-copy", daemon=True)
+            with contextlib.suppress(RuntimeError):  # At the thread limit, or at exit.
+                thread.start()
+                self._copy_thread = thread
+
+    def wait_for_full_copy(self, request: PublishRequest | None = None) -> None:
+        """Without `request`, the timeouts of the copy's own requests bound the wait."""
+        if (thread := self._copy_thread) is not None:
+            self._is_copy_awaited.set()
+            thread.join(request.remaining_seconds if request else None)
+            if request and thread.is_alive():
+                raise request.create_timeout_error(
+                    "the previous version's full copy is still being written to the archive"
+                )
+
+    async def archive_entry(self, entry: LogEntry, request: PublishRequest) -> None:
+        """Return once the committed `entry` is in the storage, where it outlasts the origins."""
+        while True:
+            try:
+                timeout_seconds = max(request.remaining_seconds, 1.0)
+                await self._client.call_any(ArchiveEntries(entry.version), Empty, timeout_seconds)
+                return
+            except WeightcastError as error:
+                if not request.remaining_seconds:
+                    raise PublishOutcomeUnknownError(
+                        f"version {entry.version} is committed, but its entry is not archived "
+                        f"({error}): retry with request_id={entry.request_id}"
+                    ) from error
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    def _write_full_copy(self, name: PackName, base: Base) -> None:
+        def run_request(operation: Callable[[], None]) -> None:
+            deadline = time.monotonic() + FULL_COPY_RETRY_SECONDS
+            retry_until(operation, lambda: time.monotonic() > deadline)
+
+        self._is_copy_awaited.wait(FULL_COPY_DELAY_SECONDS)
+        try:
+            write_own_files(self.bucket, name, base.data, run_request, base.unmap_range)
+        except WeightcastError as error:
+            logger.warning("no full copy: update_id=%s error=%r", name.update_id, str(error))

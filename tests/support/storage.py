@@ -1,0 +1,54 @@
+"""Inspects and damages the objects of a cluster that has an archive URL."""
+
+import asyncio
+from pathlib import Path
+
+from obstore.store import from_url
+
+from tests.support.archive import Archive
+from weightcast.archive.fetch import fetch_version
+from weightcast.archive.objects.bucket import ROOT_PREFIX, Bucket
+
+
+class StoredArchive(Archive):
+    is_fetch_direct = False  # Otherwise it goes through the origins.
+
+    def __init__(self, *arguments) -> None:
+        super().__init__(*arguments)
+        self.url = self.cluster.spec.archive_url
+        self.bucket = Bucket(self.url)
+
+    def open_store(self):
+        options = {"client_options": {"allow_http": True}} if self.url.startswith("s3:") else {}
+        return from_url(self.url, **options)
+
+    def fetch(self, version: int) -> Path:
+        directory, url = self.directory / "fetched", self.url if self.is_fetch_direct else None
+        asyncio.run(
+            fetch_version(self.cluster.config, version, directory, archive_url=url, overwrite=True)
+        )
+        return directory
+
+    def assert_fetchable(self, *versions: int) -> None:
+        for self.is_fetch_direct in (True, False):
+            super().assert_fetchable(*versions)
+
+    def list_objects(self, prefix: str, version: int | None = None) -> dict[str, int]:
+        update_id = self.read_update_id(version) if version else ""
+        sizes = self.bucket.list_objects(prefix)
+        return {f"{prefix}/{name}": sizes[name] for name in sorted(sizes) if update_id in name}
+
+    def count_stored_bytes(self, version: int | None = None) -> int:
+        return sum(self.list_objects("segments", version).values())
+
+    def damage_object(self, name: str, damage: str) -> None:
+        content = bytearray(self.bucket.read_object(name))
+        content[len(content) // 2] ^= 1
+        if damage == "missing":
+            self.open_store().delete(ROOT_PREFIX + name)
+        else:
+            self.bucket.write_object(name, [content[: 10 if damage == "truncated" else None]])
+
+    def kill_cluster(self) -> None:
+        for process in self.cluster.processes:
+            process.kill()
