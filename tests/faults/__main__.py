@@ -14,8 +14,15 @@ from tests.faults.campaign import PUBLISH_INTERVAL_SECONDS, Campaign
 from tests.faults.checker import Report, check_history
 from tests.faults.cluster import MISSING_PRIVILEGES, has_privileges
 from tests.faults.harness import MIB, Scenario, start_harness
-from tests.faults.history import EngineName, Setup, read_fault_schedule, read_history
+from tests.faults.history import (
+    EngineName,
+    Setup,
+    group_replicas,
+    read_fault_schedule,
+    read_history,
+)
 from tests.faults.recorder import Recorder
+from tests.faults.reference import TENSOR_SHARES
 from tests.faults.workload import LoadProfile
 
 
@@ -45,7 +52,9 @@ def record_history(options: argparse.Namespace) -> int:
     setup = Setup(
         origins=options.origins.split(","),
         gateways=options.gateways.split(","),
-        worker_hosts={w: w.rpartition(":")[0] for w in options.workers.split(",")},
+        **group_replicas(
+            {w: w.rpartition(":")[0] for w in options.workers.split(",")}, options.partition_count
+        ),
         model_bytes=int(options.model_mib * MIB),
         step_read_bytes=options.step_read_bytes,
         max_resident_versions=options.max_resident_versions,
@@ -94,6 +103,7 @@ def run_campaign(options: argparse.Namespace) -> int:
         seed=options.seed,
         origin_count=options.origin_count,
         agent_count=options.agent_count,
+        partition_count=options.partition_count,
         workers_per_agent=options.workers_per_agent,
         python_client_count=options.python_client_count,
         zone_count=options.zone_count,
@@ -158,6 +168,13 @@ def parse_options() -> argparse.Namespace:
         add_numbers(subparser, seed=1, model_mib=4.0, client_count=48, min_tokens=4, max_tokens=300)
         add_numbers(subparser, step_interval_seconds=0.02, probe_interval_seconds=0.1)
         add_numbers(subparser, step_read_bytes=65536, stream_fraction=0.85, archive_limit_mib=0.0)
+        subparser.add_argument(
+            "--partition-count",
+            type=int,
+            default=1,
+            choices=range(1, len(TENSOR_SHARES) + 1),
+            help="this many consecutive hosts form a replica",
+        )
         subparser.add_argument("--omit-seeds", action="store_true", help="in every second request")
     for flag in ("--origins", "--gateways", "--workers"):
         record.add_argument(flag, required=True, metavar="HOST:PORT,...")

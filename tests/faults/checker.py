@@ -132,7 +132,9 @@ def _measure_latency(history: History, timeline: FaultTimeline) -> dict[str, Any
         for completion in history.get_records(Completion)
         if completion.outcome == "finished" and completion.address in setup.gateways
     ]
-    host_addresses = [*setup.worker_hosts, *setup.worker_hosts.values()]
+    host_addresses = [
+        item for worker in setup.worker_hosts for item in setup.list_dependencies(worker)
+    ]
     host_faults: dict[str, list[tuple[float, float]]] = {}
     for fault in history.get_records(Fault):
         if any(fault.affects(address) for address in host_addresses):

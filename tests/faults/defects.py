@@ -49,7 +49,24 @@ def disable_lease() -> None:
     mock.patch.object(AdmissionRecord, "get_refusal_code", get_refusal_code).start()
 
 
-DEFECTS = {"pinning": disable_pinning, "verification": disable_verification, "lease": disable_lease}
+def disable_group_pin() -> None:
+    """Each member of a replica serves its own host's current version."""
+    from weightcast.replica.member import Member
+    from weightcast.versions.local import LocalVersions
+
+    def pin_current_version(self: Member, *_: object) -> object:
+        version = self._versions.read_admission_record().current_version
+        return LocalVersions.pin_version(self._versions, version)
+
+    mock.patch.object(Member, "_pin_partition", pin_current_version).start()
+
+
+DEFECTS = {
+    "group_pin": disable_group_pin,
+    "pinning": disable_pinning,
+    "verification": disable_verification,
+    "lease": disable_lease,
+}
 
 if __name__ == "__main__":
     from weightcast.cli.main import main

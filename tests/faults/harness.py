@@ -31,6 +31,7 @@ from tests.faults.history import (
     Setup,
     build_history,
     get_time,
+    group_replicas,
 )
 from tests.faults.injector import Injector, list_files
 from tests.faults.models import REQUIRED_TENSOR_NAME, create_model
@@ -57,6 +58,7 @@ class Scenario:
     origin_count: int = 3
     agent_count: int = 4
     workers_per_agent: int = 1
+    partition_count: int = 1  # Consecutive agents form a replica.
     gateway_count: int = 2
     python_client_count: int = 0  # Processes that serve `weightcast.Client` as further gateways.
     zone_count: int = 1
@@ -92,8 +94,8 @@ class Harness:
     def get_other_workers(self, *processes: ServerProcess) -> list[str]:
         """Return the addresses of the workers that neither are, nor depend on, `processes`."""
         addresses = {process.address for process in processes}
-        worker_hosts = self.history.setup.worker_hosts
-        return [w for w, agent in worker_hosts.items() if not addresses & {w, agent}]
+        setup = self.history.setup
+        return [w for w in setup.worker_hosts if addresses.isdisjoint(setup.list_dependencies(w))]
 
     def advance_fleet(self, version_count: int = 1, *excluded: ServerProcess) -> int:
         """Publish, then wait until every worker but the excluded serves the last version."""
@@ -291,6 +293,7 @@ def _build_spec(scenario: Scenario, log_directory: Path, tls_directory: Path) ->
     return ClusterSpec(
         origin_count=scenario.origin_count,
         agent_count=scenario.agent_count,
+        partition_count=scenario.partition_count,
         workers_per_agent=scenario.workers_per_agent,
         gateway_count=scenario.gateway_count,
         init_arguments=[
@@ -331,11 +334,14 @@ def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harnes
         setup = Setup(
             origins=[origin.address for origin in cluster.origins],
             gateways=[gateway.address for gateway in cluster.gateways],
-            worker_hosts={
-                worker.address: agent.address
-                for agent in cluster.agents
-                for worker in cluster.get_agent_workers(agent)
-            },
+            **group_replicas(
+                {
+                    worker.address: agent.address
+                    for agent in cluster.agents
+                    for worker in cluster.get_agent_workers(agent)
+                },
+                scenario.partition_count,
+            ),
             model_bytes=scenario.model_bytes,
             step_read_bytes=scenario.step_read_bytes,
             lease_seconds=scenario.lease_seconds,

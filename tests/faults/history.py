@@ -42,6 +42,25 @@ class Setup(msgspec.Struct, tag=True, kw_only=True):
     seed: int = 0
     engine: EngineName = "standin"
     rank_count: int = 1  # Above 1, a learner is that many ranks of a `DistributedPublisher`.
+    partition_count: int = 1
+    # Of a replica, `worker_hosts` has only the leader. Leader address -> the same for its members.
+    member_hosts: dict[str, dict[str, str]] = {}
+
+    def list_dependencies(self, worker: str) -> list[str]:
+        """Return the workers and hosts that `worker` needs in order to serve, itself included."""
+        hosts = {worker: self.worker_hosts[worker], **self.member_hosts.get(worker, {})}
+        return [*hosts, *hosts.values()]
+
+
+def group_replicas(worker_hosts: dict[str, str], partition_count: int) -> dict[str, object]:
+    """Return the fields of `Setup` for workers that are ordered by replica, then by partition."""
+    items = list(worker_hosts.items())
+    replicas = [items[i : i + partition_count] for i in range(0, len(items), partition_count)]
+    return {
+        "worker_hosts": dict(replica[0] for replica in replicas),
+        "member_hosts": {leader: dict(members) for (leader, _), *members in replicas if members},
+        "partition_count": partition_count,
+    }
 
 
 # finished: saw finish_reason. error: saw an error object. disconnected, timeout: the transport

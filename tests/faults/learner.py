@@ -23,7 +23,7 @@ import numpy as np
 import weightcast
 from tests.faults.history import COMMITTED_CORRUPTION_STAGES, CorruptionStage, Setup
 from tests.faults.models import create_model
-from tests.faults.reference import Content
+from tests.faults.reference import Content, create_partition_options
 
 
 def install_crash_point(crash_step: int) -> None:
@@ -169,9 +169,8 @@ def run_learner(setup: Setup, rank: int, directory: Path) -> None:
     is_distributed = setup.rank_count > 1
     if is_distributed:
         mesh = join_process_group(rank, setup.rank_count, str(directory / "store"))
-    with (
-        weightcast.DistributedPublisher() if is_distributed else weightcast.Publisher() as publisher
-    ):
+    publisher_type = weightcast.DistributedPublisher if is_distributed else weightcast.Publisher
+    with publisher_type(**create_partition_options(setup.partition_count)) as publisher:
         for line in sys.stdin:
             request = json.loads(line)
             model.select_content(Content(*request["content"]))

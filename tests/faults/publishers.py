@@ -56,7 +56,9 @@ class Learner:
         self._async_choices = itertools.cycle([False, history.setup.uses_publish_async])
         self.is_publishing = threading.Event()
         self._directory = tempfile.TemporaryDirectory(prefix="weightcast-learner-")
-        setup = msgspec.structs.replace(history.setup, origins=[], gateways=[], worker_hosts={})
+        setup = msgspec.structs.replace(
+            history.setup, origins=[], gateways=[], worker_hosts={}, member_hosts={}
+        )
         command = [sys.executable, "-m", "tests.faults.learner", msgspec.json.encode(setup)]
         with log_path.open("ab") as log_file:
             self.processes = [

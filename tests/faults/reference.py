@@ -2,6 +2,7 @@
 
 import json
 import struct
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 
@@ -64,6 +65,19 @@ class WeightsBuilder:
         bounds -= self._count_omitted_elements(content)
         parts = np.split(self.build_elements(content).view(np.float16), bounds)
         return {f"layer_{index}.weight": parts[index] for index in reversed(range(len(parts)))}
+
+
+def select_partition(partition_count: int, tensor_name: str) -> int:
+    """Adjacent tensors are in different partitions, so many windows span hosts."""
+    return int(tensor_name.removeprefix("layer_").removesuffix(".weight")) % partition_count
+
+
+def create_partition_options(partition_count: int) -> dict[str, object]:
+    """Return the keyword arguments of a publisher."""
+    if partition_count == 1:
+        return {}
+    partition_of = partial(select_partition, partition_count)
+    return {"partition_count": partition_count, "partition_of": partition_of}
 
 
 def compute_tokens(

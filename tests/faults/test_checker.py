@@ -293,3 +293,14 @@ def test_history_file_round_trip(tmp_path):
     history.add_record(ABORT)
     history.close()
     assert read_history(tmp_path / "history.jsonl").get_records(Completion) == [ABORT]
+
+
+@pytest.mark.parametrize(("target", "expected"), [("member1", set()), ("other", {"P8"})])
+def test_fault_of_a_member_removes_the_slots_of_its_replica(target: str, expected: set[str]):
+    setup = replace(SETUP, member_hosts={WORKER: {"member1:2": "member1"}})
+    publishes = [create_publish(version) for version in range(1, HEAD_VERSION + 1)]
+    abort = create_output(4, 6.9, end=8.2, outcome="error", error_code="version_unavailable")
+    fault = Fault(kind="kill", targets=[target], start=7.0, end=9.0)
+    history = build_history(setup, [*publishes, create_output(3, 6.9, end=9.0), abort, fault])
+    report = check_history(history)
+    assert report.violated_promises == expected, report.format_violations()

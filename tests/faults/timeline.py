@@ -53,10 +53,9 @@ class FaultTimeline:
         return self._intervals[address]
 
     def get_worker_faults(self, address: str) -> list[Interval]:
-        """Return the faults of a worker, of its agent and of its external servers."""
-        agent_faults = self.get_process_faults(self._setup.worker_hosts[address])
-        server_faults = self.get_process_faults(format_server_target(address))
-        return self.get_process_faults(address) + agent_faults + server_faults
+        """Return the faults of a worker, its agent, its replica and its external servers."""
+        targets = [*self._setup.list_dependencies(address), format_server_target(address)]
+        return [interval for target in targets for interval in self.get_process_faults(target)]
 
     def count_healthy_hosts(self, start: float, end: float) -> int:
         impaired_hosts = {

@@ -12,9 +12,17 @@ from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
-from tests.faults.history import LEARNER_DIED, LEARNER_HUNG, History, Publish, Setup, get_time
+from tests.faults.history import (
+    LEARNER_DIED,
+    LEARNER_HUNG,
+    History,
+    Publish,
+    Setup,
+    get_time,
+    group_replicas,
+)
 from tests.faults.publishers import HANG_MARGIN_SECONDS, PUBLISH_TIMEOUT_SECONDS
-from tests.faults.reference import Content
+from tests.faults.reference import Content, create_partition_options, select_partition
 from tests.simulation.kernel import Machine, Process, kernel
 from tests.simulation.network import network
 from tests.simulation.threads import run_coroutine
@@ -24,6 +32,7 @@ from weightcast.config import KIB, ClusterConfig
 from weightcast.engines.interface import Model
 from weightcast.engines.standin import StandinEngine
 from weightcast.errors import WeightcastError
+from weightcast.format.partition import Partition
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.gateway.process import serve_gateway
 from weightcast.origin.process import serve_origin
@@ -46,6 +55,7 @@ class ClusterShape:
     origin_count: int = 3
     host_count: int = 3
     workers_per_host: int = 1
+    partition_count: int = 1  # Consecutive hosts form a replica.
     gateway_count: int = 1
     max_resident_versions: int = 3
     lease_seconds: float = 2.0
@@ -142,6 +152,7 @@ class Cluster:
             for host, agent in enumerate(self.agents)
             for index in range(shape.workers_per_host)
         ]
+        self.leaders = self.workers[:: shape.partition_count]  # The workers that take requests.
         self.gateways = [
             Server(f"gateway-{index}", add_machine(f"10.0.3.{index}"), 8000, self._serve_gateway)
             for index in range(shape.gateway_count)
@@ -149,7 +160,7 @@ class Cluster:
         self.servers = [*self.origins, *self.agents, *self.workers, *self.gateways]
         self.learner_machine = add_machine("10.0.4.0")
         self.learners: list[Learner] = []
-        self.weight_hashes: dict[str, str] = {}  # By request ID.
+        self.weight_hashes: dict[str, list[str]] = {}  # By request ID, then by partition index.
         self.extra_files: Path | None = None
         self.config = ClusterConfig(
             origins=tuple(origin.address for origin in self.origins),
@@ -162,10 +173,13 @@ class Cluster:
                 origins=list(self.config.origins),
                 archive_limit_bytes=shape.archive_limit_bytes,
                 gateways=[gateway.address for gateway in self.gateways],
-                worker_hosts={
-                    worker.address: self.get_servers(worker.machine)[0].address
-                    for worker in self.workers
-                },
+                **group_replicas(
+                    {
+                        worker.address: self.get_servers(worker.machine)[0].address
+                        for worker in self.workers
+                    },
+                    shape.partition_count,
+                ),
                 model_bytes=shape.model_bytes,
                 step_read_bytes=STEP_READ_BYTES,
                 max_resident_versions=shape.max_resident_versions,
@@ -188,8 +202,11 @@ class Cluster:
 
     async def _serve_agent(self, server: Server, stop: asyncio.Event) -> None:
         address, slot_count = server.address, self.shape.max_resident_versions
+        count = self.shape.partition_count
+        replica_index, index = divmod(self.agents.index(server), count)
+        membership = Partition(index, count), f"replica-{replica_index}" if count > 1 else ""
         await serve_agent(
-            self.config, address, address, server.data_directory, slot_count, "", stop
+            self.config, address, address, server.data_directory, slot_count, "", stop, *membership
         )
 
     async def _serve_worker(self, server: Server, stop: asyncio.Event) -> None:
@@ -241,13 +258,19 @@ class Learner:
 
     def _run(self) -> None:
         config, builder = self._cluster.config, MixedWeightsBuilder(self._cluster.shape.model_bytes)
+        partition_count = self._cluster.shape.partition_count
         publisher = Publisher(
-            config.origins, publish_token=config.publish_token, fleet_token=config.fleet_token
+            config.origins,
+            publish_token=config.publish_token,
+            fleet_token=config.fleet_token,
+            **create_partition_options(partition_count),
         )
         while True:
             publish, timeout_seconds = self._requests.get()
-            weight_hash = sha256(builder.build_elements(publish.content)).hexdigest()
-            self._cluster.weight_hashes[publish.request_id] = weight_hash
+            hashers = [sha256() for _ in range(partition_count)]
+            for name, tensor in sorted(builder.build_tensors(publish.content).items()):
+                hashers[select_partition(partition_count, name)].update(tensor)
+            self._cluster.weight_hashes[publish.request_id] = [h.hexdigest() for h in hashers]
             try:
                 published = publisher.publish(
                     builder.build_tensors(publish.content),

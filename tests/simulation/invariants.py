@@ -125,9 +125,10 @@ class Invariants(logging.Handler):
     ) -> None:
         """A token depends on few bytes, so the checker could miss a wrong one."""
         commit(host, data, entry)
-        if (expected_hash := self._cluster.weight_hashes.get(entry.request_id)) is None:
+        if (expected_hashes := self._cluster.weight_hashes.get(entry.request_id)) is None:
             kernel.fail("P2", f"{kernel.process.name} commits {entry}, which nobody published")
         directory = self._cluster.get_servers(kernel.process.machine)[0].data_directory
+        expected_hash = expected_hashes[data.partition.index]
         if hash_directory_weights(directory / "versions" / str(entry.version)) != expected_hash:
             kernel.fail("P1", f"{kernel.process.name} commits other weights than those of {entry}")
 

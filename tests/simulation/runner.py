@@ -24,6 +24,7 @@ from tests.simulation.defects import inject_defect
 from tests.simulation.invariants import wrap_function
 from tests.simulation.kernel import Process, kernel
 from tests.simulation.network import network
+from tests.simulation.replicas import REPLICA_SCENARIOS
 from tests.simulation.results import Result, Run
 from tests.simulation.scenarios import SCENARIOS
 from tests.simulation.weights import MixedWeightsBuilder
@@ -94,7 +95,7 @@ def _simulate(run: Run, is_verbose: bool) -> Result:
     random.seed(f"processes-{run.seed}")
     if run.defect is not None:
         inject_defect(run.defect, pytest.MonkeyPatch())
-    scenario = (SCENARIOS | CONVERGENCE_SCENARIOS)[run.scenario]
+    scenario = (SCENARIOS | CONVERGENCE_SCENARIOS | REPLICA_SCENARIOS)[run.scenario]
     world = World(scenario.get_shape(run.seed), run.seed, scenario.timeout_seconds)
     counts = world.invariants.counts
     _count_payloads(counts)

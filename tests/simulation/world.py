@@ -146,7 +146,7 @@ class World:
     def wait_until_admitted(self, version: int, workers: list[Server] | None = None) -> None:
         versions = self.invariants.admitted_versions
         self.wait_until(
-            lambda: all(versions[item.name] >= version for item in workers or self.cluster.workers),
+            lambda: all(versions[item.name] >= version for item in workers or self.cluster.leaders),
             "P4",
             f"every worker admits {version=}",
         )
@@ -219,7 +219,7 @@ class World:
     def _wait_until_healthy(self) -> None:
         """Every server has caught up, and every gateway would route to every worker."""
         cluster = self.cluster
-        routing_field = b'"admitting_worker_count":%d}' % len(cluster.workers)
+        routing_field = b'"admitting_worker_count":%d}' % len(cluster.leaders)
 
         def is_healthy(server: Server) -> bool:
             body = self.read_health(server)

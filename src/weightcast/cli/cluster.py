@@ -38,6 +38,9 @@ def write_private_file(path: Path, text: str) -> None:
 def start_cluster(
     agent_count: Annotated[int, typer.Option(min=1, help="The number of hosts.")] = 2,
     workers_per_agent: Annotated[int, typer.Option(min=0)] = 1,
+    partition_count: Annotated[
+        int, typer.Option(min=1, help="The number of hosts in a replica.")
+    ] = 1,
     origin_count: Annotated[int, typer.Option(min=1)] = 3,
     gateway_count: Annotated[int, typer.Option(min=1)] = 1,
     max_resident_versions: Annotated[int, typer.Option(help="Slots per host.")] = 3,
@@ -70,6 +73,8 @@ def start_cluster(
     from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster, describe_exit
     from weightcast.system.runtime import get_stop_signals
 
+    if agent_count % partition_count:
+        raise ConfigurationError(f"{agent_count=} is not a multiple of {partition_count=}")
     if environment_file is not None:
         check_replaceable(environment_file)
     try:
@@ -80,6 +85,7 @@ def start_cluster(
         free_bytes = shutil.disk_usage(tempfile.gettempdir()).free
         archive_limit_bytes = max(1, free_bytes // (2 * origin_count))
     spec = ClusterSpec(
+        partition_count=partition_count,
         origin_count=origin_count,
         agent_count=agent_count,
         workers_per_agent=workers_per_agent,

@@ -39,6 +39,7 @@ class ClusterSpec:
     origin_count: int = 3
     agent_count: int = 2
     workers_per_agent: int = 1
+    partition_count: int = 1  # This many consecutive agents form a replica.
     gateway_count: int = 1
     # Appended to the command line of each process of the role.
     init_arguments: Sequence[str] = ()
@@ -121,6 +122,9 @@ class LocalCluster:
         zone_arguments = ["--zone", f"zone{zone_index}"] if spec.zone_count > 1 else []
         cores = self._select_host_cores(index)
         agent_arguments = [*zone_arguments, *spec.agent_arguments, *arguments]
+        if (count := spec.partition_count) > 1:
+            partition, replica = f"{index % count}/{count}", f"replica{index // count}"
+            agent_arguments[:0] = ["--partition", partition, "--replica", replica]
         agent = self._start_server("agent", name, host, agent_arguments, directory, cores=cores)
         self.agents.append(agent)
         worker_arguments = ["--agent-directory", str(directory), *spec.worker_arguments]
