@@ -150,7 +150,8 @@ class EnginePlanner:
         waiting = [e for e in engines if e.is_waiting and e.state.remaining_reload_count]
         waiting.sort(key=lambda e: (e.state.remaining_reload_count, e.state.address))
         reloading_count = sum(engine.is_reloading for engine in engines)
-        permit_count = _compute_permit_count(engines, waiting, reloading_count)
+        usual_count = _compute_usual_permit_count(engines)
+        permit_count = max(usual_count, _compute_required_permit_count(waiting, reloading_count))
         if not self._is_permit_delayed:  # Permits that no worker could take do not accumulate.
             self._next_permit_seconds = max(self._next_permit_seconds, now_seconds)
         self._is_permit_delayed = False
@@ -161,11 +162,11 @@ class EnginePlanner:
                 if not engine.is_follower:  # Its own planner has the same queue.
                     reloading_count += 1
                     continue
-                is_urgent = engine.state.remaining_reload_count == 1
-                if now_seconds < self._next_permit_seconds and not is_urgent:
-                    self._is_permit_delayed = True
-                    continue
-                self._next_permit_seconds += engine.state.reload_seconds / permit_count
+                if permit_count == usual_count:
+                    if now_seconds < self._next_permit_seconds:
+                        self._is_permit_delayed = True
+                        continue
+                    self._next_permit_seconds += engine.state.reload_seconds / permit_count
                 reloading_count += 1
             if engine.is_follower:
                 engine.assignment = EngineAssignment(
@@ -173,24 +174,19 @@ class EnginePlanner:
                 )
 
 
-def _compute_permit_count(
-    engines: Sequence[PlannedEngine], waiting: list[PlannedEngine], reloading_count: int
-) -> int:
-    """Return how many workers may reload at once. `waiting` is in the order of their deadlines."""
+def _compute_usual_permit_count(engines: Sequence[PlannedEngine]) -> int:
     moving_count = sum(not engine.assignment.kept_version for engine in engines)
-    usual_count = min(
-        math.ceil(moving_count / ROLLOUT_STAGE_COUNT), int(MAX_RELOADING_SHARE * len(engines))
+    max_count = max(int(MAX_RELOADING_SHARE * len(engines)), 1)
+    return min(math.ceil(moving_count / ROLLOUT_STAGE_COUNT), max_count) or 1
+
+
+def _compute_required_permit_count(waiting: list[PlannedEngine], reloading_count: int) -> int:
+    """Return how many reloads at once meet the deadlines of `waiting`, which is in their order."""
+    counts = (
+        position / engine.state.remaining_reload_count
+        for position, engine in enumerate(waiting, start=reloading_count + 1)
     )
-    permit_count = float(max(usual_count, 1))
-    for position, engine in enumerate(waiting, start=1):
-        # The first of its remaining stages may go to the reloads that are in progress.
-        stage_count = engine.state.remaining_reload_count
-        permit_count = max(
-            permit_count,
-            (reloading_count + position) / stage_count,
-            position / max(stage_count - 1, 1),
-        )
-    return math.ceil(permit_count)
+    return math.ceil(max(counts, default=0))
 
 
 class _KeeperSelection:
