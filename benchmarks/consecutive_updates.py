@@ -38,7 +38,8 @@ def main() -> int:
     random.Random(arguments.order_seed).shuffle(updates)
     options = [*BENCH_OPTIONS, *updates, f"--output={arguments.output}", *bench_options]
     subprocess.run([*WEIGHTCAST_COMMAND, "bench", *options], stdout=sys.stderr, check=True)
-    versions = json.loads(arguments.output.read_text())["versions"]
+    result = json.loads(arguments.output.read_text())
+    versions, final_share = result["versions"], result["throughput"]["final_baseline_share"]
     for version in versions:
         conditions = version["conditions"]
         shares = (
@@ -53,6 +54,7 @@ def main() -> int:
     low_count = sum(version["worst_window_share"] < MIN_THROUGHPUT_SHARE for version in versions)
     slowest_seconds = max(version["activation_seconds"] for version in versions)
     print(f"{failed_count=} undecided_count={low_count - failed_count} {slowest_seconds=:.1f}")
+    print(f"baseline after the last update: {final_share:.1%}")
     return int(failed_count > 0 or slowest_seconds >= MAX_ACTIVATION_SECONDS)
 
 

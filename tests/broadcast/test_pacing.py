@@ -46,7 +46,7 @@ def draw_costs(total_seconds):
     return [generator.uniform(0.001, 0.003) for _ in range(round(total_seconds / 0.002))]
 
 
-@pytest.mark.parametrize("total_seconds", [0.6, 1.0, 2.0])
+@pytest.mark.parametrize("total_seconds", [0.8, 1.0, 2.0])
 def test_update_runs_at_an_even_rate_until_its_deadline(total_seconds):
     duration_seconds, peak_seconds = run_update(draw_costs(total_seconds), MIN_SPARE_SHARE)
     assert duration_seconds == pytest.approx(MAX_UPDATE_SECONDS, abs=0.3)
@@ -82,7 +82,8 @@ def test_agent_yields_to_inference_that_leaves_idle_time_between_its_steps(idle_
         pytest.param(1, {2: 95}, 95 + MAX_UPDATE_SECONDS, id="one version behind"),
         pytest.param(1, {3: 95}, 95 + MAX_UPDATE_SECONDS, id="a notice was skipped"),
         pytest.param(1, {2: 85, 3: 99}, 85 + MAX_UPDATE_SECONDS, id="a long interval"),
-        pytest.param(1, {2: 97, 3: 99}, 101, id="a short interval"),
+        pytest.param(1, {2: 95, 3: 99}, 101, id="a short interval"),
+        pytest.param(2, {2: 95, 3: 99}, 105, id="the same after an activation"),
         pytest.param(1, {2: 90, 3: 98, 4: 99}, 100, id="at the lag limit"),
         pytest.param(1, {5: 99}, 100, id="beyond the lag limit"),
     ],

@@ -234,7 +234,8 @@ class Updater:
 
     def _activate(self, entry: LogEntry) -> None:
         self._host.activate(entry.version)
-        self._commit_times = {v: s for v, s in self._commit_times.items() if v > entry.version}
+        commit_times = self._commit_times if self._is_behind() else {}
+        self._commit_times = {v: s for v, s in commit_times.items() if v >= entry.version}
         self._abandoned_download_count = 0
         logger.info("activated version=%d", entry.version)
         if (data := self._host.get_data(entry.version)) is not None:

@@ -7,9 +7,12 @@ import time
 from collections.abc import Callable, Iterator
 
 from weightcast.broadcast.state.pacing import TokenBucket, compute_required_rate
+from weightcast.config import MIB
 
 MIN_CHARGE_SECONDS = 0.001  # Of CPU time. A pause after less costs too much in proportion.
 MAX_CHARGE_SECONDS = 0.1  # More is not one step, but other work of a pool's thread.
+# The kernel transmits from a socket's buffer in interrupts, which no thread's CPU time includes.
+TRANSMIT_SECONDS_PER_BYTE = 0.0005 / MIB
 MIN_PAUSE_SECONDS = 0.0005
 # Paused threads compute their delay again once the rate has risen by this factor.
 WAKEUP_RATE_MULTIPLE = 1.5
@@ -18,7 +21,7 @@ ProgressReporter = Callable[[float, float], None]  # Takes `done_share` and `dea
 
 
 class _ThreadState(threading.local):
-    charged_seconds = 0.0  # The thread's CPU time at its last charge.
+    charged_seconds = 0.0  # The thread's CPU time at its last charge, less transmissions.
 
 
 class Pacer:
@@ -74,6 +77,11 @@ class Pacer:
                 self._paused_thread_count -= 1
                 if not self._paused_thread_count:
                     self.pause_end_seconds = time.monotonic()
+
+    def charge_sent_bytes(self, byte_count: int) -> None:
+        """Add their transmission to the calling thread's step, unless idle time covers it."""
+        if self.is_saturated:
+            self._thread_state.charged_seconds -= byte_count * TRANSMIT_SECONDS_PER_BYTE
 
     def wait_for_unused_budget(self) -> None:
         """Like `wait_for_budget`, for background work: it gets only what no other thread uses."""

@@ -9,13 +9,13 @@ from collections.abc import Mapping
 
 from weightcast.config import MAX_VERSION_LAG
 
-# Of a saturated host. Inference loses about twice as much, because interrupts, cache misses and the
-# event loop are not charged to the paced threads.
-MIN_SPARE_SHARE = 0.02
+# Of a saturated host. Inference loses more: cache misses and the event loop are not charged.
+MIN_SPARE_SHARE = 0.03
 # Other processes keep this multiple of their recent CPU time. They may need more than they got, and
 # inference that waits between its steps leaves idle time however much the agent delays it.
 LOAD_MARGIN_MULTIPLE = 1.5
 MAX_UPDATE_SECONDS = 20.0  # From the commit. The rest of P4's 30 s is for the engine's load.
+MAX_PACED_LAG = MAX_VERSION_LAG - 0.5  # In publish intervals: 1.5 before a refusal under P5.
 MIN_MEASURED_SHARE = 0.05  # Of an update. Before that, chunks in progress dominate its CPU time.
 BURST_SECONDS = 0.1  # Unused budget expires after this time.
 
@@ -30,20 +30,21 @@ def compute_deadline(
 ) -> float:
     """Return when the host must activate its next version.
 
-    `commit_times` has, by version, when the host learned of each commit after `current_version`.
-    At their rate, the deadline leaves one publish interval before the host would refuse work (P5).
+    `commit_times` has, by version, when the host learned of each commit after `current_version`,
+    and of that version too if its successor was committed before its activation. So the publish
+    interval counts only if the publisher does not wait for this host.
     """
     head_version = max(commit_times, default=current_version)
-    remaining_commit_count = current_version + MAX_VERSION_LAG - head_version
-    if not current_version or remaining_commit_count <= 0:
+    remaining_interval_count = current_version + MAX_PACED_LAG - head_version
+    if not current_version or remaining_interval_count <= 0:
         return now_seconds
-    oldest_version, oldest_seconds = min(commit_times.items(), default=(head_version, now_seconds))
-    lag_limit_seconds = math.inf
-    if oldest_version < head_version:
-        head_seconds = commit_times[head_version]
-        interval_seconds = (head_seconds - oldest_seconds) / (head_version - oldest_version)
-        lag_limit_seconds = head_seconds + remaining_commit_count * interval_seconds
-    return min(oldest_seconds + MAX_UPDATE_SECONDS, lag_limit_seconds)
+    pending_times = (item for version, item in commit_times.items() if version > current_version)
+    deadline_seconds = min(pending_times, default=now_seconds) + MAX_UPDATE_SECONDS
+    if len(commit_times) < 2:
+        return deadline_seconds
+    first_version, head_seconds = min(commit_times), commit_times[head_version]
+    interval_seconds = (head_seconds - commit_times[first_version]) / (head_version - first_version)
+    return min(deadline_seconds, head_seconds + remaining_interval_count * interval_seconds)
 
 
 def compute_required_rate(cpu_seconds: float, done_share: float, remaining_seconds: float) -> float:

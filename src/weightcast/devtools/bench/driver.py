@@ -109,6 +109,8 @@ class BenchDriver:
             if not self._versions:
                 raise
             self._timer.failures.append(f"stopped after {len(self._versions)} updates: {error}")
+        if control:
+            await self._idle_until(time.monotonic() + workload.baseline_seconds)
         end_seconds = time.monotonic()
         samples: list[ControlSample] = []
         if control:
@@ -248,8 +250,11 @@ class BenchDriver:
         )
         offset_seconds = start_seconds - self._timer.origin_seconds
         baseline = rates[: round(self._workload.baseline_seconds / SAMPLE_INTERVAL_SECONDS)]
+        baseline_rate = float(baseline.mean()) or math.nan
         control_shares = steal_shares = np.zeros(0)
+        final_baseline_share = None
         if control_samples:
+            final_baseline_share = float(rates[-len(baseline) :].mean()) / baseline_rate
             times = start_seconds + SAMPLE_INTERVAL_SECONDS * np.arange(len(rates) + 1)
             sample_times, *counters = np.array(msgspec.to_builtins(control_samples)).T
             step_counts, steal_times = (
@@ -257,13 +262,13 @@ class BenchDriver:
             )
             control_shares = step_counts / step_counts[: len(baseline)].mean()
             steal_shares = steal_times / SAMPLE_INTERVAL_SECONDS
-        baseline_rate = float(baseline.mean()) or math.nan
         throughput = ThroughputSummary(
             baseline_steps_per_second=baseline_rate,
             baseline_worst_window_share=find_worst_window(baseline) / baseline_rate,
             start_seconds=offset_seconds,
             interval_seconds=SAMPLE_INTERVAL_SECONDS,
             steps_per_second=rates.round(1).tolist(),
+            final_baseline_share=final_baseline_share,
             control_shares=control_shares.round(4).tolist(),
             steal_shares=steal_shares.round(4).tolist(),
         )

@@ -81,6 +81,7 @@ def create_summary_table(result: BenchResult) -> Table:
 
 def create_load_table(result: BenchResult) -> Table:
     load, throughput, bound_seconds = result.load, result.throughput, result.link_bound_seconds
+    final_share = throughput.final_baseline_share
     errors = ", ".join(f"{count:,} {code}" for code, count in load.error_counts.items())
     rows = {
         "Model": f"{result.workload.model.size_bytes / MIB:g} MiB, {result.workload.model.layout}; "
@@ -90,7 +91,8 @@ def create_load_table(result: BenchResult) -> Table:
         + (f" ({result.excluded_worker_count:,} excluded)" if result.excluded_worker_count else ""),
         "First version (cold)": f"{result.cold_version.activation_seconds:.3f} s",
         "Without publishes": f"{throughput.baseline_steps_per_second:,.0f} steps/s; "
-        f"worst 1 s {throughput.baseline_worst_window_share:.1%}",
+        f"worst 1 s {throughput.baseline_worst_window_share:.1%}"
+        + (f"; {final_share:.1%} after the last update" if final_share else ""),
         "Requests": f"{load.completed_count:,} completed at {load.requests_per_minute:,.0f} a "
         f"minute; errors: {errors or 'none'}",
         "Long trajectories": f"{load.long_completed_count:,} of {load.long_count:,} completed; the "

@@ -102,7 +102,8 @@ class ThroughputSummary(msgspec.Struct, frozen=True, kw_only=True):
     start_seconds: float  # Of the first rate, since the start of the run.
     interval_seconds: float
     steps_per_second: list[float]
-    # With a control process, these have one value for each rate.
+    # The others need a control process. The lists have one value for each rate.
+    final_baseline_share: float | None = None  # After the last update, over the first baseline.
     control_shares: list[float] = []
     steal_shares: list[float] = []
 
