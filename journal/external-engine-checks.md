@@ -35,6 +35,10 @@ names the exceptions instead. It never exempts a tensor from the reset check, or
 `named_buffers`, each in preorder, so the first return to a module marks the boundary. A mistake can only treat a buffer as a parameter,
 which is a refusal.
 
+Wrong guess: that a buffer in no checkpoint is a constant. Gemma 4's router fills one from a parameter at its first forward pass, so a reloaded
+version ran with the first version's value. No route shows where a buffer came from, and resetting one destroys it. Reload mode therefore accepts
+only a list of constants, taken from SGLang's source, and refuses the rest.
+
 ## Logprobs
 
 No route reports SGLang's environment, so a load probes behavior: the most probable token's logprob must be equal at temperatures 0, 0.05
@@ -46,7 +50,18 @@ also detects vLLM's processed modes. SGLang's "original" logprobs still follow p
 
 The documentation asked for an equal configuration and said that the worker cannot check it. Both servers report the path that they started
 on. Bytes are not comparable: saving SmolLM2 again moves `rope_theta` and the chat template. The settings that both files have are compared
-instead, and the saved copy passes in both directions. A model ID cannot be read, and is refused.
+instead, and the saved copy passes in both directions. Later versions were still compared by bytes, which refused a tokenizer that was saved
+again, and a trainer's `use_cache: false`. Different bytes now lead to the same comparison of settings.
+
+## An adapter's base
+
+| Option | Judgment |
+|---|---|
+| Compare `base_model_name_or_path` with the server's | Paths differ between hosts, and equal names prove nothing |
+| Report the server's checksums with each output | Traceable, but one digest still names several models, and the checksums depend on parallelism |
+| Put a digest of the base's tensors in the version | Chosen. Hashing SmolLM2-135M from the page cache took 0.04 s, and its saved copy has the same digest |
+
+Left: of the server's memory, only the normalization weights are compared with the hashed files. A base that was saved under other tensor names is refused.
 
 ## Other faults found while reading
 

@@ -121,3 +121,9 @@ def test_stop_string_of_byte_tokens_stops_at_once(tokenizer):
     detokenizer = Detokenizer(tokenizer, [WORD], ["\n"])
     results = [detokenizer.add_token(token_id, is_last=False) for token_id in b"a\n"]
     assert results == [("", False), ("a", True)]
+
+
+def test_tools_are_refused_if_the_template_ignores_them(tokenizer, monkeypatch):
+    monkeypatch.setattr(tokenizer, "chat_template", "{# no tools #}{{ messages[0].content }}")
+    with pytest.raises(InvalidRequestError, match="does not support 'tools'"):
+        render_chat(tokenizer, {"tools": [{"name": "f"}]})

@@ -2,9 +2,9 @@
 
 import os
 import shlex
-import socket
 import subprocess
 import sys
+import tempfile
 from collections.abc import Mapping
 from contextlib import ExitStack, suppress
 from functools import cache
@@ -130,19 +130,16 @@ class FaultCluster(LocalCluster):
         return [sys.executable, "-m", SERVER_MODULE, *arguments, step_option]
 
     def _start_reload_server(self, name: str, host: NetworkHost) -> ServerProcess:
-        # While this socket is bound, no other test is given the port, even if the server is down.
-        reservation = self._resources.enter_context(socket.socket())
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
-        port = reservation.getsockname()[1]
+        # A socket's path has at most 107 bytes, so it cannot be in `disk_directory`.
+        socket_path = f"{self._resources.enter_context(tempfile.TemporaryDirectory())}/server.sock"
         directory = self.disk_directory / f"{name}-checkpoint"
         write_initial_checkpoint(directory)
         server = ServerProcess(
             name=f"{name}-server",
-            address=f"127.0.0.1:{port}",
+            address=socket_path,
             host=host,
             command=self._build_server_command(
-                str(directory), f"--port={port}", "--served-model-name=base"
+                str(directory), f"--uds={socket_path}", "--served-model-name=base"
             ),
             environment=os.environ | {"PYTHONPATH": build_search_path(os.environ)},
             log_path=self.log_directory / f"{name}-server.log",
@@ -155,9 +152,9 @@ class FaultCluster(LocalCluster):
     def _list_engine_arguments(self, reload_server: ServerProcess | None) -> list[str]:
         if self._engine in ("standin", "transformers"):
             return [f"--engine={self._engine}"]
-        if reload_server:  # The stagger and the drain are as much shorter as the publish interval.
-            mode_arguments = [f"--server-url=http://{reload_server.address}"]
-            mode_arguments += ["--reload-stagger-seconds=0.5", "--reload-drain-seconds=1"]
+        if reload_server:  # The drain is as much shorter as the publish interval.
+            mode_arguments = [f"--server-url=unix:{reload_server.address}"]
+            mode_arguments += ["--reload-drain-seconds=1"]
         else:
             command = self._build_server_command(
                 "{directory}", "--uds={socket}", "--served-model-name={name}"

@@ -181,7 +181,6 @@ UNAPPLIED_INPUTS = [
     ("completions", {"temprature": 0}, {}, "temprature"),
     ("completions", {"temperature": "hot"}, {}, "temperature"),
     ("completions", {"logprobs": 5}, {}, "logprobs=5"),
-    ("completions", {"return_token_ids": True}, {}, "return_token_ids"),
     ("completions", {"stream_options": {"usage": True}}, {}, "stream_options.usage"),
     ("completions?weight_version=1", {}, {}, "?weight_version"),
     ("completions", {}, {"X-Weightcast-Version": "1"}, "x-weightcast-version"),

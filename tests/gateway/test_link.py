@@ -192,3 +192,11 @@ async def test_gateway_bounds_its_requests_and_aborts_them_when_it_closes(fleet)
         with pytest.raises(RequestAbortedError) as abort:
             await trajectory.read_all()
         assert abort.value.code == "gateway_lost"
+
+
+async def test_refusal_for_silent_workers_has_no_code_of_an_abort(fleet):
+    worker = WorkerState("127.0.0.1:1", serving_version=1, refusal_code="worker_lost")
+    state = HostState(1, True, "", versions=(ResidentVersion(1),), workers=(worker,))
+    fleet.dispatcher.table.update_host("host", HostReport("host", "", state))
+    assert fleet.dispatcher.table.get_refusal_code() == "worker_lost"
+    assert fleet.dispatcher.describe_refusal().code == "not_ready"

@@ -1,11 +1,14 @@
 import asyncio
 import json
 import logging
+import re
 import sys
 from datetime import datetime
+from pathlib import Path
 
 import pytest
 
+import weightcast
 from tests.support.http_api import publish_version
 from weightcast.system.diagnostics import JsonFormatter, TextFormatter
 from weightcast.system.tasks import create_logged_task
@@ -84,3 +87,9 @@ async def test_failure_of_a_referenced_task_is_logged_at_once(caplog):
     await asyncio.wait([task])
     assert "task failed" in caplog.text
     assert "RuntimeError: injected" in caplog.text
+
+
+def test_every_log_call_starts_with_the_name_of_its_event():
+    unnamed_call = re.compile(r'logger\.\w+\(\s*"(\w+=)?%')
+    paths = list(Path(weightcast.__file__).parent.rglob("*.py"))
+    assert paths and [path.name for path in paths if unnamed_call.search(path.read_text())] == []

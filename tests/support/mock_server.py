@@ -27,6 +27,7 @@ from typing import Any
 from aiohttp import web
 
 from weightcast.format.safetensors import encode_header
+from weightcast.tensors.base_model import compute_base_digest
 from weightcast.versions.tensors import map_tensors
 
 NORM_NAME = "model.layers.0.input_layernorm.weight"
@@ -59,10 +60,17 @@ def encode_files(weights: Weights) -> dict[str, bytes]:
     return {"model.safetensors": encode_tensors(weights), "config.json": b"{}"}
 
 
-def encode_adapter_files(weights: Weights) -> dict[str, bytes]:
+def encode_adapter_files(weights: Weights, base: Weights | None = None) -> dict[str, bytes]:
     """Return an adapter with which a server gives the outputs of `create_weights`' result."""
     factors = dict(zip(ADAPTER_TENSOR_NAMES, map(weights.get, sorted(weights)), strict=True))
-    return {"adapter_model.safetensors": encode_tensors(factors), "adapter_config.json": b"{}"}
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, "model.safetensors").write_bytes(encode_tensors(base or create_weights(0)))
+        binding = json.dumps({"tensor_digest": compute_base_digest(directory)})
+    return {
+        "adapter_model.safetensors": encode_tensors(factors),
+        "adapter_config.json": b"{}",
+        "base_model.json": binding.encode(),
+    }
 
 
 def tokenize_text(text: str) -> list[int]:
@@ -129,6 +137,7 @@ class MockServer:
         # One of: nothing, uninitialized, partial, partial_tensor, error, hang.
         self.reload_fault: str | None = None
         self.can_clear_cache = True
+        self.renders_tools = True
         self.step_interval_seconds = 0.0
         self.step_gate = asyncio.Event()  # Cleared, it stops generation.
         self.step_gate.set()
@@ -151,10 +160,13 @@ class MockServer:
         return not self._is_resumed.is_set()
 
     async def start(self) -> None:
-        self._temporary_directory = None if self.checkpoint else tempfile.TemporaryDirectory()
-        if self._temporary_directory:
+        self._temporary_directory = tempfile.TemporaryDirectory()
+        if not self.checkpoint:
             self.checkpoint = self._temporary_directory.name
-            Path(self.checkpoint, "config.json").write_text("{}")
+            for name, content in encode_files(self._initial_weights).items():
+                Path(self.checkpoint, name).write_bytes(content)
+        if self.server_type == "vllm" and not (self.socket_path or self.port):
+            self.socket_path = f"{self._temporary_directory.name}.sock"
         application = web.Application()
         application.router.add_route("*", "/{path:.*}", self._handle_request)
         self._runner = web.AppRunner(application, shutdown_timeout=0.01, access_log=None)
@@ -167,8 +179,10 @@ class MockServer:
 
     async def close(self) -> None:
         await self._runner.cleanup()
-        if self._temporary_directory:
-            self._temporary_directory.cleanup()
+        if self.socket_path:
+            Path(self.socket_path).unlink(missing_ok=True)
+        self._temporary_directory.cleanup()
+        if self.checkpoint == self._temporary_directory.name:
             self.checkpoint = ""
 
     def restart(self) -> None:
@@ -230,6 +244,8 @@ class MockServer:
         text = "".join(
             f"<{m['role']}>{m['content']}{'.' * (m['role'] == 'assistant')}" for m in messages
         )
+        if self.renders_tools and "tools" in body:
+            text = f"<tools>{text}"
         return arguments.get("reasoning_effort", "") + (text[:-1] if is_continued else text)
 
     async def _run_vllm_route(self, route: str, query: Mapping[str, str], body: Any) -> Any:

@@ -39,6 +39,12 @@ _CLIENT_ERROR_STATUSES = {
 ERROR_CODES = (*RETRY_AFTER_SECONDS, *ABORT_CODES, *_CLIENT_ERROR_STATUSES)
 
 
+def create_refusal(message: str, cause_code: str) -> RequestRefusedError:
+    """Return the error for a request that was never admitted. It has no code of an abort."""
+    is_abort = cause_code in ABORT_CODES
+    return RequestRefusedError(message, ErrorCode.NOT_READY if is_abort else cause_code)
+
+
 def get_error_status(error: GenerationError) -> int:
     if isinstance(error, InvalidRequestError):
         return _CLIENT_ERROR_STATUSES.get(error.code, 400)

@@ -33,6 +33,13 @@ def join_content(message: Mapping[str, Any]) -> str:
     return "".join(part.get("text", "") for part in content)
 
 
+def check_tools_rendered(prompt: object, prompt_without_tools: object) -> None:
+    if prompt == prompt_without_tools:
+        raise InvalidRequestError(
+            "the chat template does not support 'tools': it renders the same prompt without them"
+        )
+
+
 def decode_tool_arguments(message: Message) -> Message:
     """Return `message` with each tool call's arguments as a mapping instead of a JSON string."""
     if "tool_calls" not in message:

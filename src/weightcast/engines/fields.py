@@ -19,6 +19,7 @@ _INERT_FIELDS = frozenset(
         "prompt_cache_key",
         "prompt_cache_retention",
         "request_id",
+        "return_token_ids",
         "safety_identifier",
         "service_tier",
         "user",
@@ -44,7 +45,6 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "priority": (0,),
     "repetition_penalty": (1,),
     "response_format": ({"type": "text"},),
-    "return_token_ids": (False,),  # True also asks for the prompt's token IDs.
     "return_tokens_as_token_ids": (True,),
     "skip_special_tokens": (True,),
     "spaces_between_special_tokens": (True,),

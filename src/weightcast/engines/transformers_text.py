@@ -1,5 +1,6 @@
 """Between text and token IDs, with a version's own tokenizer and chat template."""
 
+import contextlib
 import inspect
 import re
 from collections.abc import Sequence
@@ -9,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from weightcast.engines.chat import decode_tool_arguments, normalize_messages
+from weightcast.engines.chat import check_tools_rendered, decode_tool_arguments, normalize_messages
 from weightcast.engines.fields import parse_options, refuse_fields
 from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import InvalidRequestError
@@ -68,21 +69,31 @@ def _render_chat(
     if options.reasoning_effort is not None:
         variables["reasoning_effort"] = options.reasoning_effort
     conversation = [decode_tool_arguments(message) for message in normalize_messages(messages)]
-    try:
-        if "strftime_now" in (template := tokenizer.get_chat_template(tools=options.tools)):
-            codes = _TIME_CODE_PATTERN.findall(template)
-            variables["request_time_fields"] = {c: created_time.strftime(c) for c in codes}
-            variables["chat_template"] = _REQUEST_TIME_MACRO + template
+
+    def render_prompt(tools: list[dict[str, Any]] | None) -> str:
         text: str = tokenizer.apply_chat_template(
             conversation,
-            tools=options.tools,
+            tools=tools,
             add_generation_prompt=options.add_generation_prompt,
             continue_final_message=options.continue_final_message,
             tokenize=False,
             **variables,
         )
+        return text
+
+    try:
+        if "strftime_now" in (template := tokenizer.get_chat_template(tools=options.tools)):
+            codes = _TIME_CODE_PATTERN.findall(template)
+            variables["request_time_fields"] = {c: created_time.strftime(c) for c in codes}
+            variables["chat_template"] = _REQUEST_TIME_MACRO + template
+        text = render_prompt(options.tools)
     except Exception as error:  # A template can raise any exception.
         raise InvalidRequestError(f"cannot apply the chat template: {error}") from error
+    if options.tools:
+        text_without_tools = None
+        with contextlib.suppress(Exception):  # The template may require tools.
+            text_without_tools = render_prompt(None)
+        check_tools_rendered(text, text_without_tools)
     return text
 
 

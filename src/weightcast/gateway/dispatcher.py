@@ -12,7 +12,7 @@ from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass
 
 from weightcast.api.requests import CompletionRequest
-from weightcast.api.responses import ABORT_CODES
+from weightcast.api.responses import ABORT_CODES, create_refusal
 from weightcast.api.trajectory import Trajectory, TrajectoryPin
 from weightcast.config import ClusterConfig
 from weightcast.errors import (
@@ -152,9 +152,7 @@ class Dispatcher:
         causes += [str(origin.last_error) for origin in self._origins if origin.last_error]
         if self.links.last_connection_error:
             causes.append(f"last link error: {self.links.last_connection_error}")
-        return RequestRefusedError(
-            f"{message} ({'; '.join(causes)})", code=self.table.get_refusal_code()
-        )
+        return create_refusal(f"{message} ({'; '.join(causes)})", self.table.get_refusal_code())
 
     def _check_admission(self) -> None:
         if self.is_draining:
@@ -238,7 +236,7 @@ class Dispatcher:
             if is_overloaded or elapsed_seconds >= self._limits.admission_timeout_seconds:
                 if last_error is None or last_error.code == ErrorCode.WORKER_LOST:
                     raise self.describe_refusal()
-                raise RequestRefusedError(str(last_error), code=last_error.code)
+                raise create_refusal(str(last_error), last_error.code)
         elif self.view.settings and pin.age_seconds > self.view.settings.max_pin_seconds:
             raise RequestAbortedError(
                 f"the pin on version {pin.version} is older than "

@@ -26,7 +26,9 @@ from weightcast.format.manifest import Manifest
 from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.log.entry import LogEntry
 
-LAYOUT_FORMAT_VERSION = 1  # Also the protocol version of the messages on SOCKET_FILE.
+# Of ADMISSION_FILE and the messages on SOCKET_FILE. A worker with another one admits nothing.
+LAYOUT_FORMAT_VERSION = 2
+_RECORD_FORMAT_VERSION = 1  # Of a slot, which an agent keeps across an upgrade.
 
 ADMISSION_FILE = "admission"
 SOCKET_FILE = "agent.sock"
@@ -75,7 +77,7 @@ def read_whole_manifest(slot_directory: Path) -> Manifest:
 
 
 def write_header(descriptor: int, header: RecordHeader) -> None:
-    os.pwrite(descriptor, _HEADER.pack(LAYOUT_FORMAT_VERSION, *header), 0)
+    os.pwrite(descriptor, _HEADER.pack(_RECORD_FORMAT_VERSION, *header), 0)
 
 
 def read_header(descriptor: int) -> RecordHeader:
@@ -85,7 +87,7 @@ def read_header(descriptor: int) -> RecordHeader:
         header = RecordHeader(SlotState(state), deadline)
     except (struct.error, ValueError):
         return RecordHeader(SlotState.REMOVED)
-    return header if format_version == LAYOUT_FORMAT_VERSION else RecordHeader(SlotState.REMOVED)
+    return header if format_version == _RECORD_FORMAT_VERSION else RecordHeader(SlotState.REMOVED)
 
 
 def write_entry(descriptor: int, entry: LogEntry) -> None:
@@ -100,7 +102,7 @@ def read_entry(descriptor: int) -> LogEntry:
 
 
 _INTACT_PREFIXES = frozenset(
-    bytes((LAYOUT_FORMAT_VERSION, state)) for state in SlotState if state != SlotState.REMOVED
+    bytes((_RECORD_FORMAT_VERSION, state)) for state in SlotState if state != SlotState.REMOVED
 )
 
 

@@ -17,7 +17,7 @@ from tests.support.mock_server import MockServer, compute_output, create_weights
 from weightcast.engines.registry import EngineOptions, ServerOptions, create_engine, open_recomputer
 from weightcast.errors import ConfigurationError
 
-URL = "http://127.0.0.1:1"  # Never dialed.
+URL = "unix:/missing/server.sock"  # Never dialed.
 
 
 @pytest.mark.parametrize(
@@ -28,12 +28,12 @@ URL = "http://127.0.0.1:1"  # Never dialed.
         ({"server_type": "llama.cpp", "url": URL}, "cannot reload"),
         ({"url": "127.0.0.1:1"}, "is not http"),
         ({"url": "http://127.0.0.1:port"}, "is not http"),
-        ({"url": URL, "reload_group": "2/2"}, "INDEX < COUNT"),
-        ({"url": URL, "reload_group": "0/2", "loads_adapters": True}, "reloads in place"),
         ({"command": "sh {directory} {port}"}, "{name}"),
         ({"command": "sh '{directory} {name} {port}"}, "cannot parse"),
         ({"command": "/missing {directory} {name} {port}"}, "no such program"),
         ({"command": "sh {directory} {name} {port}"}, "use --uds {socket}"),
+        ({"url": "http://127.0.0.1:1"}, "--uds PATH"),
+        ({"url": "http://127.0.0.1:1", "loads_adapters": True}, "--uds PATH"),
         ({"url": "unix:relative.sock"}, "unix:/PATH"),
     ],
 )

@@ -49,7 +49,6 @@ async def test_fields_that_the_server_would_ignore_are_refused(server, executor)
     unsupported = {
         "tool_choice": {"type": "function", "function": {"name": "search"}},
         "prompt_logprobs": 1,
-        "return_token_ids": True,
         "top_logprobs": 2,
         "lora_path": "other",
         "temprature": 0.5,
@@ -94,3 +93,11 @@ async def test_server_is_told_to_stop_at_a_stop_string_and_to_keep_it(server, ex
     body = server.completion_bodies[-1]
     name = "include_stop_str_in_output" if server.server_type == "vllm" else "no_stop_trim"
     assert (body["stop"], body[name]) == (["end"], True)
+
+
+async def test_tools_are_refused_if_the_chat_template_ignores_them(server, executor):
+    tools = [{"type": "function", "function": {"name": "search"}}]
+    for renders_tools, expected_outcome in [(True, "length"), (False, "invalid_request")]:
+        server.renders_tools = renders_tools
+        sink = await complete_request(executor, "", 1, messages=QUESTION, tools=tools)
+        assert sink.outcome == expected_outcome

@@ -1,6 +1,7 @@
 """Reload mode and adapter mode, against mocks of vLLM and SGLang."""
 
 import asyncio
+from pathlib import Path
 
 import pytest
 
@@ -260,9 +261,10 @@ async def test_hanging_reload_is_never_overtaken(host, server, open_executor, en
 async def test_changed_configuration_needs_a_restart_of_the_server(host, server, open_executor):
     async with open_executor() as executor:
         await serve_weights(host, executor, 1)
-    await install_version(host, 2, encode_files(create_weights(2)) | {"tokenizer.json": b"{}"})
+    await install_version(host, 2, encode_files(create_weights(2)) | {"chat_template.jinja": b"a"})
     async with open_executor() as executor:
         await wait_for_refusal(executor, "restart the server")
+        Path(server.checkpoint, "chat_template.jinja").write_text("a")
         server.restart()
         await wait_for_serving_version(executor, 2)
 

@@ -297,3 +297,57 @@ async def test_server_process_that_skips_a_tensor_gets_no_request(
         await install_version(host, 2, files)
         await wait_for_engine_error(executor, experts_name)
         await check_served(executor, WEIGHTS, version=1)
+
+
+@on_sglang
+async def test_buffer_that_may_derive_from_the_initial_weights_is_named(server, check_refused):
+    server.buffers[name := "model.layers.0.router.norm.weight"] = OTHER_DATA
+    await check_refused(encode_files(WEIGHTS), f"buffers {name} are")
+    assert server.pause_count == 0
+
+
+@pytest.mark.parametrize("fault", ["unbound", "other base", "other values", "reloaded"])
+async def test_adapter_is_served_only_on_its_base_model(server, check_refused, fault):
+    base = create_weights(0) | ({MLP_NAME: OTHER_DATA} if fault == "other base" else {})
+    files = encode_adapter_files(WEIGHTS, base)
+    if fault == "unbound":
+        del files["base_model.json"]
+    elif fault == "other values":
+        server.weights = create_weights(5)
+    elif fault == "reloaded":
+        server.label = "weightcast-v3-0a1b"
+    cause = {"unbound": "has no base_model.json", "other base": "another base"}.get(fault, fault)
+    await check_refused(files, cause, loads_adapters=True)
+
+
+@pytest.mark.parametrize(
+    ("settings", "tokenizer", "cause"),
+    [
+        ({"sliding_window": 64}, {}, "sliding_window"),
+        ({"attention_bias": True}, {}, "attention_bias"),
+        ({}, {"normalizer": {"type": "NFC"}}, "normalizer"),
+        ({}, {"model": {"merges": ["b a"]}}, "vocabulary"),
+        ({}, {"post_processor": {"single": [{"SpecialToken": {"id": "<s>"}}]}}, "tokens around"),
+    ],
+)
+@on_vllm
+async def test_later_version_may_change_only_the_form_of_its_settings(
+    host, open_executor, server, settings, tokenizer, cause
+):
+    def encode_settings(tokenizer, **settings):
+        settings = {"transformers_version": "5.4.0", "sliding_window": None} | settings
+        content = json.dumps({"model": {"merges": ["a b"]}} | tokenizer).encode()
+        return (
+            encode_files(WEIGHTS) | encode_configuration(**settings) | {"tokenizer.json": content}
+        )
+
+    for name, content in encode_settings({}).items():
+        Path(server.checkpoint, name).write_bytes(content)
+    async with open_executor() as executor:
+        await install_version(host, 1, encode_settings({}))
+        await check_served(executor, WEIGHTS)
+        saved_files = encode_settings({"model": {"merges": [["a", "b"]]}}, use_cache=True)
+        await install_version(host, 2, saved_files)
+        await check_served(executor, WEIGHTS, version=2)
+        await install_version(host, 3, encode_settings(tokenizer, **settings))
+        await wait_for_engine_error(executor, f" in {cause}")

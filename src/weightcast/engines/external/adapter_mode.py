@@ -6,6 +6,7 @@ import logging
 from pathlib import Path
 
 from weightcast.engines.external.adapter_files import check_adapter_modules, read_adapter_modules
+from weightcast.engines.external.base_check import check_base_model
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.model import ExternalModel
 from weightcast.engines.external.server_api import ReloadableServerApi
@@ -26,6 +27,8 @@ class AdapterEngine(Engine):
         self.options = options
         self.open_names: set[str] = set()
         self._base_names: set[str] = set()  # Of the base model's tensors.
+        # While the server lists one of these adapters, it has not restarted on another base.
+        self._verified_base_digests: dict[str, str] = {}
 
     def open_model(self, pin: VersionPin) -> Model:
         return _AdapterModel(self, pin)
@@ -37,6 +40,13 @@ class AdapterEngine(Engine):
         if self.open_names.isdisjoint(await api.list_models()):  # It may have restarted.
             self._base_names = {name for _, name in await api.read_checksums()}
         await asyncio.to_thread(check_adapter_modules, modules, self._base_names, api, patterns)
+
+    async def check_base(self, name: str, directory: Path) -> None:
+        """Call it once the adapter `name` is loaded, so that a later restart removes that name."""
+        digests = self._verified_base_digests
+        for unloaded_name in set(digests).difference(await self.api.list_models()):
+            digests.pop(unloaded_name, None)
+        digests[name] = await check_base_model(self.api, directory, set(digests.values()))
 
     async def unload_unused_adapters(self) -> None:
         """Includes those of an earlier worker, and of loads that finished after their timeout."""
@@ -61,6 +71,7 @@ class _AdapterModel(ExternalModel):
         self._engine.open_names.add(self.name)
         await self._engine.unload_unused_adapters()
         await self._engine.api.load_adapter(self.name, self.pin.directory)
+        await self._engine.check_base(self.name, self.pin.directory)
 
     async def close(self) -> None:
         await super().close()

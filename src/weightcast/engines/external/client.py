@@ -40,7 +40,7 @@ class ServerClient:
     ) -> None:
         self.timeout_seconds = timeout_seconds
         self._url = url.rstrip("/")
-        self._socket_path = socket_path
+        self.socket_path = socket_path
         self._stream_count = 0
         self._headers = {"Content-Type": "application/json"}
         if api_key:
@@ -143,8 +143,8 @@ class ServerClient:
         options: dict[str, Any] = {"limit": 0, "keepalive_timeout": _KEEPALIVE_SECONDS}
         return aiohttp.ClientSession(
             connector=(
-                aiohttp.UnixConnector(self._socket_path, **options)
-                if self._socket_path
+                aiohttp.UnixConnector(self.socket_path, **options)
+                if self.socket_path
                 else aiohttp.TCPConnector(**options)
             ),
             headers=self._headers,

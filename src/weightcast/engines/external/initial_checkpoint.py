@@ -3,21 +3,31 @@
 Saving a model rewrites these files, and adds or moves defaults, so their bytes are not comparable.
 """
 
+import asyncio
 import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.server_api import ReloadableServerApi
+from weightcast.engines.external.verification import ExpectedWeights
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import decode_configuration, format_names
+from weightcast.tensors.base_model import find_model_directory
+
+Settings = dict[str, Any]
 
 _IRRELEVANT_SETTING = re.compile(
     r"(^|\.)_|dtype|version|drop|use_cache|initializer|pad_token|auto_map|router_(aux|logits)"
 )
 _ROPE_CONTAINERS = ("rope_parameters", "rope_scaling")  # Older releases have rope_theta beside it.
-# Any other setting that one side omits is taken to have the model's default on both.
+# Between releases of transformers, any other setting that one side omits is taken to have the
+# model's default on both.
 _REQUIRED_SETTINGS = ("chat template", "config.json", "vocabulary")
+_QUANTIZATION_FILE_NAMES = ("hf_quant_config.json", "quant_config.json", "quantize_config.json")
+_RELEASE_KEY = "transformers_version"
+_RELEASE_SPECIFIC_KEY = "release-specific"  # Settings that only one release saves in one form.
 
 
 def _read_object(path: Path) -> dict[str, Any]:
@@ -35,44 +45,115 @@ def _flatten_settings(settings: dict[str, Any], prefix: str = "") -> Iterator[tu
                 yield prefix + ("rope_type" if key == "type" else key), item
         elif isinstance(value, dict):
             yield from _flatten_settings(value, f"{prefix}{name}.")
-        elif value is not None and not _IRRELEVANT_SETTING.search(prefix + name):
+        elif name not in _ROPE_CONTAINERS and not _IRRELEVANT_SETTING.search(prefix + name):
             yield prefix + name, value
 
 
-def _read_settings(directory: Path) -> dict[str, Any]:
-    settings: dict[str, Any] = {}
+def _read_settings(directory: Path) -> Settings:
+    settings: Settings = {}
+    tokenizer = _read_object(directory / "tokenizer.json")
     if (path := directory / "config.json").exists():
-        settings = {"config.json": True, **dict(_flatten_settings(_read_object(path)))}
+        configuration = _read_object(path)
+        flattened = dict(_flatten_settings(configuration))
+        settings = {"config.json": True, **flattened}
+        settings[_RELEASE_KEY] = configuration.get(_RELEASE_KEY)
+        # Only `model.save_pretrained` writes the architectures, and a Trainer rewrites token IDs.
+        settings[_RELEASE_SPECIFIC_KEY] = {
+            name: value
+            for name, value in flattened.items()
+            if not name.endswith(("architectures", "_token_id"))
+        } | {name: tokenizer.get(name) for name in ("normalizer", "pre_tokenizer", "decoder")}
     eos = _read_object(directory / "generation_config.json").get("eos_token_id")
     if (eos := settings.get("eos_token_id") if eos is None else eos) is not None:
         settings["eos_token_id"] = sorted(eos) if isinstance(eos, list) else [eos]
+    for name in _QUANTIZATION_FILE_NAMES:
+        if quantization := _read_object(directory / name):
+            settings[name] = quantization
+    return settings | _read_tokenizer_settings(directory, tokenizer)
+
+
+def _read_tokenizer_settings(directory: Path, tokenizer: dict[str, Any]) -> Settings:
+    configuration = _read_object(directory / "tokenizer_config.json")
+    settings: Settings = {
+        name: token.get("content") if isinstance(token, dict) else token
+        for name in ("bos_token", "eos_token", "add_bos_token", "add_eos_token")
+        if (token := configuration.get(name)) is not None
+    }
     if (path := directory / "chat_template.jinja").exists():
         settings["chat template"] = path.read_text(errors="replace")
-    elif template := _read_object(directory / "tokenizer_config.json").get("chat_template"):
+    elif template := configuration.get("chat_template"):
         settings["chat template"] = template
-    if tokenizer := _read_object(directory / "tokenizer.json"):
-        added_tokens = {t.get("id"): t.get("content") for t in tokenizer.get("added_tokens", ())}
-        settings["vocabulary"] = (tokenizer.get("model", {}).get("vocab"), added_tokens)
+    if not tokenizer:
+        paths = [path for name in ("*.model", "vocab*", "merges*") for path in directory.glob(name)]
+        return settings | {path.name: path.read_bytes() for path in paths}
+    model = tokenizer.get("model", {})
+    added_tokens = {t.get("id"): t.get("content") for t in tokenizer.get("added_tokens", ())}
+    merges = [pair if isinstance(pair, str) else " ".join(pair) for pair in model.get("merges", ())]
+    settings["vocabulary"] = (model.get("vocab"), added_tokens, merges)
+    post_processor = tokenizer.get("post_processor") or {}
+    settings["tokens around a prompt"] = [
+        item["SpecialToken"].get("id")
+        for processor in post_processor.get("processors", [post_processor])
+        for item in processor.get("single", ())
+        if "SpecialToken" in item
+    ]
     return settings
 
 
-def check_initial_checkpoint(checkpoint: str, version_directory: Path) -> None:
-    """Require the version's configuration, chat template and vocabulary. This blocks."""
-    if not (expected := _read_settings(version_directory)):
-        return  # The version has only weights.
-    if not (Path(checkpoint).is_absolute() and Path(checkpoint).is_dir()):
+def _read_checkpoint_settings(checkpoint: str) -> Settings:
+    is_relative_path = not Path(checkpoint).is_absolute() and Path(checkpoint).exists()
+    if is_relative_path or (directory := find_model_directory(checkpoint)) is None:
         raise ServerError(
             f"cannot compare the version's configuration with the server's {checkpoint=}: "
             "start the server on the absolute path of a directory that the worker can read"
         )
-    actual = _read_settings(Path(checkpoint))
-    if names := [
+    return _read_settings(directory)
+
+
+def _compare_settings(expected: Settings, actual: Settings) -> None:
+    names = {
         name
         for name, value in expected.items()
         if actual.get(name, None if name in _REQUIRED_SETTINGS else value) != value
-    ]:
+    } - {_RELEASE_KEY, _RELEASE_SPECIFIC_KEY}
+    if expected.get(_RELEASE_KEY) and expected[_RELEASE_KEY] == actual.get(_RELEASE_KEY):
+        first, second = expected[_RELEASE_SPECIFIC_KEY], actual[_RELEASE_SPECIFIC_KEY]
+        names |= {name for name in first | second if first.get(name) != second.get(name)}
+    if names:
         raise InvalidWeightsError(
-            f"the version differs from the server's {checkpoint=} in "
-            f"{format_names(names)}, which a reload cannot apply: "
-            "restart the server on a copy of this version"
+            f"the version differs from the server's checkpoint in {format_names(names)}, which a "
+            "reload cannot apply: restart the server on a copy of this version"
         )
+
+
+def check_initial_checkpoint(checkpoint: str, version_directory: Path) -> None:
+    """Require the version's configuration, chat template and vocabulary. This blocks."""
+    if expected := _read_settings(version_directory):  # Otherwise the version has only weights.
+        _compare_settings(expected, _read_checkpoint_settings(checkpoint))
+
+
+class ConfigurationCheck:
+    """Remembers the server's settings, because a trainer may replace its initial checkpoint."""
+
+    def __init__(self, api: ReloadableServerApi) -> None:
+        self._api = api
+        self._settings: Settings | None = None
+
+    async def check_version(self, expected: ExpectedWeights, server_digest: str | None) -> None:
+        """`server_digest` is of the last version that the server ran since its start, if any."""
+        if server_digest is None:
+            self._settings = None
+        elif not server_digest.startswith(expected.schema_digest):
+            raise InvalidWeightsError(
+                "the version changes the set of tensors, which a reload cannot apply: "
+                "restart the server on a copy of this version"
+            )
+        has_other_files = server_digest != expected.configuration_digest
+        if self._settings is None:
+            if has_other_files:
+                checkpoint = await self._api.read_initial_checkpoint()
+                await asyncio.to_thread(check_initial_checkpoint, checkpoint, expected.directory)
+            self._settings = await asyncio.to_thread(_read_settings, expected.directory) or None
+        elif has_other_files:
+            settings = await asyncio.to_thread(_read_settings, expected.directory)
+            _compare_settings(settings, self._settings)

@@ -130,7 +130,7 @@ class LlamaCppApi(ServerApi):
         body = {"content": text, "add_special": add_special_tokens}
         return (await self.client.post("/tokenize", body, TokenizeReply)).tokens
 
-    async def tokenize_chat(self, chat: dict[str, Any]) -> list[int]:
+    async def apply_chat_template(self, chat: dict[str, Any]) -> list[int]:
         reply = await self.client.post("/apply-template", chat, _TemplateReply)
         return await self.tokenize_text(reply.prompt, add_special_tokens=True)
 

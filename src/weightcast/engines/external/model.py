@@ -22,7 +22,7 @@ from weightcast.engines.external.output import OutputBuffer
 from weightcast.engines.external.request import ParsedRequest, derive_seed, parse_request
 from weightcast.engines.external.server_api import ServerApi, ServerRequest
 from weightcast.engines.interface import GenerationRequest, GenerationSink, Model
-from weightcast.errors import ErrorCode
+from weightcast.errors import ErrorCode, InvalidRequestError
 from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import cancel_tasks, start_task
 from weightcast.versions.pin import VersionPin
@@ -154,6 +154,8 @@ class ExternalModel(Model):
                 self._has_request_failed.set()
             code = ErrorCode.INVALID_REQUEST if is_invalid else ErrorCode.WORKER_LOST
             sink.abort(code, f"the server of version={self.pin.version}: {error}")
+        except InvalidRequestError as error:
+            sink.abort(error.code, str(error))
         except Exception as error:
             logger.exception("proxying failed version=%d", self.pin.version)
             sink.abort(ErrorCode.INTERNAL_ERROR, f"version={self.pin.version} failed: {error}")

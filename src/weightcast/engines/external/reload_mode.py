@@ -9,7 +9,7 @@ import re
 from collections import deque
 
 from weightcast.engines.external.client import ServerError
-from weightcast.engines.external.initial_checkpoint import check_initial_checkpoint
+from weightcast.engines.external.initial_checkpoint import ConfigurationCheck
 from weightcast.engines.external.model import ExternalModel, create_load_name
 from weightcast.engines.external.server_api import Checksums, ReloadableServerApi
 from weightcast.engines.external.verification import ExpectedWeights, check_output_head
@@ -20,7 +20,7 @@ from weightcast.engines.external.weight_check import (
 )
 from weightcast.engines.interface import Engine, Model
 from weightcast.engines.registry import ServerOptions
-from weightcast.errors import InvalidWeightsError, RequestRefusedError
+from weightcast.errors import RequestRefusedError
 from weightcast.versions.pin import VersionPin
 
 # The label records the configuration that the server has run, so a new worker knows it too.
@@ -40,6 +40,7 @@ class ReloadEngine(Engine):
         self.api = api
         self.options = options
         self.max_loaded_versions = 1
+        self._configuration_check = ConfigurationCheck(api)
         self._reload_task: asyncio.Task[str] | None = None
         self._initial_checksums: Checksums | None = None  # Set by the first verified reload.
         self._verified_loader_inputs: deque[object] = deque(maxlen=2)
@@ -88,6 +89,7 @@ class ReloadEngine(Engine):
         check_output_head(checksums)
         check = WeightCheck(api, expected, checksums)
         await check.check_names()
+        check.check_buffers_constant()
         # The label precedes the weights: a restart at any later point then removes it.
         label = _format_label(name, expected.configuration_digest)
         await api.write_label(label)
@@ -120,13 +122,7 @@ class ReloadEngine(Engine):
         if (match := _LABEL_PATTERN.fullmatch(label)) is None:
             self._initial_checksums = None
             self._verified_loader_inputs.clear()
-            checkpoint = await self.api.read_initial_checkpoint()
-            await asyncio.to_thread(check_initial_checkpoint, checkpoint, expected.directory)
-        elif match[1] != expected.configuration_digest:
-            raise InvalidWeightsError(
-                "the version changes the configuration, the tokenizer or the set of tensors, "
-                "which a reload cannot apply: restart the server on a copy of this version"
-            )
+        await self._configuration_check.check_version(expected, match[1] if match else None)
         return match is not None
 
 

@@ -9,7 +9,9 @@ from typing import Any, ClassVar
 
 import msgspec
 
+from weightcast.engines.chat import check_tools_rendered
 from weightcast.engines.external.client import ServerClient, ServerError
+from weightcast.errors import ConfigurationError
 
 Checksums = dict[tuple[str, str], str]  # By rank and tensor name.
 
@@ -103,6 +105,11 @@ class ServerApi:
     has_unprotected_routes: ClassVar[bool] = False
 
     def __init__(self, client: ServerClient) -> None:
+        if self.has_unprotected_routes and not client.socket_path:
+            raise ConfigurationError(
+                f"anyone who reaches {self.server_name} on a TCP port could replace its weights: "
+                "start it with --uds PATH in a private directory, and pass --server-url unix:PATH"
+            )
         self.client = client
 
     async def list_models(self) -> list[str]:
@@ -134,6 +141,20 @@ class ServerApi:
         return {}
 
     async def tokenize_chat(self, chat: dict[str, Any]) -> list[int]:
+        prompt_ids = await self.apply_chat_template(chat)
+        if "tools" in chat:
+            try:
+                plain_ids = await self.apply_chat_template(
+                    {n: chat[n] for n in chat if n != "tools"}
+                )
+            except ServerError as error:
+                if not error.status:
+                    raise
+            else:  # Otherwise the template requires tools.
+                check_tools_rendered(prompt_ids, plain_ids)
+        return prompt_ids
+
+    async def apply_chat_template(self, chat: dict[str, Any]) -> list[int]:
         return (await self.client.post("/tokenize", chat, TokenizeReply)).tokens
 
     async def stream_completion(

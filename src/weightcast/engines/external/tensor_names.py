@@ -33,6 +33,16 @@ _FUSED_EXPERTS = re.compile(r"experts\.(w13|w2|gate_up_proj|down_proj)(?:_(\w+))
 _WEIGHT_PARAMETER = re.compile(r"weight|scale|zero|_zp|g_idx|blocks")
 # Constants and draft heads, which do not change the distribution.
 _INERT_TENSOR = re.compile(r"rotary_emb\.|(^|\.)mtp\.|\.[kv]_scale$")
+# The buffers that SGLang's models compute from the configuration alone.
+_CONSTANT_BUFFER = re.compile(
+    r"(inv_freq\w*|(cos|sin|freqs)_cache|freqs_cis|axis_map|inv_timescales|position_ids|normalizer"
+    r"|embed_scale|root_size|softcap|per_layer_(projection|input)_scale|_expert_map"
+    r"|expert_mask_gpu|\.v_norm\.weight)$"
+)
+
+
+def is_constant_buffer(name: str) -> bool:
+    return _CONSTANT_BUFFER.search(name) is not None
 
 
 def is_ignored(name: str, ignored_patterns: Iterable[str]) -> bool:

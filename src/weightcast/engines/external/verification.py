@@ -82,10 +82,18 @@ def _hash_casts(tensor: TensorView) -> set[str]:
     return {hashlib.sha256(cast.tobytes()).hexdigest() for cast in casts}
 
 
-def _hash_configuration(directory: Path, tensors: Mapping[str, TensorView]) -> str:
-    """A checkpoint and the `state_dict` of its model have the same digest."""
-    specs = [(remove_wrappers(n), t.dtype, t.shape) for n, t in tensors.items() if not is_inert(n)]
-    hasher = hashlib.sha256(repr(sorted(specs)).encode())
+def _hash_schema(tensors: Mapping[str, TensorView]) -> str:
+    """A checkpoint and the `state_dict` of its model, cast or not, have the same digest."""
+    specs = [
+        (remove_wrappers(name), tensor.dtype, tensor.shape)
+        for name, tensor in tensors.items()
+        if not is_inert(name) and not name.endswith("lm_head.weight")
+    ]
+    return hashlib.sha256(repr(sorted(specs)).encode()).hexdigest()[:16]
+
+
+def _hash_configuration_files(directory: Path) -> str:
+    hasher = hashlib.sha256()
     for path in sorted({p for pattern in _CONFIGURATION_PATTERNS for p in directory.glob(pattern)}):
         if path.is_file():
             hasher.update(path.name.encode() + hashlib.sha256(path.read_bytes()).digest())
@@ -138,7 +146,8 @@ class ExpectedWeights:
         self.directory = directory
         self.names = list(tensors)
         # Covers everything that a reload cannot change.
-        self.configuration_digest = _hash_configuration(directory, tensors)
+        self.schema_digest = _hash_schema(tensors)
+        self.configuration_digest = self.schema_digest + _hash_configuration_files(directory)
         # Determines which tensors a loader skips.
         self.loader_input = (self.configuration_digest, frozenset(tensors))
         self._ignored_patterns = ignored_patterns

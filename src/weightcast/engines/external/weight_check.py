@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.server_api import Checksums, ReloadableServerApi
-from weightcast.engines.external.tensor_names import find_unmatched_names
+from weightcast.engines.external.tensor_names import find_unmatched_names, is_constant_buffer
 from weightcast.engines.external.verification import (
     EMPTY_DIGEST,
     ExpectedWeights,
@@ -54,6 +54,17 @@ class WeightCheck:
                 find_unmatched_names, buffer_names, self._expected.names
             )
         await asyncio.to_thread(self._expected.check_names, self._checksums, self._constant_names)
+
+    def check_buffers_constant(self) -> None:
+        """Refuse to load other weights if a buffer may keep a function of the previous ones.
+
+        A model can fill a buffer from its parameters once, as Gemma 4's router does in SGLang.
+        """
+        if names := [name for name in self._constant_names if not is_constant_buffer(name)]:
+            raise ServerError(
+                f"the server's buffers {format_names(names)} are in no checkpoint and may derive "
+                "from its initial weights, which a reload would not update: use --server-command"
+            )
 
     async def check_content(self, checksums: Checksums) -> None:
         digests = await self._api.read_sha256_digests(checksums, select_norm_names(checksums))
