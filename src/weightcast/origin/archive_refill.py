@@ -3,11 +3,14 @@
 import asyncio
 import contextlib
 import logging
+from collections import deque
 from collections.abc import Container, Iterator
 from typing import NamedTuple
 
+import msgspec
+
 from weightcast.archive.client import ArchiveClient
-from weightcast.archive.messages import ArchiveState, ReadArchiveState
+from weightcast.archive.messages import ArchiveState, PackSummary, ReadArchiveState
 from weightcast.archive.reader import ArchiveReader
 from weightcast.archive.repair import copy_pack
 from weightcast.archive.store import ArchiveStore
@@ -31,6 +34,10 @@ PEER_TIMEOUT_SECONDS = 5.0
 PEER_STATE_TIMEOUT_SECONDS = 1.0
 MIN_RETRY_DELAY_SECONDS = 0.5
 MAX_RETRY_DELAY_SECONDS = 10.0
+REPLICATION_SECONDS = (
+    2.0  # An origin that has caught up may store a version this long after its commit.
+)
+MAX_SKIPPED_FULL_COPY_COUNT = 3
 
 
 class _MissingEntry(NamedTuple):
@@ -63,6 +70,17 @@ class ArchiveRefill:
         self._unavailable_update_ids: set[str] = set()  # No peer had them at the last attempt.
         self._failed_update_ids: set[str] = set()  # Until their next attempt.
         self._retries: dict[str, tuple[float, float]] = {}  # Boot time of the next one, and delay.
+        self._recent_heads: deque[tuple[float, int]] = deque()  # Boot time, and version.
+        self._head_version = 0
+        log.add_head_callback(self._record_head)
+
+    def _record_head(self) -> None:
+        now_seconds, previous_version = get_boot_seconds(), self._head_version
+        self._head_version = get_version(self._log.head)
+        if previous_version and self._head_version == previous_version + 1:
+            self._recent_heads.append((now_seconds, self._head_version))
+            while self._recent_heads[0][0] < now_seconds - REPLICATION_SECONDS:
+                self._recent_heads.popleft()
 
     def handle_corruption(self) -> None:
         self._complete_version = 0
@@ -71,14 +89,22 @@ class ArchiveRefill:
     def count_missing_versions(self, arriving_update_ids: Container[str]) -> int:
         """Count the versions that this origin lacks although a peer may hold them.
 
-        The head may still be arriving, because a majority suffices to commit it.
+        The newest may still be arriving, because a majority suffices to commit them.
         """
+        start_seconds = get_boot_seconds() - REPLICATION_SECONDS
+        recent_versions = {
+            version for seconds, version in self._recent_heads if seconds > start_seconds
+        }
         head_version = get_version(self._log.head)
         return len(
             {
                 entry.version
                 for entry in self._find_missing_entries()
                 if (entry.version < head_version or entry.update_id not in arriving_update_ids)
+                and (
+                    entry.version not in recent_versions
+                    or self._store.has_damaged_chain(entry.update_id)
+                )
                 and entry.update_id not in self._unavailable_update_ids
             }
         )
@@ -180,6 +206,33 @@ class ArchiveRefill:
         )
         self._retries[entry.update_id] = (get_boot_seconds() + delay_seconds, delay_seconds)
 
+    async def _select_packs(self, chain: list[PackSummary]) -> list[PackSummary]:
+        """Return the packs to copy. Deltas from a version that is here replace a full copy.
+
+        Otherwise an origin that needs 32 publishes for one full copy would never catch up.
+        """
+        packs = chain
+        for _ in range(MAX_SKIPPED_FULL_COPY_COUNT + 1):
+            for index in reversed(range(len(packs))):
+                if self._store.is_rebuildable(packs[index].update_id):
+                    return packs[index + 1 :]
+            base_update_id = packs[0].manifest.base_update_id
+            if base_update_id is None or self._store.has_damaged_chain(base_update_id):
+                break
+            try:
+                older_packs, _ = await self._client.read_chain(
+                    base_update_id, PEER_TIMEOUT_SECONDS, [self._address]
+                )
+            except WeightcastError:
+                break
+            if len(older_packs) == 1:  # The updates are dense.
+                break
+            deltas = msgspec.structs.replace(
+                packs[0], base_update_id=base_update_id, payload_bytes=older_packs[-1].payload_bytes
+            )
+            packs = [*older_packs, deltas, *packs[1:]]
+        return chain
+
     async def _refill(self, entry: _MissingEntry) -> None:
         chain, address = await self._client.read_chain(
             entry.update_id, PEER_TIMEOUT_SECONDS, [self._address]
@@ -187,10 +240,7 @@ class ArchiveRefill:
         expected_digests = entry.digests or (await self._log.read_entry(entry.version)).digests
         if (digests := chain[-1].digests) != expected_digests:
             raise ChecksumMismatchError(f"{address} has {digests}, expected {expected_digests}")
-        packs = chain
-        for index, pack in enumerate(chain):
-            if self._store.is_rebuildable(pack.update_id):
-                packs = chain[index + 1 :]
+        packs = await self._select_packs(chain)
         required_bytes = sum(
             pack.payload_bytes for pack in packs if pack.update_id not in self._store.packs
         )

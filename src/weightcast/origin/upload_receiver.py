@@ -11,7 +11,9 @@ from weightcast.archive.messages import (
     CheckUpload,
     FinishUpload,
 )
+from weightcast.archive.pack_writer import PackWriter
 from weightcast.archive.rebuild import PackSink
+from weightcast.archive.retention import MAX_KEPT_DELTAS_SHARE
 from weightcast.archive.store import ArchiveStore
 from weightcast.broadcast.node import BroadcastNode, Download
 from weightcast.errors import (
@@ -25,13 +27,17 @@ from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
 from weightcast.origin.upload_announcer import UploadAnnouncer
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import create_logged_task, run_in_thread, wait_uninterrupted
 from weightcast.transport.connection import Connection
 from weightcast.transport.router import Role, Router
 
 logger = logging.getLogger(__name__)
 
-MAX_ARRIVING_COUNT = 3  # Uploads at a time. A slower origin refills the others one by one.
+# Uploads at a time. A slower origin refills the others one by one.
+MAX_ARRIVING_COUNT = 32
+MAX_ARRIVING_DENSE_COUNT = 3
+LOG_CATCH_UP_SECONDS = 3.0
 STALL_TIMEOUT_SECONDS = 5.0  # Applies once the publisher disconnects or an entry names the upload.
 IDLE_TIMEOUT_SECONDS = 600.0
 EXPIRY_INTERVAL_SECONDS = 0.5
@@ -43,8 +49,17 @@ class Upload:
     connections: set[Connection]
     activity_seconds: float = field(default_factory=time.monotonic)  # Of a publisher's last call.
     download: Download | None = None
+    writer: PackWriter | None = None
     error: WeightcastError | None = None
     task: asyncio.Task[None] = field(init=False)
+
+    @property
+    def is_dense(self) -> bool:
+        """Whether its stored payloads so far are nearly as long as their content."""
+        if self.download is None or self.writer is None:
+            return False
+        content_bytes = self.download.verified_share * self.manifest.total_size
+        return self.writer.reserved_bytes > MAX_KEPT_DELTAS_SHARE * content_bytes
 
     @property
     def idle_seconds(self) -> float:
@@ -127,10 +142,14 @@ class UploadReceiver:
         """Return whether the pack is here, and lacks at most a base that is on its way."""
         if (pack := self._store.packs.get(update_id)) is None:
             return False
-        base_update_id = pack.summary.base_update_id
-        return not self._store.has_damaged_chain(update_id) and (
-            base_update_id is None or self._is_base_expected(base_update_id)
-        )
+        if self._store.is_usable_base(update_id):
+            return True
+        base_update_id = pack.summary.base_update_id or ""
+        if self._store.has_damaged_chain(update_id) or not self._is_base_expected(base_update_id):
+            return False
+        # A refill provides only what the log names, and a restored log may have lost the base.
+        is_recent = get_boot_seconds() - pack.stored_boot_seconds < LOG_CATCH_UP_SECONDS
+        return is_recent or not self._log.is_active or self._retention.is_named(base_update_id)
 
     def _is_base_expected(self, base_update_id: str | None) -> bool:
         return base_update_id is not None and self._refill.is_expected_intact(base_update_id)
@@ -141,7 +160,12 @@ class UploadReceiver:
             if update_id != manifest.base_update_id and not self._retention.is_named(update_id):
                 self._drop_upload(upload, "a later upload superseded it")
         arriving_uploads = [upload for upload in self.uploads.values() if not upload.task.done()]
-        for upload in arriving_uploads[MAX_ARRIVING_COUNT - 1 :]:  # The oldest have come furthest.
+        dense_uploads = [upload for upload in arriving_uploads if upload.is_dense]
+        # The oldest have come furthest.
+        for upload in (
+            dense_uploads[MAX_ARRIVING_DENSE_COUNT - 1 :]
+            or arriving_uploads[MAX_ARRIVING_COUNT - 1 :]
+        ):
             self._drop_upload(upload, "too many uploads are arriving")
         await self._retention.free_space(manifest.total_size)
         upload = self.uploads[manifest.update_id] = Upload(manifest, {connection})
@@ -172,8 +196,9 @@ class UploadReceiver:
         """Deltas may precede their base, but no entry is accepted until the whole chain is here."""
         manifest = upload.manifest
         has_base = self._is_base_expected(manifest.base_update_id)
-        has_base &= self._store.find_invalid_pack(manifest.update_id) is None
+        has_base &= manifest.update_id not in self._store.packs  # Else its deltas were of no use.
         async with self._store.open_writer(manifest) as writer:
+            upload.writer = writer
             sink = PackSink(self._store, writer, manifest.base_update_id if has_base else None)
             try:
                 download = upload.download = self._node.start_download(sink)
