@@ -151,7 +151,7 @@ def test_a_damaged_object_is_reported_and_loses_no_later_version(start_archive):
         assert archive.count_stored_bytes(version + 2) < 0.2 * MIB
 
 
-@pytest.mark.parametrize("is_digest_recomputed", [False])
+@pytest.mark.parametrize("is_digest_recomputed", [False, True])
 def test_a_payload_damaged_in_the_learner_loses_no_later_version(
     start_archive, monkeypatch, is_digest_recomputed
 ):

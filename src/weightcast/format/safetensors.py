@@ -207,7 +207,9 @@ def read_schema(manifest: Manifest, read_range: RangeReader) -> Schema:
     return build_schema(read_headers(manifest, read_range))
 
 
-def read_headers(manifest: Manifest, read_range: RangeReader) -> dict[str, Header]:
+def read_headers(
+    manifest: Manifest, read_range: RangeReader, file_indexes: list[int] | None = None
+) -> dict[str, Header]:
     """Return the header of each safetensors file of a version, by file name."""
 
     def read_prefix(file_index: int, length: int) -> memoryview:
@@ -216,8 +218,8 @@ def read_headers(manifest: Manifest, read_range: RangeReader) -> dict[str, Heade
         return prefix
 
     headers = {}
-    for index, file in enumerate(manifest.files):
-        if file.name.endswith(SAFETENSORS_SUFFIX):
+    for index in range(len(manifest.files)) if file_indexes is None else file_indexes:
+        if (file := manifest.files[index]).name.endswith(SAFETENSORS_SUFFIX):
             prefix = read_prefix(index, min(LENGTH_PREFIX_SIZE, file.size))
             prefix = read_prefix(index, parse_data_offset(prefix, file.size, file.name))
             headers[file.name] = decode_header(prefix, file.size, file.name)

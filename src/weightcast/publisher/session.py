@@ -1,6 +1,8 @@
 """The steps of a publish, from a snapshot to a committed entry. One publish runs at a time."""
 
+import dataclasses
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -16,6 +18,7 @@ from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.base import Base
 from weightcast.publisher.base_download import BaseDownload
+from weightcast.publisher.base_proof import BaseProof, SentUpload
 from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_speed import LinkSpeed
 from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_digest
@@ -44,6 +47,7 @@ class PublishSession:
         self._base: Base | None = None
         self._headers_and_schema: tuple[dict[str, Header], Schema] | None = None  # The last ones.
         self._upload: OriginUpload | None = None  # It outlasts its publish, for a slow origin.
+        self._sent = SentUpload(None)
         self._has_settings = False
         self._storage: ObjectStorage | None = None  # If the cluster has an archive URL.
         self._get_progress: Callable[[], float] = float
@@ -89,7 +93,7 @@ class PublishSession:
                 digests = self._upload_snapshot(snapshot, request, state)
                 entry = self._commit_snapshot(snapshot, request, state, digests)
             self._headers_and_schema = snapshot.headers, snapshot.schema
-            self._replace_base(snapshot.convert_to_base(entry.digest))
+            self._adopt_committed_base(snapshot.convert_to_base(entry.digest), entry)
             if self._storage and self._base:
                 self._storage.start_due_full_copy(self._base)
             return entry
@@ -103,18 +107,21 @@ class PublishSession:
 
     def close(self) -> None:
         self._close_upload()
+        self._replace_base(None)
         self._loop.call(self._origins.close)
         self._loop.call(self._node.close)
         self._loop.close()
         self.encoders.close()
-        self._replace_base(None)
 
     def _connect(self, config: ClusterConfig) -> None:
         self._origins = OriginConnections(config, Role.PUBLISH)
         self._log = LogWriter(self._origins)
         self._archive: VersionReader = ArchiveReader(self._origins)
+        self._proof = BaseProof(self._archive)
         self._node = BroadcastNode(config, NodeKind.PUBLISHER)
         self._node.set_upload_addresses(config.origins)
+        for origin in self._origins:
+            origin.add_connect_callback(lambda connection: self._node.probe_links(connection.peer))
         self._link_speed = LinkSpeed(self._node.list_sending_sockets)
 
     async def _open_archive(self, request: PublishRequest) -> None:
@@ -123,6 +130,7 @@ class PublishSession:
         if settings.archive_url:
             self._storage = ObjectStorage(settings.archive_url, self._origins)
             self._archive = self._storage.reader
+            self._proof = BaseProof(self._archive)
             self._node.set_upload_addresses(())
 
     async def _prepare_publish(self, snapshot: Snapshot, request: PublishRequest) -> LogState:
@@ -153,8 +161,10 @@ class PublishSession:
         self, snapshot: Snapshot, request: PublishRequest, state: LogState
     ) -> UploadDigests:
         """Return the digests once a majority of the origins has stored the bytes."""
+        may_use_head = partial(self._may_be_base, state.head, request)
+        head = state.head if all(self._group.run_on_all(may_use_head, bool, request)) else None
         plan = self._group.run_on_all(
-            lambda: self._plan_upload(snapshot, request, state.head), UploadPlan, request
+            lambda: self._plan_upload(snapshot, request, head), UploadPlan, request
         )[0]
         snapshot.set_manifest(plan.manifest)
         base = self._base if plan.manifest.base_update_id else None
@@ -218,6 +228,12 @@ class PublishSession:
                 snapshot.data.table.rows[offset : offset + len(rows)] = rows
         return snapshot.data.table.compute_digests()
 
+    def _may_be_base(self, head: LogEntry | None, request: PublishRequest) -> bool:
+        """Return False if this rank holds the head, and cannot prove that it rebuilds."""
+        if head is None or (base := self._base) is None or base.digest != head.digest:
+            return True  # It would have to download the head.
+        return self._loop.run(self._proof.finish_proof(base, head, request.remaining_seconds / 2))
+
     def _plan_upload(
         self, snapshot: Snapshot, request: PublishRequest, head: LogEntry | None
     ) -> UploadPlan:
@@ -235,6 +251,7 @@ class PublishSession:
             # The other half of the time suffices to upload the same number of bytes.
             download = BaseDownload(self._archive, self._loop, head, request.remaining_seconds / 2)
             self._base = download.fetch_base(snapshot)
+            self._proof.proved_update_id = head.update_id if self._base else ""
         if head is None or (base := self._base) is None:
             return UploadPlan(snapshot.data.manifest)
         base.revert_uncommitted_deltas()
@@ -251,6 +268,9 @@ class PublishSession:
     ) -> OriginUpload:
         self._link_speed.start_upload()
         buffer = UploadBuffer(snapshot.data, self._link_speed, is_spooled=snapshot.is_spooled)
+        base = self._base
+        self._sent = SentUpload((base.data.layout, base.data.table) if base else None)
+        buffer.on_eviction = partial(self._sent.prove_evicted_payload, snapshot.data)
         if (storage := self._storage) is None:
             self._upload = OriginUpload(self._origins, self._node, buffer)
         else:
@@ -286,7 +306,15 @@ class PublishSession:
                 if chunk.encoding is Encoding.DELTA
             ]
 
+    def _adopt_committed_base(self, base: Base, entry: LogEntry) -> None:
+        assert self._upload is not None, f"version {entry.version} has no upload"
+        self._replace_base(base)
+        sent = dataclasses.replace(self._sent, payloads=self._upload.buffer.payloads.copy())
+        self._loop.call_soon(self._proof.start_proof, base, entry, sent)
+
     def _replace_base(self, base: Base | None) -> None:
+        if base is None and self._base is not None:  # A successor has awaited its proof.
+            self._loop.run(self._proof.cancel_proof())
         if self._storage:
             self._storage.wait_for_full_copy()
         previous, self._base = self._base, base
