@@ -4,6 +4,7 @@ import json
 import os
 import sys
 from contextlib import nullcontext, suppress
+from itertools import chain
 from pathlib import Path
 from unittest import mock
 
@@ -15,6 +16,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, Shard, distribute_tensor
 
 import weightcast
+from weightcast.publisher.local_shards import LocalShards
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.pipeline import UploadPipeline
 from weightcast.publisher.snapshot import Snapshot
@@ -78,6 +80,47 @@ def save_expected_weights():
     safetensors.torch.save_file(full_tensors, work_directory / f"expected{rank}.safetensors")
 
 
+def generate_full_tensors():
+    """As verl does: each item is a collective, and is valid only until the next is requested."""
+    for name, value in model.state_dict().items():
+        yield name, (tensor := value.full_tensor().clone())
+        tensor.zero_()
+
+
+def generate_until_error():
+    yield "first", torch.ones(3)
+    raise_device_error()
+
+
+def publish_generators():
+    """Versions 2 to 6 have equal tensors. Each result has the bytes that this rank kept."""
+    others = {name: value for name, value in weights.items() if name not in model.state_dict()}
+    add_generator, held_bytes = LocalShards.add_generator, [0]
+
+    def count_held_bytes(self, *arguments):
+        add_generator(self, *arguments)
+        held_bytes[0] = sum(segment.length for segment in self.segments.values())
+
+    with (
+        weightcast.DistributedPublisher(partition_count=2) as publisher,
+        mock.patch.object(LocalShards, "add_generator", count_held_bytes),
+    ):
+        for items in (
+            generate_full_tensors(),
+            generate_full_tensors(),
+            (item for item in generate_full_tensors() if rank == 0),
+            (item for item in generate_full_tensors() if rank == 0),
+            chain([("bad", [1])] * (rank == 1), generate_full_tensors()),
+            model.state_dict().items(),
+            model.state_dict().items(),
+        ):
+            publish(publisher, chain(items, others.items()), timeout_seconds=120)
+            results[-1]["held_bytes"] = held_bytes[0]
+    with weightcast.DistributedPublisher(partition_count=2 + rank) as publisher:
+        publish(publisher, weights)
+    save_expected_weights()
+
+
 with weightcast.DistributedPublisher() as publisher:
     publish(publisher, weights)
     train_one_step()
@@ -112,6 +155,9 @@ with weightcast.DistributedPublisher() as publisher:
                 extra_files=work_directory / name if rank == 0 else None,
                 allow_schema_change=True,
             )
+    elif scenario == "generators":
+        publish_generators()
+        publish(publisher, generate_until_error() if rank == 1 else {})
     elif scenario == "skipped_call":
         if rank == 1:
             with suppress(weightcast.ConfigurationError):

@@ -35,6 +35,11 @@ def run_ranks(scenario, work_directory):
     return [json.loads(output.splitlines()[-1]) for output in outputs if b"outcome" in output]
 
 
+def load_tensors(directory):
+    paths = directory.glob("*.safetensors")
+    return dict(item for path in paths for item in safetensors.torch.load_file(path).items())
+
+
 def test_ranks_upload_their_parts_and_agree_on_every_outcome(fetch_version, tmp_path):
     results = run_ranks("success", tmp_path)
     assert len(results) == RANK_COUNT
@@ -51,13 +56,27 @@ def test_ranks_upload_their_parts_and_agree_on_every_outcome(fetch_version, tmp_
         assert restarted["encoded_bytes"] < 0.05 * total_size
     fetch_version(3)
 
-    expected, actual = {}, {}
-    for path in tmp_path.glob("expected*"):
-        expected |= safetensors.torch.load_file(path)
-    for path in directory.glob("*.safetensors"):
-        actual |= safetensors.torch.load_file(path)
+    expected, actual = load_tensors(tmp_path), load_tensors(directory)
     assert expected.keys() - actual.keys() == {"11.weight"}  # Tied to 0.weight.
     assert all(torch.equal(tensor, expected[name]) for name, tensor in actual.items())
+
+
+def test_generators_are_published_without_a_second_copy_of_any_tensor(fetch_version, tmp_path):
+    results = run_ranks("generators", tmp_path)
+    assert len(results) == RANK_COUNT
+    expected = load_tensors(tmp_path)
+    total_size = sum(tensor.nbytes for tensor in expected.values())
+    for _, first, second, moved, leader, malformed, *sharded, unequal, failed in results:
+        assert [item["outcome"] for item in (first, second, leader, *sharded)] == [2, 3, 4, 5, 6]
+        assert max(first["held_bytes"], second["held_bytes"]) < 0.6 * total_size
+        assert second["encoded_bytes"] < 0.01 * total_size
+        assert "Publish again" in moved["outcome"]
+        assert "'bad' has type list" in malformed["outcome"]
+        assert failed["outcome"].startswith(("RuntimeError: device error", "RankFailedError"))
+        assert "partition_count or partition_of differs" in unequal["outcome"]
+    assert sum(rank_results[1]["held_bytes"] for rank_results in results) == total_size
+    for version in range(2, 7):
+        assert list_values(load_tensors(fetch_version(version))) == list_values(expected)
 
 
 def test_sharded_model_and_adapter_have_the_tensors_that_loaders_read(fetch_version, tmp_path):
@@ -69,9 +88,7 @@ def test_sharded_model_and_adapter_have_the_tensors_that_loaders_read(fetch_vers
     torch.save(ADAPTER, tmp_path / "adapter.pt")
     for results in run_ranks("model_format", tmp_path):
         assert [result["outcome"] for result in results] == [1, 2, 3]
-    actual = {}
-    for path in fetch_version(2).glob("*.safetensors"):
-        actual |= safetensors.torch.load_file(path)
+    actual = load_tensors(fetch_version(2))
     expected = safetensors.torch.load_file(tmp_path / "model/model.safetensors")
     assert list_values(actual) == list_values(expected)
     adapter = safetensors.torch.load_file(fetch_version(3) / "adapter_model.safetensors")

@@ -57,6 +57,9 @@ def run_publish(
         list[str] | None,
         typer.Option(metavar="PATTERN", help="Omit the matching files. Repeatable."),
     ] = None,
+    partition_count: Annotated[
+        int, typer.Option(min=1, help="Spread the tensors over this many hosts of each replica.")
+    ] = 1,
     dry_run: Annotated[
         bool,
         typer.Option("--dry-run", help="Validate and list the files only. Needs no cluster."),
@@ -112,7 +115,7 @@ def run_publish(
     def publish_checkpoint(checkpoint: Checkpoint, request_id: str) -> PublishedVersion:
         return publish_path(checkpoint.directory, request_id, checkpoint=checkpoint.name)
 
-    with Publisher(origins, preallocate=watch) as publisher:
+    with Publisher(origins, preallocate=watch, partition_count=partition_count) as publisher:
         results: Iterable[PublishedVersion]
         if watch:
             configure_logging()

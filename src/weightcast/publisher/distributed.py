@@ -4,43 +4,34 @@ Each tensor is assigned to one rank, which collects its shards and uploads it in
 safetensors file. A rank therefore copies, hashes and uploads about 1/N of the model.
 """
 
-import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import ItemsView, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
 import torch
 from blake3 import blake3
-from torch.distributed.tensor import DTensor, Replicate, Shard
 
 from weightcast.config import GIB
-from weightcast.errors import InvalidWeightsError, RankFailedError
+from weightcast.errors import ConfigurationError, InvalidWeightsError
 from weightcast.format.manifest import FileSpec
 from weightcast.publisher.gloo_group import GlooGroup
+from weightcast.publisher.local_shards import LocalShards
 from weightcast.publisher.publisher import Publisher
 from weightcast.publisher.request import PublishRequest
+from weightcast.publisher.shard_holders import HolderElection, ShardKey
 from weightcast.publisher.shard_plan import (
     TensorPlan,
     TensorShard,
     find_replicated_names,
     plan_ownership,
+    use_holders,
 )
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import build_source
-from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
-from weightcast.tensors.checkpoint_layout import TensorConversion
-from weightcast.tensors.flat_tensor import FlatTensor, flatten_tensor
+from weightcast.tensors.flat_tensor import FlatTensor
 from weightcast.tensors.input_files import InputFiles, PathLike
-from weightcast.tensors.model_format import ModelFormat, get_shape
-from weightcast.tensors.source import Segment, SkippedSegment, SourceFile
-from weightcast.tensors.spool import iterate_blocks
-from weightcast.tensors.tensor_files import (
-    MAX_SHARD_SIZE,
-    build_shard_files,
-    iterate_named_tensors,
-    split_into_shards,
-)
-from weightcast.tensors.tied_tensors import find_aliases
+from weightcast.tensors.model_format import ModelFormat
+from weightcast.tensors.source import SkippedSegment, SourceFile
 from weightcast.tensors.torch_tensors import view_as_bytes
 
 _TRANSFER_BATCH_SIZE = 1 * GIB  # Of whole tensors; bounds the host copies of accelerator shards.
@@ -51,21 +42,23 @@ class _Inputs(NamedTuple):
     required_names: list[str]
 
 
-class _ExtraFiles(NamedTuple):
-    specs: list[FileSpec]
+class _Arguments(NamedTuple):
+    is_generator: bool
+    extra_specs: list[FileSpec]  # Only those of rank 0 count.
     model_format: ModelFormat
 
 
 class DistributedPublisher(Publisher):
     """A Publisher whose constructor and publish methods every rank calls, in the same order.
 
-    `weights` is each rank's mapping: DTensors, tensors that only this rank has, or replicas. Every
-    rank gets the same result, and rank 0 supplies `metadata`, `request_id` and `extra_files`.
-    `ranks` defaults to the whole job. The other arguments are those of Publisher.
+    `weights` is each rank's mapping or generator: DTensors, tensors that only this rank has, or
+    replicas. Every rank gets the same result, and rank 0 supplies `metadata`, `request_id` and
+    `extra_files`. `ranks` defaults to the whole job. The other arguments are those of Publisher.
     """
 
     def __init__(self, *arguments: Any, ranks: Sequence[int] | None = None, **options: Any) -> None:
         self._group = self._gloo_group = GlooGroup(ranks)
+        self._source_ranks: dict[ShardKey, int] = {}  # Of the last publish from generators.
         super().__init__(*arguments, **options)
 
     def _create_snapshot(
@@ -73,38 +66,53 @@ class DistributedPublisher(Publisher):
     ) -> Snapshot:
         """Always copies: the shards of other ranks arrive through a collective step."""
         group = self._gloo_group
-        local_tensors = _LocalTensors()
         input_files = InputFiles(request.file_patterns)
         extra_source_files: list[SourceFile] = []
         snapshots: list[Snapshot] = []
         plans: list[TensorPlan] = []
+        source_ranks: dict[ShardKey, int] = {}
+        previous_ranks, self._source_ranks = self._source_ranks, {}
+        holder_ranks = None
 
-        def open_extra_files() -> _ExtraFiles:
-            extra_source_files[:] = input_files.open_files(None, extra_files)
-            file_specs = [FileSpec(file.name, file.length) for file in extra_source_files]
-            return _ExtraFiles(file_specs, ModelFormat.from_files(extra_source_files))
+        def open_arguments() -> _Arguments:
+            if group.rank == 0:
+                extra_source_files[:] = input_files.open_files(None, extra_files)
+            specs = [file.spec for file in extra_source_files]
+            model_format = ModelFormat.from_files(extra_source_files)
+            return _Arguments(_is_generator(weights), specs, model_format)
 
         def open_inputs() -> _Inputs:
-            shards = local_tensors.describe_shards(weights, model_format)
-            return _Inputs(shards, local_tensors.required_names)
+            if holder_ranks is None:
+                local_shards.add_collection(weights)
+            if local_shards.item_error is not None:
+                raise local_shards.item_error
+            return _Inputs(list(local_shards.shards.values()), local_shards.required_names)
 
         def hash_replicas() -> dict[str, bytes]:
-            return local_tensors.compute_digests(find_replicated_names(shards_by_rank, group.rank))
+            return local_shards.compute_digests(find_replicated_names(shards_by_rank, group.rank))
 
-        def copy_local_shards() -> None:
-            required_names = (name for item in inputs for name in item.required_names)
-            is_adapter = model_format.is_adapter(
-                shard.name for shards in shards_by_rank for shard in shards
-            )
+        def copy_local_shards() -> bytes:
+            """Return the digest of the layout, which each rank computes for itself."""
             plans[:], aliases = plan_ownership(
-                shards_by_rank, digests_by_rank, required_names, is_single_file=is_adapter
+                shards_by_rank,
+                digests_by_rank,
+                (name for item in inputs for name in item.required_names),
+                is_single_file=model_format.is_adapter(
+                    shard.name for shards in shards_by_rank for shard in shards
+                ),
+                partitioning=self._snapshots.partitioning,
             )
-            tensors_by_rank = _assign_tensors(plans, local_tensors, group.rank, group.size)
-            if is_adapter:
-                _, files = model_format.lay_out_tensors(tensors_by_rank[0], aliases, MAX_SHARD_SIZE)
-                files[0].is_local = group.rank == 0
-            else:
-                files = _build_files(tensors_by_rank, aliases, group.rank)
+            if holder_ranks is not None:
+                source_ranks.update(
+                    ((plan.name, index), rank)
+                    for plan in plans
+                    for index, (rank, _) in enumerate(plan.sources)
+                )
+                plans[:] = use_holders(plans, holder_ranks, shards_by_rank)
+            tensors = [_describe_tensor(plan, local_shards, group.rank) for plan in plans]
+            files = self._snapshots.lay_out_tensors(tensors, aliases, model_format)
+            for file in files:
+                file.is_local = file.rank == group.rank
             other_files = extra_source_files or [
                 SourceFile(spec.name, [SkippedSegment(spec.size)], is_local=False)
                 for spec in extra_specs
@@ -113,147 +121,57 @@ class DistributedPublisher(Publisher):
             snapshots.append(self._snapshots.allocate_snapshot(source, input_files))
             request.scale_default_timeout(snapshots[0].data.manifest.total_size)
             snapshots[0].copy_all()
+            layout = msgspec.msgpack.encode((source.file_specs, source.headers), order="sorted")
+            return blake3(layout).digest()
 
         try:
-            extra_specs, model_format = group.run_on_leader(open_extra_files, _ExtraFiles, request)
+            arguments = group.run_on_all(open_arguments, _Arguments, request)
+            _, extra_specs, model_format = arguments[0]
+            local_shards = LocalShards(model_format)
+            if any(item.is_generator for item in arguments):
+                election = HolderElection(group, request, previous_ranks)
+                local_shards.add_generator(weights, election)
+                holder_ranks = election.table.ranks
             inputs = group.run_on_all(open_inputs, _Inputs, request)
             shards_by_rank = [rank_inputs.shards for rank_inputs in inputs]
             digests_by_rank = group.run_on_all(hash_replicas, dict[str, bytes], request)
-            group.run_on_all(copy_local_shards, None, request)
-            _transfer_shards(plans, local_tensors, snapshots[0], group, request)
+            if len(set(group.run_on_all(copy_local_shards, bytes, request))) > 1:
+                raise ConfigurationError(
+                    "partition_count or partition_of differs between the ranks"
+                )
+            _transfer_shards(plans, local_shards, snapshots[0], group, request)
         except BaseException:
             input_files.close()
             for snapshot in snapshots:
                 snapshot.release()
             raise
+        self._source_ranks = source_ranks
         return snapshots[0]
 
 
-class _LocalTensors:
-    def __init__(self) -> None:
-        self.values: dict[str, Any] = {}
-        self.segments: dict[str, Segment] = {}
-        self.required_names: list[str] = []  # Of tensors that only other ranks may hold.
-
-    def describe_shards(self, weights: Any, model_format: ModelFormat) -> list[TensorShard]:
-        if not isinstance(weights, Mapping):
-            raise InvalidWeightsError(
-                f"weights has type {type(weights).__name__}; a distributed publish needs a mapping"
-            )
-        conversions = {
-            name: model_format.find_conversion(str(name), get_shape(value))
-            for name, value in weights.items()
-        }
-        # Redistribution is collective, so it precedes any check that may fail on one rank alone.
-        row_shards = {
-            name: _get_row_shard(value, needs_all_rows=conversions[name].has_view_across_rows())
-            for name, value in weights.items()
-            if not _is_remote(value)
-        }
-        shards: list[TensorShard] = []
-        for name, _ in iterate_named_tensors(weights) if weights else ():
-            conversion = conversions[name]
-            if conversion.is_split or name not in row_shards:
-                self.required_names += [view.name for view in conversion.views]
-            if name in row_shards:
-                shards += self._describe_shard(conversion, *row_shards[name])
-        aliases = find_aliases(list(self.values), list(self.values.values()), model_format.may_tie)
-        return [
-            msgspec.structs.replace(shard, stored_name=aliases[shard.name])
-            if shard.name in aliases
-            else shard
-            for shard in shards
-        ]
-
-    def _describe_shard(
-        self, conversion: TensorConversion, rows: Any, index: int, count: int
-    ) -> Iterator[TensorShard]:
-        first_row = 0
-        if conversion.is_split:  # Each expert is a whole tensor of the rank that has its row.
-            first_row, index, count = index * math.ceil(conversion.shape[0] / count), 0, 1
-        for name, value in conversion.convert_rows(rows, first_row):
-            if name in self.values:
-                raise InvalidWeightsError(f"tensor {name=} occurs twice")
-            tensor = flatten_tensor(name, value)
-            self.values[name], self.segments[name] = value, tensor.content
-            shape = tensor.shape if count == 1 else (conversion.shape[0], *tensor.shape[1:])
-            yield TensorShard(name, tensor.dtype, shape, index, count, tensor.content.length, name)
-
-    def compute_digests(self, names: Sequence[str]) -> dict[str, bytes]:
-        digests: dict[str, bytes] = {}
-
-        def hash_shard(name: str) -> None:
-            hasher = blake3()
-            for block in iterate_blocks(self.segments[name]):
-                hasher.update(block)
-            digests[name] = hasher.digest()
-
-        run_in_parallel(hash_shard, names, MAX_THREAD_COUNT)
-        return digests
-
-
-def _is_remote(value: Any) -> bool:
-    return isinstance(value, DTensor) and value.device_mesh.get_coordinate() is None
-
-
-def _get_row_shard(value: Any, *, needs_all_rows: bool) -> tuple[Any, int, int]:
-    """Return this rank's consecutive rows, their index among the shards, and the shard count."""
-    if not isinstance(value, DTensor):
-        return value, 0, 1
-    mesh = value.device_mesh
-    split_placements = [item for item in value.placements if not item.is_replicate()]
-    with torch.no_grad():
-        kinds = [(type(item), item) for item in split_placements]
-        if kinds and (needs_all_rows or kinds != [(Shard, Shard(0))]):
-            last_placement = Shard(0) if value.ndim and not needs_all_rows else Replicate()
-            placements = [Replicate()] * (mesh.ndim - 1) + [last_placement]
-            try:
-                value = value.redistribute(placements=placements)
-            except RuntimeError as error:
-                raise RankFailedError(f"cannot redistribute a DTensor: {error}") from error
-        local_value = value.to_local()
-    local_value = local_value.wait() if hasattr(local_value, "wait") else local_value
-    for mesh_dimension, placement in enumerate(value.placements):
-        if placement.is_shard():
-            return local_value, mesh.get_local_rank(mesh_dimension), mesh.size(mesh_dimension)
-    return local_value, 0, 1
-
-
-def _assign_tensors(
-    plans: Sequence[TensorPlan], local_tensors: _LocalTensors, own_rank: int, rank_count: int
-) -> list[list[FlatTensor]]:
-    """Return the tensors of each rank's files. The shards of other ranks are skipped."""
-    tensors_by_rank: list[list[FlatTensor]] = [[] for _ in range(rank_count)]
-    for plan in plans:
-        segments = [
-            local_tensors.segments[plan.name] if rank == own_rank else SkippedSegment(length)
-            for rank, length in plan.sources
-        ]
-        content = SourceFile(plan.name, segments)
-        tensors_by_rank[plan.owner_rank].append(
-            FlatTensor(plan.name, plan.dtype, plan.shape, content)
+def _is_generator(weights: Any) -> bool:
+    """Return whether a tensor may become invalid when the next is requested."""
+    if isinstance(weights, str) or not isinstance(weights, Iterable):
+        raise InvalidWeightsError(
+            f"weights has type {type(weights).__name__}; a distributed publish needs a mapping "
+            "from name to tensor, or an iterable of (name, tensor)"
         )
-    return tensors_by_rank
+    return not isinstance(weights, Mapping | Sequence | ItemsView)
 
 
-def _build_files(
-    tensors_by_rank: Sequence[Sequence[FlatTensor]], aliases: Mapping[str, str], own_rank: int
-) -> list[SourceFile]:
-    rank_shards = [
-        (rank, shard)
-        for rank, tensors in enumerate(tensors_by_rank)
-        for shard in split_into_shards(tensors)
+def _describe_tensor(plan: TensorPlan, local_shards: LocalShards, own_rank: int) -> FlatTensor:
+    """The shards of other ranks are skipped."""
+    segments = [
+        local_shards.segments[plan.name] if rank == own_rank else SkippedSegment(length)
+        for rank, length in plan.sources
     ]
-    files = build_shard_files([shard for _, shard in rank_shards], aliases)
-    owner_ranks = [rank for rank, _ in rank_shards] + [0]  # The leader uploads the shard index.
-    for file, owner_rank in zip(files, owner_ranks, strict=False):
-        file.is_local = owner_rank == own_rank
-    return files
+    content = SourceFile(plan.name, segments)
+    return FlatTensor(plan.name, plan.dtype, plan.shape, content, rank=plan.owner_rank)
 
 
 def _transfer_shards(
     plans: Sequence[TensorPlan],
-    local_tensors: _LocalTensors,
+    local_shards: LocalShards,
     snapshot: Snapshot,
     group: GlooGroup,
     request: PublishRequest,
@@ -273,7 +191,7 @@ def _transfer_shards(
         for rank, length in plan.sources:
             if length and rank != plan.owner_rank:
                 if group.rank == rank:
-                    content = view_as_bytes(local_tensors.values[plan.name])
+                    content = view_as_bytes(local_shards.values[plan.name])
                     sends.append((plan.owner_rank, content.cpu()))
                 elif group.rank == plan.owner_rank:
                     destination = view[offset : offset + length]

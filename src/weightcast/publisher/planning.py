@@ -52,7 +52,9 @@ class UploadPlan(NamedTuple):
 def plan_dense_upload(files: tuple[FileSpec, ...]) -> Manifest:
     total_size = sum(file.size for file in files)
     chunk_size = _choose_chunk_size(total_size, MIN_CHUNK_SIZE, DENSE_CHUNK_COUNT)
-    return Manifest(secrets.token_hex(UPDATE_ID_LENGTH // 2), files, chunk_size)
+    update_id = secrets.token_hex(UPDATE_ID_LENGTH // 2)
+    partition_count = max(file.partition or 0 for file in files) + 1
+    return Manifest(update_id, files, chunk_size, partition_count=partition_count)
 
 
 def get_sparse_chunk_size(manifest: Manifest) -> int:

@@ -5,7 +5,7 @@ import itertools
 import os
 import threading
 import weakref
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, Self
 
@@ -23,6 +23,7 @@ from weightcast.system.control_group import get_core_count
 from weightcast.system.parallel import MAX_CODING_THREAD_COUNT
 from weightcast.tensors.file_selection import FilePatterns, Patterns
 from weightcast.tensors.input_files import PathLike
+from weightcast.tensors.partitioning import Partitioning
 
 Weights = PathLike | Mapping[str, Any] | Iterable[tuple[str, Any]]
 
@@ -40,6 +41,9 @@ class Publisher:
     in memory, and two once `publish_async` is used. An iterator's copies are in `spool_directory`
     (default: the temporary directory). Unless `preallocate` is false, it starts encoder processes,
     and the first `publish_async` allocates the second copy, which makes later calls faster.
+
+    For replicas of several hosts, `partition_count` spreads whole tensors evenly over partitions.
+    `partition_of` chooses instead: it takes a tensor's published name, and returns an index.
     """
 
     _group = RankGroup()
@@ -53,13 +57,17 @@ class Publisher:
         tls: TlsConfig | None = None,
         spool_directory: PathLike | None = None,
         preallocate: bool = True,
+        partition_count: int | None = None,
+        partition_of: Callable[[str], int] | None = None,
     ) -> None:
+        partitioning = Partitioning(partition_count, partition_of)
         config = load_config(origins, publish_token=publish_token, fleet_token=fleet_token, tls=tls)
         if spool_directory is not None and not os.path.isdir(spool_directory):
             raise ConfigurationError(f"spool_directory={spool_directory} is not a directory")
         self._session = PublishSession(config, self._group)
         self._snapshots = SnapshotFactory(
-            None if spool_directory is None else os.fspath(spool_directory)
+            None if spool_directory is None else os.fspath(spool_directory),
+            partitioning=partitioning,
         )
         self._snapshots.memory_pool.max_free_versions = 0
         self._publish_lock = threading.Lock()  # Held from the snapshot until the outcome.

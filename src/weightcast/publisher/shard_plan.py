@@ -8,6 +8,8 @@ import msgspec
 
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.safetensors import compute_tensor_length
+from weightcast.publisher.shard_holders import ShardKey
+from weightcast.tensors.partitioning import NO_PARTITIONING, Partitioning
 
 
 class TensorShard(msgspec.Struct, frozen=True, array_like=True):
@@ -45,6 +47,7 @@ def plan_ownership(
     required_names: Iterable[str],
     *,
     is_single_file: bool = False,
+    partitioning: Partitioning = NO_PARTITIONING,
 ) -> tuple[list[TensorPlan], dict[str, str]]:
     """Return the stored tensors, balanced over the ranks by size, and the aliases.
 
@@ -70,6 +73,7 @@ def plan_ownership(
         for name, stored_name in stored_names.items()
         if stored_name != name and stored_names[stored_name] == stored_name
     }
+    aliases = partitioning.select_aliases(aliases)
     rank_sizes = [0] * len(shards_by_rank)
     plans = []
     for name in sorted(holders.keys() - aliases.keys(), key=lambda name: (-lengths[name], name)):
@@ -85,6 +89,33 @@ def plan_ownership(
         ordered_sources = [sources[index] for index in range(shard.shard_count)]
         plans.append(TensorPlan(name, shard.dtype, shard.shape, owner_rank, ordered_sources))
     return plans, aliases
+
+
+def use_holders(
+    plans: Sequence[TensorPlan],
+    holder_ranks: Mapping[ShardKey, int],
+    shards_by_rank: Sequence[Sequence[TensorShard]],
+) -> list[TensorPlan]:
+    """Return `plans` with each shard provided by the one rank that has copied it."""
+    keys_by_rank = [{(item.name, item.shard_index) for item in items} for items in shards_by_rank]
+
+    def get_holder_rank(name: str, index: int) -> int:
+        if (name, index) not in keys_by_rank[rank := holder_ranks[name, index]]:
+            raise InvalidWeightsError(
+                f"rank {rank} provided tensor {name!r} in the previous publish, but not in this "
+                "one, and no other rank has copied it. Publish again with new generators"
+            )
+        return rank
+
+    return [
+        plan._replace(
+            sources=[
+                (get_holder_rank(plan.name, index), length)
+                for index, (_, length) in enumerate(plan.sources)
+            ]
+        )
+        for plan in plans
+    ]
 
 
 def _get_stored_name(name: str, shards: dict[int, TensorShard]) -> str:

@@ -12,7 +12,7 @@ import numpy
 
 from weightcast.codec.base_ranges import copy_bytes
 from weightcast.format.chunk_table import ROW_SIZE, ChunkRow
-from weightcast.format.manifest import MAX_VERSION_SIZE, ChunkRange, FileSpec, Manifest
+from weightcast.format.manifest import MAX_VERSION_SIZE, ChunkRange, Manifest
 from weightcast.format.safetensors import Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.base import Base
@@ -52,7 +52,10 @@ class Snapshot:
             raise_descriptor_limit()
         manifest = plan_dense_upload(source.file_specs)
         # The files that other ranks upload take no memory here.
-        local_specs = (FileSpec(file.name, file.length * file.is_local) for file in source.files)
+        local_specs = (
+            msgspec.structs.replace(file.spec, size=file.length * file.is_local)
+            for file in source.files
+        )
         self.local_manifest = msgspec.structs.replace(manifest, files=tuple(local_specs))
         self.data = VersionData(manifest, files)
 

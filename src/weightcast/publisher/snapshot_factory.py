@@ -11,8 +11,10 @@ from weightcast.format.safetensors import Header
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.tensors.file_selection import FilePatterns
+from weightcast.tensors.flat_tensor import FlatTensor
 from weightcast.tensors.input_files import InputFiles
 from weightcast.tensors.model_format import ModelFormat
+from weightcast.tensors.partitioning import NO_PARTITIONING, Partitioning, unpack_checkpoint
 from weightcast.tensors.reused_layout import ReusedLayout
 from weightcast.tensors.source import Source, SourceFile
 from weightcast.tensors.spool import Spool
@@ -24,10 +26,16 @@ from weightcast.tensors.validation import check_model_layout
 class SnapshotFactory:
     """A snapshot must be fully copied, or released, before the next is created."""
 
-    def __init__(self, spool_directory: str | None, max_shard_size: int = MAX_SHARD_SIZE) -> None:
+    def __init__(
+        self,
+        spool_directory: str | None,
+        max_shard_size: int = MAX_SHARD_SIZE,
+        partitioning: Partitioning = NO_PARTITIONING,
+    ) -> None:
+        self.partitioning = partitioning
         self.memory_pool = FilePool()
         self._max_shard_size = max_shard_size
-        self._layout_cache = TensorLayoutCache(max_shard_size)
+        self._layout_cache = TensorLayoutCache(max_shard_size, partitioning)
         self._spool = Spool(spool_directory)
         self._spool_pool = FilePool(create_file=self._spool.create_mapped_file)
         self._spooled_layout: tuple[Manifest, Mapping[str, Header]] | None = None
@@ -41,6 +49,11 @@ class SnapshotFactory:
             if isinstance(weights, str | os.PathLike):
                 source = Source(input_files.open_files(weights, extra_files))
                 check_model_layout(source)
+                if self.partitioning.is_enabled:
+                    tensors, aliases, other_files = unpack_checkpoint(source)
+                    model_format = ModelFormat.from_files(other_files)
+                    files = self.lay_out_tensors(tensors, aliases, model_format)
+                    source = build_source(files, other_files)
                 snapshot = self.allocate_snapshot(source, input_files)
             # Another kind of collection may refill one buffer as it is iterated.
             elif isinstance(weights, Mapping | Sequence | ItemsView):
@@ -53,6 +66,14 @@ class SnapshotFactory:
                 snapshot = self._spool_tensors(weights, other_files, input_files)
             cleanup.pop_all()
         return snapshot
+
+    def lay_out_tensors(
+        self, tensors: Sequence[FlatTensor], aliases: Mapping[str, str], model_format: ModelFormat
+    ) -> list[SourceFile]:
+        _, files = model_format.lay_out_tensors(
+            tensors, aliases, self._max_shard_size, self.partitioning
+        )
+        return files
 
     def allocate_snapshot(self, source: Source, input_files: InputFiles) -> Snapshot:
         return Snapshot(source, input_files, self.memory_pool)
@@ -77,7 +98,7 @@ class SnapshotFactory:
                 (reused_layout or self._spool).store,
                 model_format.may_tie,
             )
-            _, files = model_format.lay_out_tensors(tensors, aliases, self._max_shard_size)
+            files = self.lay_out_tensors(tensors, aliases, model_format)
             source = build_source(files, extra_files, is_spooled=True)
             if reused_layout and (remaining_source := reused_layout.skip_stored_tensors(source)):
                 snapshot = Snapshot(remaining_source, input_files, pool, reused_layout.data.files)

@@ -36,6 +36,8 @@ class FlatTensor(msgspec.Struct, gc=False):
     dtype: str
     shape: tuple[int, ...]
     content: Segment
+    partition: int | None = None
+    rank: int = 0  # That uploads it.
 
 
 @cache

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Self
 
+from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import (
     ADAPTER_CONFIGURATION_NAME,
     ADAPTER_STEM,
@@ -24,6 +25,7 @@ from weightcast.tensors.checkpoint_layout import (
     load_checkpoint_layout,
 )
 from weightcast.tensors.flat_tensor import FlatTensor
+from weightcast.tensors.partitioning import Partitioning
 from weightcast.tensors.source import SourceFile
 from weightcast.tensors.tensor_files import (
     build_shard_files,
@@ -73,12 +75,19 @@ class ModelFormat:
         )
 
     def lay_out_tensors(
-        self, tensors: Sequence[FlatTensor], aliases: Mapping[str, str], max_shard_size: int
+        self,
+        tensors: Sequence[FlatTensor],
+        aliases: Mapping[str, str],
+        max_shard_size: int,
+        partitioning: Partitioning,
     ) -> tuple[list[list[FlatTensor]], list[SourceFile]]:
         """Return the tensors of each shard, and the files. Loaders read an adapter from one."""
         if self.is_adapter(tensor.name for tensor in tensors):
+            if partitioning.is_enabled:
+                raise InvalidWeightsError("an adapter is one file, and cannot be partitioned")
             shards = split_into_shards(tensors, sys.maxsize)
             return shards, build_shard_files(shards, aliases, ADAPTER_STEM)
+        tensors, aliases = partitioning.partition_tensors(tensors, aliases)
         shards = split_into_shards(tensors, max_shard_size)
         return shards, build_shard_files(shards, aliases)
 

@@ -52,4 +52,4 @@ class ReusedLayout:
             SkippedSegment(spec.length) if spec.name in self._stored_names else content
             for spec, content in zip(file.header.tensors, contents, strict=True)
         ]
-        return SourceFile(file.name, [prefix, *segments], file.header)
+        return file.replace_segments([prefix, *segments])

@@ -126,13 +126,25 @@ class SourceFile:
         header: Header | None = None,
         *,
         is_local: bool = True,
+        partition: int | None = None,
+        rank: int = 0,
     ) -> None:
         self.name = name
         self.header = header  # Set for a safetensors file.
         self.is_local = is_local  # False if another rank uploads it.
+        self.partition = partition
+        self.rank = rank
         self.segments = segments
         self._offsets = [0, *accumulate(segment.length for segment in segments)]
         self.length = self._offsets[-1]
+
+    @property
+    def spec(self) -> FileSpec:
+        return FileSpec(self.name, self.length, self.partition, self.rank)
+
+    def replace_segments(self, segments: Sequence[Segment]) -> "SourceFile":
+        """Return a local file with the same name, header and partition."""
+        return SourceFile(self.name, segments, self.header, partition=self.partition)
 
     def copy_to(self, start: int, destination: memoryview) -> None:
         index = bisect_right(self._offsets, start) - 1
@@ -151,7 +163,7 @@ class Source:
     def __init__(self, files: Iterable[SourceFile], *, is_spooled: bool = False) -> None:
         self.files = sorted(files, key=lambda file: file.name)
         self.is_spooled = is_spooled
-        self.file_specs = tuple(FileSpec(file.name, file.length) for file in self.files)
+        self.file_specs = tuple(file.spec for file in self.files)
         validate_files(self.file_specs)
         self.total_size = sum(file.length for file in self.files)
         if self.total_size == 0:

@@ -33,6 +33,7 @@ from weightcast.tensors.tied_tensors import (
 MAX_SHARD_SIZE = 4 * GIB
 
 _TensorType = tuple[str, str, tuple[int, ...]]  # Name, dtype, shape.
+_get_group = attrgetter("partition", "rank")
 _get_tensor_type = attrgetter("name", "dtype", "shape")
 
 
@@ -95,12 +96,19 @@ def collect_tensors(
 def split_into_shards(
     tensors: Iterable[FlatTensor], max_shard_size: int = MAX_SHARD_SIZE
 ) -> list[list[FlatTensor]]:
+    """The tensors of a shard have one partition and one rank."""
     shards: list[list[FlatTensor]] = []
     shard_size = 0
     # Wider dtypes come first, so that every tensor is aligned although the format has no padding.
     tensors_by_name = sorted(tensors, key=attrgetter("name"))
-    for tensor in sorted(tensors_by_name, key=lambda tensor: -DTYPE_BITS[tensor.dtype]):
-        if not shards or shard_size + tensor.content.length > max_shard_size:
+    for tensor in sorted(
+        tensors_by_name, key=lambda item: (_get_group(item), -DTYPE_BITS[item.dtype])
+    ):
+        if (
+            not shards
+            or shard_size + tensor.content.length > max_shard_size
+            or _get_group(tensor) != _get_group(shards[-1][0])
+        ):
             shards.append([])
             shard_size = 0
         shards[-1].append(tensor)
@@ -115,7 +123,13 @@ def build_shard_files(
     shard_types = tuple(tuple(map(_get_tensor_type, shard)) for shard in shards)
     layouts, index = _lay_out_shards(shard_types, tuple(sorted(aliases.items())), stem)
     files = [
-        SourceFile(name, [prefix, *(tensor.content for tensor in shard)], header)
+        SourceFile(
+            name,
+            [prefix, *(tensor.content for tensor in shard)],
+            header,
+            partition=shard[0].partition,
+            rank=shard[0].rank,
+        )
         for shard, (name, prefix, header) in zip(shards, layouts, strict=True)
     ]
     return files if len(files) == 1 else [*files, SourceFile(stem + INDEX_SUFFIX, [index])]

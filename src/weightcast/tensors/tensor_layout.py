@@ -16,6 +16,7 @@ from weightcast.codec.base_ranges import copy_bytes
 from weightcast.config import KIB
 from weightcast.tensors.flat_tensor import FlatTensor, flatten_tensor, get_safetensors_dtype
 from weightcast.tensors.model_format import ModelFormat
+from weightcast.tensors.partitioning import NO_PARTITIONING, Partitioning
 from weightcast.tensors.source import Segment, SourceFile
 from weightcast.tensors.tensor_files import MAX_SHARD_SIZE, collect_tensors, iterate_named_tensors
 from weightcast.tensors.tied_tensors import find_aliases
@@ -134,7 +135,10 @@ def _group_small_tensors(lengths: Iterable[int]) -> list[tuple[slice, int]]:
 class TensorLayoutCache:
     """Holds no reference to any tensor."""
 
-    def __init__(self, max_shard_size: int = MAX_SHARD_SIZE) -> None:
+    def __init__(
+        self, max_shard_size: int = MAX_SHARD_SIZE, partitioning: Partitioning = NO_PARTITIONING
+    ) -> None:
+        self._partitioning = partitioning
         self._max_shard_size = max_shard_size
         self._names: list[str] | None = None  # In the order of the input.
         self._model_format = ModelFormat()
@@ -161,7 +165,7 @@ class TensorLayoutCache:
                 if (batch_segments := batch.open_segments(values)) is None:
                     return None
                 segments += batch_segments
-            files.append(SourceFile(prefix.name, segments, prefix.header))
+            files.append(prefix.replace_segments(segments))
         for index in self._alias_indexes:
             flatten_tensor(names[index], values[index])  # Raises if it has become invalid.
         aliases = find_aliases(names, values, self._model_format.may_tie)
@@ -170,7 +174,9 @@ class TensorLayoutCache:
     def _create_layout(self, names: list[str], values: list[Any]) -> list[SourceFile]:
         pairs = zip(names, values, strict=True)
         tensors, aliases = collect_tensors(pairs, may_tie=self._model_format.may_tie)
-        shards, files = self._model_format.lay_out_tensors(tensors, aliases, self._max_shard_size)
+        shards, files = self._model_format.lay_out_tensors(
+            tensors, aliases, self._max_shard_size, self._partitioning
+        )
         input_indexes = {name: index for index, name in enumerate(names)}
         layouts = []
         for file, shard in zip(files, [*shards, []], strict=False):  # An index has no tensors.
@@ -178,7 +184,7 @@ class TensorLayoutCache:
                 _Batch(shard[start : start + MAX_BATCH_TENSOR_COUNT], input_indexes)
                 for start in range(0, len(shard), MAX_BATCH_TENSOR_COUNT)
             ]
-            layouts.append((SourceFile(file.name, file.segments[:1], file.header), batches))
+            layouts.append((file.replace_segments(file.segments[:1]), batches))
         alias_indexes = [input_indexes[name] for name in aliases]
         self._names = None  # An interrupt must not leave half of each layout.
         self._aliases, self._alias_indexes, self._files = aliases, alias_indexes, layouts

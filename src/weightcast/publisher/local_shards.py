@@ -1,0 +1,150 @@
+"""One rank's input to a distributed publish, as shards of the tensors that a checkpoint stores."""
+
+import math
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any
+
+import msgspec
+import numpy
+import torch
+from blake3 import blake3
+from torch.distributed.tensor import DTensor, Replicate, Shard
+
+from weightcast.errors import InvalidWeightsError, RankFailedError
+from weightcast.format.manifest import MAX_CHUNK_SIZE
+from weightcast.publisher.shard_holders import HolderElection
+from weightcast.publisher.shard_plan import TensorShard
+from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
+from weightcast.tensors.checkpoint_layout import TensorConversion
+from weightcast.tensors.flat_tensor import flatten_tensor
+from weightcast.tensors.model_format import ModelFormat, get_shape
+from weightcast.tensors.source import MemorySegment, Segment
+from weightcast.tensors.spool import iterate_blocks
+from weightcast.tensors.tensor_files import iterate_named_tensors
+from weightcast.tensors.tied_tensors import find_aliases
+
+_RowShard = tuple[Any, int, int]  # Consecutive rows, their index among the shards, the shard count.
+
+
+class LocalShards:
+    """After `add_generator`, `values` and `segments` have only the shards that this rank holds."""
+
+    def __init__(self, model_format: ModelFormat) -> None:
+        self.shards: dict[str, TensorShard] = {}
+        self.values: dict[str, Any] = {}
+        self.segments: dict[str, Segment] = {}
+        self.required_names: list[str] = []  # Of tensors that only other ranks may hold.
+        self.item_error: InvalidWeightsError | None = None
+        self._model_format = model_format
+        self._digests: dict[str, bytes] = {}
+
+    def add_collection(self, weights: Any) -> None:
+        """Describe tensors that stay valid during the call. No content is read."""
+        pairs = iterate_named_tensors(weights) if weights else ()
+        # Redistribution is collective, so it precedes any check that may fail on one rank alone.
+        for conversion, row_shard in [self._redistribute_tensor(*pair) for pair in pairs]:
+            list(self._describe_shards(conversion, row_shard))
+        names, values = list(self.values), list(self.values.values())
+        for name, stored_name in find_aliases(names, values, self._model_format.may_tie).items():
+            self.shards[name] = msgspec.structs.replace(self.shards[name], stored_name=stored_name)
+
+    def add_generator(self, weights: Iterable[Any], election: HolderElection) -> None:
+        """Copy or hash each tensor before the next is requested.
+
+        An invalid item only sets `item_error`, because other ranks may wait inside the generator.
+        """
+        with election:
+            for pair in weights.items() if isinstance(weights, Mapping) else weights:
+                try:
+                    self._add_item(*next(iterate_named_tensors([pair])), election)
+                except InvalidWeightsError as error:
+                    self.item_error = self.item_error or error
+                self._drop_lost_shards(election)
+        self._drop_lost_shards(election)
+
+    def compute_digests(self, names: Sequence[str]) -> dict[str, bytes]:
+        remaining_names = [name for name in names if name not in self._digests]
+        run_in_parallel(self._hash_shard, remaining_names, MAX_THREAD_COUNT)
+        return {name: self._digests[name] for name in names}
+
+    def _add_item(self, name: str, value: Any, election: HolderElection) -> None:
+        for shard in self._describe_shards(*self._redistribute_tensor(name, value)):
+            if election.needs_copy((shard.name, shard.shard_index), shard.length):
+                self._copy_shard(shard.name)
+            else:
+                self._drop_shard(shard.name)
+
+    def _drop_lost_shards(self, election: HolderElection) -> None:
+        for name, _ in election.take_lost_keys():
+            self._drop_shard(name)
+
+    def _redistribute_tensor(
+        self, name: str, value: Any
+    ) -> tuple[TensorConversion, _RowShard | None]:
+        conversion = self._model_format.find_conversion(name, get_shape(value))
+        if isinstance(value, DTensor) and value.device_mesh.get_coordinate() is None:
+            return conversion, None
+        return conversion, _get_row_shard(value, needs_all_rows=conversion.has_view_across_rows())
+
+    def _describe_shards(
+        self, conversion: TensorConversion, row_shard: _RowShard | None
+    ) -> Iterator[TensorShard]:
+        if conversion.is_split or row_shard is None:
+            self.required_names += [view.name for view in conversion.views]
+        if row_shard is None:
+            return
+        (rows, index, count), first_row = row_shard, 0
+        if conversion.is_split:  # Each expert is a whole tensor of the rank that has its row.
+            first_row, index, count = index * math.ceil(conversion.shape[0] / count), 0, 1
+        for name, value in conversion.convert_rows(rows, first_row):
+            if name in self.shards:
+                raise InvalidWeightsError(f"tensor {name=} occurs twice")
+            tensor = flatten_tensor(name, value)
+            self.values[name], self.segments[name] = value, tensor.content
+            shape = tensor.shape if count == 1 else (conversion.shape[0], *tensor.shape[1:])
+            length = tensor.content.length
+            self.shards[name] = TensorShard(name, tensor.dtype, shape, index, count, length, name)
+            yield self.shards[name]
+
+    def _copy_shard(self, name: str) -> None:
+        segment = self.segments[name]
+        content = numpy.empty(segment.length, numpy.uint8)
+
+        def copy_block(start: int) -> None:
+            segment.copy_to(start, content.data[start : start + MAX_CHUNK_SIZE])
+
+        run_in_parallel(copy_block, range(0, segment.length, MAX_CHUNK_SIZE), MAX_THREAD_COUNT)
+        self.values[name] = torch.from_numpy(content)
+        self.segments[name] = MemorySegment(content, segment.length)
+
+    def _drop_shard(self, name: str) -> None:
+        self._hash_shard(name, blake3.AUTO)
+        del self.values[name], self.segments[name]
+
+    def _hash_shard(self, name: str, thread_count: int = 1) -> None:
+        hasher = blake3(max_threads=thread_count)
+        for block in iterate_blocks(self.segments[name]):
+            hasher.update(block)
+        self._digests[name] = hasher.digest()
+
+
+def _get_row_shard(value: Any, *, needs_all_rows: bool) -> _RowShard:
+    if not isinstance(value, DTensor):
+        return value, 0, 1
+    mesh = value.device_mesh
+    split_placements = [item for item in value.placements if not item.is_replicate()]
+    with torch.no_grad():
+        kinds = [(type(item), item) for item in split_placements]
+        if kinds and (needs_all_rows or kinds != [(Shard, Shard(0))]):
+            last_placement = Shard(0) if value.ndim and not needs_all_rows else Replicate()
+            placements = [Replicate()] * (mesh.ndim - 1) + [last_placement]
+            try:
+                value = value.redistribute(placements=placements)
+            except RuntimeError as error:
+                raise RankFailedError(f"cannot redistribute a DTensor: {error}") from error
+        local_value = value.to_local()
+    local_value = local_value.wait() if hasattr(local_value, "wait") else local_value
+    for mesh_dimension, placement in enumerate(value.placements):
+        if placement.is_shard():
+            return local_value, mesh.get_local_rank(mesh_dimension), mesh.size(mesh_dimension)
+    return local_value, 0, 1

@@ -1,0 +1,131 @@
+"""Chooses the one rank that keeps a copy of each shard while the ranks read their generators.
+
+An RL framework's generator often yields every whole tensor on every rank. A generator may also run
+collectives of its own, so the thread that reads it must never wait for another rank's. A background
+thread on each rank therefore exchanges the shards seen so far, in rounds.
+"""
+
+import threading
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple, Self
+
+from weightcast.config import MIB
+from weightcast.publisher.rank_group import RankGroup
+from weightcast.publisher.request import PublishRequest
+
+ShardKey = tuple[str, int]  # The tensor's name and the shard's index.
+
+MAX_UNDECIDED_BYTES = 256 * MIB
+ROUND_SECONDS = 0.02
+
+
+class _Report(NamedTuple):
+    shards: list[tuple[ShardKey, int]]  # With their lengths.
+    is_last: bool
+
+
+class HolderTable:
+    """Every rank applies the same reports. A holder changes only to a rank that has a copy."""
+
+    def __init__(self, rank_count: int, previous_ranks: Mapping[ShardKey, int]) -> None:
+        self.ranks = dict(previous_ranks)
+        self._sizes = [0] * rank_count
+
+    def add_shards(self, rank: int, shards: Sequence[tuple[ShardKey, int]]) -> None:
+        for key, length in shards:
+            if (holder_rank := self.ranks.get(key)) is not None:
+                if self._sizes[holder_rank] - length <= self._sizes[rank]:
+                    continue
+                self._sizes[holder_rank] -= length
+            self.ranks[key] = rank
+            self._sizes[rank] += length
+
+
+class HolderElection:
+    """A context manager that every rank enters. Shards in `previous_ranks` keep their holder."""
+
+    def __init__(
+        self, group: RankGroup, request: PublishRequest, previous_ranks: Mapping[ShardKey, int]
+    ) -> None:
+        self.table = HolderTable(group.size, previous_ranks)
+        self._group = group
+        self._request = request
+        self._previous_ranks = previous_ranks
+        self._unreported_shards: list[tuple[ShardKey, int]] = []
+        self._held_keys: set[ShardKey] = set()
+        self._lost_keys: list[ShardKey] = []
+        self._undecided_bytes = 0
+        self._is_finished = False
+        self._condition = threading.Condition()
+        self._executor = ThreadPoolExecutor(1, "weightcast-holders")
+
+    def __enter__(self) -> Self:
+        self._rounds = self._executor.submit(self._run_rounds)
+        self._rounds.add_done_callback(lambda _: self._finish_reporting())
+        return self
+
+    def __exit__(self, error_type: type[BaseException] | None, *exception_info: object) -> None:
+        """Wait for the other ranks' generators. After an exception, the group must be closed."""
+        self._finish_reporting()
+        self._executor.shutdown(wait=False)
+        if error_type is None:
+            self._rounds.result()
+
+    def needs_copy(self, key: ShardKey, length: int) -> bool:
+        """Return whether this rank must copy the shard that its generator has just yielded."""
+        if key in self._previous_ranks:
+            return self._previous_ranks[key] == self._group.rank
+        with self._condition:
+            self._condition.wait_for(
+                lambda: self._undecided_bytes < MAX_UNDECIDED_BYTES or self._is_finished,
+                self._request.remaining_seconds,
+            )
+            self._unreported_shards.append((key, length))
+            self._undecided_bytes += length
+            if self._undecided_bytes >= MAX_UNDECIDED_BYTES:
+                self._condition.notify_all()
+        return True
+
+    def take_lost_keys(self) -> list[ShardKey]:
+        """Return the copied shards that another rank now holds. Raises if a round has failed."""
+        if self._rounds.done():
+            self._rounds.result()
+        with self._condition:
+            keys, self._lost_keys = self._lost_keys, []
+        return keys
+
+    def _finish_reporting(self) -> None:
+        with self._condition:
+            self._is_finished = True
+            self._condition.notify_all()
+
+    def _take_report(self) -> _Report:
+        with self._condition:
+            self._condition.wait_for(
+                lambda: self._is_finished or self._undecided_bytes >= MAX_UNDECIDED_BYTES,
+                ROUND_SECONDS,
+            )
+            if not (self._is_finished or self._request.remaining_seconds):
+                raise self._request.create_timeout_error("the generator of weights has not ended")
+            shards, self._unreported_shards = self._unreported_shards, []
+            return _Report(shards, self._is_finished)
+
+    def _run_rounds(self) -> None:
+        own_rank = self._group.rank
+        while True:
+            reports = self._group.run_on_all(self._take_report, _Report, self._request)
+            for rank, report in enumerate(reports):
+                self.table.add_shards(rank, report.shards)
+            self._held_keys.update(key for key, _ in reports[own_rank].shards)
+            reported_keys = {key for report in reports for key, _ in report.shards}
+            lost_keys = {
+                key for key in reported_keys & self._held_keys if self.table.ranks[key] != own_rank
+            }
+            self._held_keys -= lost_keys
+            with self._condition:
+                self._lost_keys += lost_keys
+                self._undecided_bytes -= sum(length for _, length in reports[own_rank].shards)
+                self._condition.notify_all()
+            if all(report.is_last for report in reports):
+                return
