@@ -64,6 +64,7 @@ class Scenario:
     zone_count: int = 1
     has_tls: bool = False
     uses_publish_async: bool = False
+    has_extra_file: bool = False
     engine: EngineName = "standin"
     rank_count: int = 1
     model_bytes: int = 4 * MIB  # Of the stand-in engine. The others have fixed models.
@@ -153,23 +154,22 @@ class Harness:
 
         return wait_until(find_codes, f"{worker.name} refused a request")[0]
 
+    def is_healthy(self, server: ServerProcess) -> bool:
+        tls = self.cluster.spec.tls
+        connection = (
+            HTTPSConnection(server.address, timeout=5, context=tls.client_context)
+            if tls
+            else HTTPConnection(server.address, timeout=5)
+        )
+        with closing(connection), suppress(OSError):
+            connection.request("GET", "/health")
+            return connection.getresponse().status == 200
+        return False
+
     def wait_for_archives(self, origins: Sequence[ServerProcess] = ()) -> None:
         """Wait for the origins' /health, as an operator does before replacing the next one."""
-
-        def is_healthy(origin: ServerProcess) -> bool:
-            tls = self.cluster.spec.tls
-            connection = (
-                HTTPSConnection(origin.address, timeout=5, context=tls.client_context)
-                if tls
-                else HTTPConnection(origin.address, timeout=5)
-            )
-            with closing(connection), suppress(OSError):
-                connection.request("GET", "/health")
-                return connection.getresponse().status == 200
-            return False
-
         for origin in origins or self.cluster.origins:
-            wait_until(partial(is_healthy, origin), f"{origin.name} had caught up")
+            wait_until(partial(self.is_healthy, origin), f"{origin.name} had caught up")
 
     def start_request(
         self, server: ServerProcess, max_tokens: int, session: Session | None = None
@@ -348,6 +348,7 @@ def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harnes
             max_pin_seconds=scenario.max_pin_seconds,
             archive_limit_bytes=scenario.archive_limit_bytes,
             uses_publish_async=scenario.uses_publish_async,
+            has_extra_file=scenario.has_extra_file,
             seed=scenario.seed,
             engine=scenario.engine,
             rank_count=scenario.rank_count,

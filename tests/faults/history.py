@@ -39,6 +39,7 @@ class Setup(msgspec.Struct, tag=True, kw_only=True):
     max_pin_seconds: float = 900.0
     archive_limit_bytes: int | None = None
     uses_publish_async: bool = False  # For every second publish of a learner.
+    has_extra_file: bool = False  # Of the stand-in model. It never changes.
     seed: int = 0
     engine: EngineName = "standin"
     rank_count: int = 1  # Above 1, a learner is that many ranks of a `DistributedPublisher`.

@@ -162,10 +162,18 @@ def publish_and_overwrite(
         invert_tensors()  # The builder derives the next content from these tensors.
 
 
+def write_constant_file(directory: Path) -> Path:
+    """A file that never changes is a delta even in a dense update."""
+    directory.mkdir(exist_ok=True)
+    (directory / "tokenizer_config.json").write_text(json.dumps({"chat_template": "x" * 200}))
+    return directory
+
+
 def run_learner(setup: Setup, rank: int, directory: Path) -> None:
     """`directory` is shared by the ranks."""
     model = create_model(setup)
-    extra_files = model.write_extra_files(Path(tempfile.mkdtemp(dir=directory)))
+    write_files = write_constant_file if setup.has_extra_file else model.write_extra_files
+    extra_files = write_files(Path(tempfile.mkdtemp(dir=directory)))
     is_distributed = setup.rank_count > 1
     if is_distributed:
         mesh = join_process_group(rank, setup.rank_count, str(directory / "store"))

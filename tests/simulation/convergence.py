@@ -9,6 +9,8 @@ from typing import NoReturn
 
 from tests.faults.convergence import ConvergenceCampaign, compute_archive_limit
 from tests.faults.history import Fetch
+from tests.faults.learner import write_constant_file
+from tests.simulation import processor
 from tests.simulation.cluster import ROOT_DIRECTORY, ClusterShape, Server
 from tests.simulation.kernel import Machine, kernel
 from tests.simulation.network import network
@@ -49,6 +51,7 @@ class SimulatedCampaign(ConvergenceCampaign):
 
     def _add_busy_process(self, machine: Machine) -> Iterator[None]:
         """The times apply to an agent that gets its half of one core."""
+        processor.MAX_CPU_SHARE = inf  # At these multipliers, one chunk can exceed P7's budget.
         timing, half_core_bytes = self.timing, 2 * self._cluster.shape.model_bytes
         machine.cpu_time_multiplier = min(
             timing.full_copy_seconds / (half_core_bytes * RECEIVE_COST),
@@ -103,10 +106,7 @@ def recover_busy_host(world: World) -> None:
 
 
 def publish_at_documented_limit(world: World) -> None:
-    """A small file that never changes is a delta even in a dense update."""
-    world.cluster.extra_files = directory = ROOT_DIRECTORY / "extra-files"
-    directory.mkdir()
-    (directory / "tokenizer_config.json").write_text(f'{{"chat_template": "{"x" * 200}"}}')
+    world.cluster.extra_files = write_constant_file(ROOT_DIRECTORY / "extra-files")
     is_dense = world.history.setup.seed % 2 == 0
     SimulatedCampaign(world).run_at_archive_limit(
         is_dense, 24 if is_dense else 110, ARCHIVE_INTERVAL_SECONDS

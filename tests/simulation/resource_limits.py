@@ -9,6 +9,7 @@ from tests.simulation.invariants import wrap_function
 from tests.simulation.kernel import Kernel, Machine, Process, Thread, kernel
 from tests.simulation.threads import ThreadPool
 
+DISK_REQUEST_BYTES = 8 << 10  # Concurrent writers alternate after this many.
 WEIGHT_RATIO_PER_NICENESS = 1.25  # Of Linux's scheduler.
 
 
@@ -30,9 +31,12 @@ class ResourceLimits:
     def _write_file(self, write: Callable, descriptor: int, *arguments: Any) -> int:
         byte_count, machine = write(descriptor, *arguments), kernel.process.machine
         if machine in self.disk_rates and os.fstat(descriptor).st_nlink:  # Not a temporary file.
-            start_seconds = max(self._disk_end_seconds[machine], kernel.now_seconds)
-            self._disk_end_seconds[machine] = start_seconds + byte_count / self.disk_rates[machine]
-            kernel.sleep(self._disk_end_seconds[machine] - kernel.now_seconds)
+            rate = self.disk_rates[machine]
+            for offset in range(0, byte_count, DISK_REQUEST_BYTES):
+                end_seconds = max(self._disk_end_seconds[machine], kernel.now_seconds)
+                end_seconds += min(DISK_REQUEST_BYTES, byte_count - offset) / rate
+                self._disk_end_seconds[machine] = end_seconds
+                kernel.sleep(end_seconds - kernel.now_seconds)
         return byte_count
 
     def _add_niceness(self, increment: int) -> int:

@@ -10,6 +10,7 @@ import errno
 import fcntl
 import functools
 import importlib
+import itertools
 import os
 import queue
 import random
@@ -17,6 +18,7 @@ import select
 import shutil
 import socket
 import sqlite3
+import subprocess
 import sys
 import tempfile
 import threading
@@ -41,6 +43,12 @@ def install_system_calls() -> None:
     _replace_sockets()
     _intercept_files()
     _import_weightcast()
+    subprocess.Popen.__init__ = _refuse_process
+
+
+def _refuse_process(process: subprocess.Popen, command: Any, **options: Any) -> None:
+    """Each poll of a real process sleeps in simulated time, so its speed would change the trace."""
+    kernel.fail("simulator", f"{kernel.process.name} starts a real process: {command=}")
 
 
 def _replace_clocks() -> None:
@@ -72,6 +80,13 @@ def _replace_randomness() -> None:
     os.urandom = random._urandom = kernel.generator.randbytes
 
 
+_future_numbers = itertools.count()
+
+
+def _get_future_number(future: concurrent.futures.Future) -> int:
+    return vars(future).setdefault("number", next(_future_numbers))
+
+
 def _replace_threads() -> None:
     threading.Lock = threading._allocate_lock = threads.Lock
     threading.RLock = threading._PyRLock
@@ -79,6 +94,8 @@ def _replace_threads() -> None:
     threading.current_thread = threads.get_current_thread
     queue.SimpleQueue = queue._PySimpleQueue
     concurrent.futures.ThreadPoolExecutor = threads.ThreadPool
+    # `wait` keeps futures in a set, and locks them in the order of their addresses.
+    concurrent.futures.Future.__hash__ = concurrent.futures._base.id = _get_future_number
     sys.modules["uvloop"] = SimpleNamespace(
         new_event_loop=threads.create_event_loop, run=threads.run_coroutine
     )

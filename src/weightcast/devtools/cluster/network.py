@@ -173,6 +173,9 @@ class NamespaceNetwork(LoopbackNetwork):
         assert host.namespace is not None, f"{host=} is not in a namespace"
         set_egress_rate(host.namespace, "eth0", rate_mbit)
 
+    def set_download_rate(self, host: NetworkHost, rate_mbit: float) -> None:
+        set_egress_rate(self._hub, f"host{self._hosts.index(host)}", rate_mbit)
+
     def read_cross_zone_bytes(self) -> int:
         """Return the bytes that have crossed the links between zones, in both directions."""
         links = json.loads(run_network_command("ip", "-n", self._hub, "-j", "-s", "link"))
