@@ -112,7 +112,7 @@ async def test_trusted_table_replaces_self_consistent_wrong_rows(
     await wait_for_end(download)
     assert download.sink.table.compute_digests() != upload.table.compute_digests()
     download.require_table(upload.table)
-    assert download.transfer.all_chunks ^ download.transfer.received == 1 << INDEX
+    assert download.transfer.required_mask ^ download.transfer.received == 1 << INDEX
     receiver.node.set_origin_fallback(True)
     await assert_downloaded(upload, download)
 

@@ -34,7 +34,7 @@ class Receiver:
 
     def __init__(self, **assignments):
         self.now_seconds, self.received, self.is_paced = 0.0, 0, False
-        self.schedule = Schedule(CHUNK_COUNT, 0.0, random.Random(1))
+        self.schedule = Schedule(create_stripe(CHUNK_COUNT), 0.0, random.Random(1))
         self.schedule.set_sources(assignments, 0.0)
         self.pending = dict.fromkeys(assignments, 0)
         self.first_changes = self.run_tick()

@@ -51,7 +51,7 @@ class Node:
     def __init__(self, rank, generator):
         self.rank, self.received = rank, 0
         self.fault, self.fault_seconds = "", 0.0
-        self.schedule = Schedule(CHUNK_COUNT, 0.0, generator)
+        self.schedule = Schedule(ALL, 0.0, generator)
         self.assignments, self.sources, self.receivers, self.active_keys = {}, {}, [], set()
         self.fallback_hosts = []
         self.credit = self.progress_seconds = 0.0

@@ -138,7 +138,7 @@ class ManualUpload:
         self.transfer = self.node.serve_version(source, is_complete=False)
 
     async def begin(self, chunk_count: int | None = None) -> None:
-        mask = self.transfer.all_chunks if chunk_count is None else (1 << chunk_count) - 1
+        mask = self.transfer.required_mask if chunk_count is None else (1 << chunk_count) - 1
         self.transfer.add_chunks(mask, is_verified=True)
         self.epoch = await self.log.acquire_epoch(timeout_seconds=60)
         await self._call_origins(messages.BeginUpload(self.data.manifest, self.epoch))

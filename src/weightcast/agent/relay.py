@@ -40,12 +40,14 @@ class Relay:
             self.node.close()
 
     def serve_version(self, data: VersionData) -> None:
-        self.node.serve_version(self._create_store(data, None))
+        self.node.serve_version(self._create_store(data, None), data.compute_chunk_mask())
 
     def start_download(self, data: VersionData, base: VersionData | None) -> Download:
         store = self._create_store(data, base)
         store.relays_compressed_chunks = not self.node.pacer.is_saturated
-        download = self._downloads[store] = self.node.start_download(store)
+        download = self._downloads[store] = self.node.start_download(
+            store, data.compute_chunk_mask()
+        )
         return download
 
     async def withdraw_version(self, data: VersionData) -> None:

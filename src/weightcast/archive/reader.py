@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import time
 from collections.abc import Callable, Collection, Iterator
+from functools import partial
 
 import msgspec
 import numpy
@@ -24,6 +25,7 @@ from weightcast.archive.messages import (
 from weightcast.broadcast.messages import LinkPurpose
 from weightcast.broadcast.node import BroadcastNode, Download, NodeKind
 from weightcast.broadcast.pacer import Pacer
+from weightcast.broadcast.state.masks import ALL_CHUNKS
 from weightcast.broadcast.state.topology import ORIGINS
 from weightcast.errors import (
     AuthenticationError,
@@ -158,12 +160,13 @@ class ArchiveReader:
         `data.files`. Once this returns or raises, nothing writes to `data`.
         """
         assert data.update_id == entry.update_id, f"{data.update_id=} is not {entry.update_id=}"
+        read_chunks = partial(self.read_chunks, required_mask=data.compute_chunk_mask())
         with contextlib.suppress(VersionUnavailableError):
-            return await self.read_chunks(ContentStore(data, base), entry.digests, on_progress)
+            return await read_chunks(ContentStore(data, base), entry.digests, on_progress)
         # Each origin may have another corrupt part of one chunk's chain.
         await self._wait_for_repair()
         try:
-            await self.read_chunks(ContentStore(data), entry.digests, on_progress)
+            await read_chunks(ContentStore(data), entry.digests, on_progress)
         except VersionUnavailableError as error:
             raise VersionUnavailableError(
                 f"version {entry.version} is no longer archived intact ({error})"
@@ -185,18 +188,15 @@ class ArchiveReader:
         digests: UploadDigests,
         on_progress: ProgressCallback | None = None,
         *,
+        required_mask: int = ALL_CHUNKS,
         skipped_chunks: int = 0,
     ) -> None:
-        """Fill `sink`, taking each chunk from any origin where it is intact.
-
-        `skipped_chunks` is a mask of chunks to omit, and must not be all of them.
-        """
+        """Fill `sink`, taking each chunk from any origin where it is intact."""
         with self._open_node() as node:
             table = await self.read_table(sink.manifest, digests)
             try:
-                download = node.start_download(sink)
+                download = node.start_download(sink, required_mask & ~skipped_chunks)
                 download.require_table(table)
-                download.transfer.add_chunks(skipped_chunks, is_verified=True)
                 await self._wait_for_download(node, download, on_progress)
             finally:
                 await node.withdraw_version(sink.manifest.update_id)

@@ -13,20 +13,27 @@ class LinkPurpose(StrEnum):
     ORIGIN_FALLBACK = "origin_fallback"  # The dialer is a stalled host whose parents are hosts.
     ARCHIVE_READ = "archive_read"  # The dialer reads one version from the origins.
     UPLOAD = "upload"  # The dialer is a publisher, and sends.
+    SEED = "seed"  # The dialer is a rank of a publisher, and sends its files to a host.
+
+    @property
+    def is_dialer_source(self) -> bool:
+        return self in (LinkPurpose.UPLOAD, LinkPurpose.SEED)
 
 
 class SourceRank(IntEnum):
     """A late chunk is requested from the lowest rank that offers it."""
 
     RELAY = 0
-    FALLBACK = 1  # An origin, or a relay that would send raw chunks where deltas suffice.
-    PUBLISHER = 2
+    SEEDER = 1
+    FALLBACK = 2  # An origin, or a relay that would send raw chunks where deltas suffice.
+    PUBLISHER = 3
 
 
 class OpenLink(msgspec.Struct, frozen=True):
     """Answered with a BulkTicket."""
 
     purpose: LinkPurpose
+    publisher_rank: int = 0  # A seeder has the files with this `FileSpec.rank`.
 
 
 class ProbeLink(msgspec.Struct, frozen=True):

@@ -87,6 +87,10 @@ class ChunkLayout:
     def get_file_chunks(self, file_index: int) -> range:
         return range(self._first_indexes[file_index], self._first_indexes[file_index + 1])
 
+    def get_file_mask(self, file_index: int) -> int:
+        """Return an integer in which bit `index` is set for each chunk of the file."""
+        return (1 << self._first_indexes[file_index + 1]) - (1 << self._first_indexes[file_index])
+
     def list_chunks(self, partition: Partition) -> list[int]:
         """Return the indexes of the chunks that a host of `partition` holds."""
         return [

@@ -31,6 +31,10 @@ class VersionData:
     def update_id(self) -> str:
         return self.manifest.update_id
 
+    def compute_chunk_mask(self) -> int:
+        """Return the mask of the chunks that `files` can hold."""
+        return sum(self.layout.get_file_mask(i) for i, file in enumerate(self.files) if file.size)
+
     def get_range(self, byte_range: ChunkRange) -> memoryview:
         file_index, offset, length = byte_range
         if file_index >= len(self.files) or offset + length > self.files[file_index].size:

@@ -3,6 +3,8 @@
 from weightcast.errors import ProtocolError
 from weightcast.format.manifest import MAX_CHUNK_COUNT
 
+ALL_CHUNKS = -1
+
 
 def create_stripe(chunk_count: int, first_index: int = 0, step: int = 1) -> int:
     """Return the mask of `range(first_index, chunk_count, step)`."""

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from typing import Generic, NamedTuple, TypeVar
 
 from weightcast.broadcast.messages import SourceRank
-from weightcast.broadcast.state.masks import create_stripe, take_highest
+from weightcast.broadcast.state.masks import take_highest
 
 SourceT = TypeVar("SourceT", bound=Hashable)
 
@@ -37,6 +37,8 @@ IN_TRANSIT_CHUNK_COUNT = 2  # That an active parent may have sent since its last
 ORIGIN_TIMEOUT_MULTIPLE = 3
 MAX_ORIGIN_TIMEOUT_SECONDS = 5.0
 ORIGIN_LEAD_CHUNK_COUNT = 6
+# A seeder divides its link among many hosts, and pauses with its encoders and the archive.
+SEEDER_TIMEOUT_SECONDS = 5.0
 
 
 class SubscriptionChange(NamedTuple):
@@ -62,6 +64,8 @@ class _Source:
     rank: SourceRank = SourceRank.RELAY
     is_assignment_declined: bool = False
     is_queried: bool = False
+    seeded_mask: int = 0  # It is the publisher's rank that encodes these.
+    silent_seconds: float = 0.0  # For which it has had subscribed chunks and sent no byte.
     window: int = 1  # Limits `moved`, and doubles each time that all of those have arrived.
     silent_tick_count: int = 0
     damaged_count: int = 0
@@ -69,18 +73,22 @@ class _Source:
 
     @property
     def is_faulty(self) -> bool:
-        return self.silent_tick_count > HUNG_TICK_COUNT or self.damaged_count >= MAX_DAMAGED_COUNT
+        if self.seeded_mask:
+            is_hung = self.silent_seconds > SEEDER_TIMEOUT_SECONDS
+        else:
+            is_hung = self.silent_tick_count > HUNG_TICK_COUNT
+        return is_hung or self.damaged_count >= MAX_DAMAGED_COUNT
 
 
 class Schedule(Generic[SourceT]):
-    def __init__(self, chunk_count: int, now_seconds: float, generator: random.Random) -> None:
-        self._all_chunks = self._missing = create_stripe(chunk_count)
+    def __init__(self, required_mask: int, now_seconds: float, generator: random.Random) -> None:
+        self._required_mask = self._missing = required_mask
         self.supplied_seconds = now_seconds  # When every late chunk last had a source.
         self._generator = generator
         self._sources: dict[SourceT, _Source] = {}
         self._origins: dict[SourceT, _Source] = {}
         self._raw_required = 0
-        self._activity_seconds = self._resubscription_seconds = now_seconds
+        self._activity_seconds = self._resubscription_seconds = self._tick_seconds = now_seconds
         self._typical_shares: deque[tuple[float, float]] = deque(
             [(now_seconds, 1.0)]
         )  # With times.
@@ -90,12 +98,16 @@ class Schedule(Generic[SourceT]):
         assignments: Mapping[SourceT, int],
         now_seconds: float,
         origin_keys: Collection[SourceT] = (),
+        seeded_masks: Mapping[SourceT, int] | None = None,
     ) -> None:
         """`assignments` has every source. Masks are disjoint or equal, and need not cover all."""
         self._sources = {key: self._sources.get(key) or _Source(now_seconds) for key in assignments}
         self._origins = {key: self._sources[key] for key in origin_keys}
+        for key, mask in (seeded_masks or {}).items():
+            self._origins[key] = self._sources[key]  # Its link is as scarce as an origin's.
+            self._origins[key].seeded_mask = mask
         for key, mask in assignments.items():
-            self._sources[key].assigned = mask
+            self._sources[key].assigned = mask & self._required_mask
 
     def handle_offer(
         self, key: SourceT, mask: int, rank: SourceRank, is_declined: bool, sent: int
@@ -136,7 +148,8 @@ class Schedule(Generic[SourceT]):
         self, now_seconds: float, received: int, active_keys: Collection[SourceT], is_paced: bool
     ) -> dict[SourceT, SubscriptionChange]:
         """Call it on each tick. `active_keys` have sent bytes since the previous call."""
-        self._missing = self._all_chunks & ~received
+        elapsed_seconds, self._tick_seconds = now_seconds - self._tick_seconds, now_seconds
+        self._missing = self._required_mask & ~received
         late_start_seconds = now_seconds - (PACED_LATE_SECONDS if is_paced else LATE_SECONDS)
         origin_timeout_seconds = self._update_origin_timeout(now_seconds, active_keys)
         origin_start_seconds = min(late_start_seconds, now_seconds - origin_timeout_seconds)
@@ -146,6 +159,8 @@ class Schedule(Generic[SourceT]):
                 source.silent_tick_count = 0
             elif source.subscribed & source.offered & self._missing:
                 source.silent_tick_count += 1
+            is_silent = key not in active_keys and source.subscribed & self._missing
+            source.silent_seconds = source.silent_seconds + elapsed_seconds if is_silent else 0.0
         if now_seconds - max(self._activity_seconds, self._resubscription_seconds) > (
             RESUBSCRIBE_SECONDS
         ):
@@ -218,7 +233,7 @@ class Schedule(Generic[SourceT]):
         for key, source in self._sources.items():
             start_seconds = origin_start_seconds if key in self._origins else late_start_seconds
             if source.moved and not source.moved & self._missing:
-                source.window = min(2 * source.window, self._all_chunks.bit_length())
+                source.window = min(2 * source.window, self._required_mask.bit_count())
             source.moved &= self._missing
             if source.moved and source.activity_seconds < start_seconds:
                 source.failed |= source.moved
@@ -263,16 +278,22 @@ class Schedule(Generic[SourceT]):
     def _move_chunks(self, now_seconds: float, mask: int, count: int, awaited: int) -> int:
         """Move up to `count` chunks of `mask` to other sources than their parent; return them.
 
-        No chunk of `awaited` moves to an origin.
+        No chunk of `awaited` moves to an origin or a seeder, and none that a seeder can send moves
+        to an origin.
         """
         sources = list(self._sources.items())
         self._generator.shuffle(sources)
+        seeded_mask = 0
+        for source in self._origins.values():
+            if not source.is_faulty and not source.is_assignment_declined:
+                seeded_mask |= source.seeded_mask & ~source.refused
         moved = 0
         for rank in (*SourceRank, None):  # Last come the sources that have failed on a chunk.
             offered_by_rank = 0
             for key, source in sources:
                 offered = mask & ~moved & source.offered & ~source.refused
-                offered &= ~awaited if key in self._origins else -1
+                if key in self._origins:
+                    offered &= ~awaited & (source.seeded_mask or ~seeded_mask)
                 if rank is not None:
                     offered &= ~source.failed if source.rank is rank and not source.is_faulty else 0
                 offered_by_rank |= offered

@@ -4,10 +4,10 @@ A chunk goes from the thread that receives it to the threads that send it withou
 """
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Protocol, TypeVar
 
-from weightcast.broadcast.state.masks import create_stripe, get_lowest_index
+from weightcast.broadcast.state.masks import ALL_CHUNKS, create_stripe, get_lowest_index
 from weightcast.format.manifest import ChunkLayout
 from weightcast.store.interface import ChunkSource
 
@@ -15,13 +15,19 @@ ResultT = TypeVar("ResultT")
 
 
 class Transfer:
-    def __init__(self, source: ChunkSource, *, is_complete: bool) -> None:
+    """Chunks outside `required_mask` are neither received nor offered."""
+
+    def __init__(
+        self, source: ChunkSource, required_mask: int = ALL_CHUNKS, *, is_complete: bool
+    ) -> None:
         self.source = source
         self.layout = ChunkLayout(source.manifest)
-        self.all_chunks = create_stripe(self.layout.chunk_count)
+        self.required_mask = required_mask & create_stripe(self.layout.chunk_count)
         # Held as a payload that matches its digest; and those whose content is verified too.
-        self.received = self.verified = self.all_chunks if is_complete else 0
+        self.received = self.verified = self.required_mask if is_complete else 0
         self.is_closed = False
+        # Versions from which relays and origins have a chain of deltas that the source lacks.
+        self.older_base_ids: Collection[str] = ()
         self.subscriptions: tuple[Subscription, ...] = ()  # Replaced on the event loop.
         self._users: set[object] = set()
         self._lock = threading.Lock()
@@ -80,9 +86,11 @@ class Subscription:
 
     @property
     def lacks_deltas(self) -> bool:
-        """Whether this node would send raw chunks, although the receiver has the upload's base."""
+        """Whether this node would send raw chunks, although deltas exist for the receiver."""
         if self.transfer is None or self.base_update_id is None:
             return False
+        if self.base_update_id in self.transfer.older_base_ids:
+            return True
         source = self.transfer.source
         return source.base_update_id != self.base_update_id == source.manifest.base_update_id
 
