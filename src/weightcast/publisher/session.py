@@ -32,6 +32,7 @@ from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.upload_buffer import UploadBuffer
 from weightcast.system.loop_thread import LoopThread
+from weightcast.transport.bulk import enable_tls_proxy
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
@@ -54,7 +55,7 @@ class PublishSession:
         self.encoders = EncoderPool()
         self._loop = LoopThread()
         try:
-            self._loop.call(lambda: self._connect(config))
+            self._loop.call(lambda: self._connect(enable_tls_proxy(config)))
         except BaseException:
             self._loop.close()
             raise
