@@ -12,7 +12,7 @@ from weightcast.agent.updater import FALLBACK_IDLE_SECONDS
 from weightcast.broadcast.link_set import MAX_LINK_COUNTS
 from weightcast.broadcast.messages import LinkPurpose, SourceRank
 from weightcast.broadcast.state.masks import create_stripe, get_lowest_index
-from weightcast.broadcast.state.schedule import TICK_SECONDS, Schedule
+from weightcast.broadcast.state.schedule import PACED_TICK_SECONDS, TICK_SECONDS, Schedule
 from weightcast.broadcast.state.topology import ORIGINS, STRIPE_COUNT, Topology
 
 HOST_COUNT = 40
@@ -23,6 +23,26 @@ BUFFERED_CHUNK_COUNT = 8  # In the sockets of one link.
 IDEAL_SECONDS = CHUNK_COUNT / CHUNKS_PER_TICK * TICK_SECONDS
 MAX_FALLBACK_COUNT = MAX_LINK_COUNTS[LinkPurpose.ORIGIN_FALLBACK]
 TIMEOUT_SECONDS = 30.0
+UPDATES = {  # The chunk count, the chunks per tick, and the tick.
+    "dense": (CHUNK_COUNT, CHUNKS_PER_TICK, TICK_SECONDS),
+    "sparse": (64, 32, TICK_SECONDS),
+    "paced_dense": (CHUNK_COUNT, CHUNKS_PER_TICK, PACED_TICK_SECONDS),
+    "paced_sparse": (64, 8, PACED_TICK_SECONDS),
+}
+
+
+@pytest.fixture(params=UPDATES)
+def each_update(request, monkeypatch):
+    chunk_count, chunks_per_tick, tick_seconds = UPDATES[request.param]
+    constants = {
+        "CHUNK_COUNT": chunk_count,
+        "ALL": create_stripe(chunk_count),
+        "CHUNKS_PER_TICK": chunks_per_tick,
+        "TICK_SECONDS": tick_seconds,
+        "IDEAL_SECONDS": chunk_count / chunks_per_tick * tick_seconds,
+    }
+    for name, value in constants.items():
+        monkeypatch.setitem(globals(), name, value)
 
 
 class Link:
@@ -119,9 +139,13 @@ class Node:
             for source, mask in self.assignments.items()
             if source.get_fault(now_seconds) != "dead"
         }
-        self.schedule.set_sources(assignments, now_seconds)
+        origin_keys = [] if self in origins else [item for item in origins if item in assignments]
+        self.schedule.set_sources(assignments, now_seconds, origin_keys)
+        is_paced = TICK_SECONDS == PACED_TICK_SECONDS
         active_keys, self.active_keys = self.active_keys & assignments.keys(), set()
-        changes = self.schedule.plan_subscriptions(now_seconds, self.received, active_keys, False)
+        changes = self.schedule.plan_subscriptions(
+            now_seconds, self.received, active_keys, is_paced
+        )
         for source, change in changes.items():
             link = self.sources[source]
             link.pending = link.pending & ~change.cancelled | change.assigned | change.requested
@@ -178,13 +202,13 @@ class Fleet:
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_every_process_transfers_about_one_copy_without_faults(seed):
+def test_every_process_transfers_about_one_copy_without_faults(each_update, seed):
     fleet = Fleet(seed)
-    assert IDEAL_SECONDS <= fleet.run_update() < 1.5 * IDEAL_SECONDS
+    assert IDEAL_SECONDS <= fleet.run_update() < IDEAL_SECONDS + 16 * TICK_SECONDS
     assert {host.download_count for host in fleet.hosts} == {CHUNK_COUNT}
     assert fleet.publisher.upload_count <= 1.1 * CHUNK_COUNT
     assert max(node.upload_count for node in fleet.origins + fleet.hosts) <= 1.25 * CHUNK_COUNT
-    assert sum(host.message_count for host in fleet.hosts) < HOST_COUNT * CHUNK_COUNT / 4
+    assert sum(host.message_count for host in fleet.hosts) < HOST_COUNT * 64
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -202,6 +226,7 @@ FAULTS = ["slow", "dead", "hung", "mute", "damaging", "forging"]
 
 @pytest.mark.parametrize("target", ["hosts", "roots", "origin"])
 @pytest.mark.parametrize("faults", [*([fault] for fault in FAULTS), FAULTS], ids="-".join)
+@pytest.mark.usefixtures("each_update")
 def test_healthy_hosts_finish_with_bounded_traffic(faults, target):
     for seed in range(4):
         fleet = Fleet(seed)
@@ -214,7 +239,6 @@ def test_healthy_hosts_finish_with_bounded_traffic(faults, target):
         seconds = fleet.run_update()
         hosts = [host for host in fleet.hosts if not host.fault]
         copies = [(host.download_count - host.rejected_count) / CHUNK_COUNT for host in hosts]
-        rejected_copies = max(host.rejected_count for host in hosts) / CHUNK_COUNT
         origin_copies = max(origin.upload_count for origin in fleet.origins) / CHUNK_COUNT
         publisher_copies = fleet.publisher.upload_count / CHUNK_COUNT
         context = f"{seed=} {seconds=} {max(copies)=} {origin_copies=} {publisher_copies=}"
@@ -222,9 +246,14 @@ def test_healthy_hosts_finish_with_bounded_traffic(faults, target):
         assert sum(copies) / len(copies) <= 1.1, context
         assert max(copies) <= 1.5, context
         assert publisher_copies <= 2, context
-        # While only forging sources offer a chunk, they are asked for it again on each tick.
-        assert rejected_copies <= (3 if target == "roots" else 0.5), f"{seed=} {rejected_copies=}"
-        assert origin_copies <= 4, context
+        # A sparse update's whole stripe can be in transit when its first chunk is rejected.
+        rejected_count = max(host.rejected_count for host in hosts)
+        assert rejected_count <= min(CHUNK_COUNT, 128), f"{seed=} {rejected_count=}"
+        # Roots that download but relay nothing take a whole sparse update each, and so can the
+        # hosts that then fall back, before any of them has shared a chunk.
+        is_unshared = target == "roots" and CHUNK_COUNT == 64 and set(faults) & set(FAULTS[3:])
+        unshared_copies = (STRIPE_COUNT + MAX_FALLBACK_COUNT + 2) / len(fleet.origins)
+        assert origin_copies <= (unshared_copies if is_unshared else 4), context
 
 
 def test_seed_reproduces_the_result():

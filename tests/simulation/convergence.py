@@ -19,6 +19,8 @@ from tests.simulation.resource_limits import ResourceLimits
 from tests.simulation.scenarios import ACTIVATION_TIMEOUT_SECONDS, Scenario
 from tests.simulation.world import World
 from weightcast.config import KIB
+from weightcast.format.manifest import MIN_CHUNK_SIZE
+from weightcast.publisher import planning
 
 ARCHIVE_INTERVAL_SECONDS = 0.5
 MAX_REBUILD_SHARE = 0.5  # Of a publish interval. A slower host could not carry the deltas.
@@ -52,6 +54,7 @@ class SimulatedCampaign(ConvergenceCampaign):
     def _add_busy_process(self, machine: Machine) -> Iterator[None]:
         """The times apply to an agent that gets its half of one core."""
         processor.MAX_CPU_SHARE = inf  # At these multipliers, one chunk can exceed P7's budget.
+        planning.SPARSE_CHUNK_SIZE = MIN_CHUNK_SIZE  # One read of 1 MiB would look like a stall.
         timing, half_core_bytes = self.timing, 2 * self._cluster.shape.model_bytes
         machine.cpu_time_multiplier = min(
             timing.full_copy_seconds / (half_core_bytes * RECEIVE_COST),

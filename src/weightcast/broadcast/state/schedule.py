@@ -2,7 +2,8 @@
 
 Every chunk is assigned to its parent, which streams it without further messages. When one parent
 falls behind the others, the receiver asks every source what it has, and moves the late chunks to
-those that have them. See journal/data-path.md.
+those that have them. A chunk is also late if its parent lacks it long after another source had it.
+See journal/data-path.md.
 """
 
 import math
@@ -30,6 +31,7 @@ TYPICAL_QUANTILE = 0.4
 # or once it has sent this many damaged chunks. Paced ticks add up to more than a source's pause.
 HUNG_TICK_COUNT = 12
 MAX_DAMAGED_COUNT = 3
+DAMAGED_RETRY_SECONDS = 2.0  # Between requests to such a source, for chunks that no other offers.
 IN_TRANSIT_CHUNK_COUNT = 2  # That an active parent may have sent since its last offer.
 # The origins may be behind a slow link that the whole zone shares, where a duplicate delays every
 # host. So they replace a source only after this multiple of their own time per chunk, or a parent
@@ -51,6 +53,12 @@ class SubscriptionChange(NamedTuple):
     is_query: bool
 
 
+class _Sample(NamedTuple):
+    time_seconds: float
+    typical_share: float
+    available_mask: int
+
+
 @dataclass(slots=True)
 class _Source:
     activity_seconds: float  # When it last sent a byte, or was given moved chunks.
@@ -69,6 +77,7 @@ class _Source:
     window: int = 1  # Limits `moved`, and doubles each time that all of those have arrived.
     silent_tick_count: int = 0
     damaged_count: int = 0
+    retry_seconds: float = 0.0  # Until then, no chunk moves to it.
     longest_wait_seconds: float = 0.0  # For a chunk. It is measured only for origins.
 
     @property
@@ -89,9 +98,7 @@ class Schedule(Generic[SourceT]):
         self._origins: dict[SourceT, _Source] = {}
         self._raw_required = 0
         self._activity_seconds = self._resubscription_seconds = self._tick_seconds = now_seconds
-        self._typical_shares: deque[tuple[float, float]] = deque(
-            [(now_seconds, 1.0)]
-        )  # With times.
+        self._samples = deque([_Sample(now_seconds, typical_share=1.0, available_mask=0)])
 
     def set_sources(
         self,
@@ -248,23 +255,37 @@ class Schedule(Generic[SourceT]):
         # The ranks of a distributed publisher have equal masks, and count as one parent.
         parents = {self._get_accepted_chunks(item): item for item in self._sources.values()}
         parents.pop(0, None)
-        shares = self._typical_shares
-        shares.append((now_seconds, self._compute_typical_share(parents)))
-        while shares[1][0] <= late_start_seconds:
-            shares.popleft()
+        samples, typical_share = self._samples, self._compute_typical_share(parents)
+        samples.append(_Sample(now_seconds, typical_share, self._compute_available_mask()))
+        while samples[1].time_seconds <= late_start_seconds:
+            samples.popleft()
         is_stalled = self._activity_seconds < late_start_seconds
-        allowed_share = 0.0 if is_stalled else LATE_MULTIPLE * shares[0][1]
+        allowed_share = 0.0 if is_stalled else LATE_MULTIPLE * samples[0].typical_share
         groups, orphans = [], unmoved
         for accepted, source in parents.items():
             orphans &= ~accepted
             mask = accepted & unmoved
             late_count = mask.bit_count() - math.ceil(allowed_share * accepted.bit_count())
+            # If every tree has a slow root, no parent is behind the typical one.
+            if overdue_mask := mask & samples[0].available_mask & ~source.offered:
+                groups.append((overdue_mask, overdue_mask.bit_count()))
+                mask &= ~overdue_mask
             if late_count > 0 and source.activity_seconds >= late_start_seconds:
                 mask &= ~source.sent  # Of the others, it sends the lowest first.
                 mask = take_highest(mask, mask.bit_count() - IN_TRANSIT_CHUNK_COUNT)
             if mask and late_count > 0:
                 groups.append((mask, late_count))
         return [(orphans, orphans.bit_count()), *groups] if orphans else groups
+
+    def _compute_available_mask(self) -> int:
+        """Return the chunks that relays offer, or origins that were dialed as a fallback."""
+        is_root = any(source.assigned for source in self._origins.values())
+        available_mask = 0
+        for key, source in self._sources.items():
+            is_fallback = key in self._origins and not is_root
+            if not source.is_faulty and (source.rank is SourceRank.RELAY or is_fallback):
+                available_mask |= source.offered & ~source.failed
+        return available_mask
 
     def _compute_typical_share(self, masks: Collection[int]) -> float:
         """Return the share of its chunks that the typical parent has yet to deliver."""
@@ -291,6 +312,8 @@ class Schedule(Generic[SourceT]):
         for rank in (*SourceRank, None):  # Last come the sources that have failed on a chunk.
             offered_by_rank = 0
             for key, source in sources:
+                if now_seconds < source.retry_seconds:
+                    continue
                 offered = mask & ~moved & source.offered & ~source.refused
                 if key in self._origins:
                     offered &= ~awaited & (source.seeded_mask or ~seeded_mask)
@@ -303,6 +326,8 @@ class Schedule(Generic[SourceT]):
                 if chunks := take_highest(offered & ~self._get_accepted_chunks(source), free_count):
                     if not source.moved:
                         source.activity_seconds = now_seconds
+                    if source.damaged_count >= MAX_DAMAGED_COUNT:
+                        source.retry_seconds = now_seconds + DAMAGED_RETRY_SECONDS
                     source.moved |= chunks
                     moved |= chunks
             mask &= ~offered_by_rank
