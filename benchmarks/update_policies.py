@@ -139,14 +139,23 @@ class RolloutObserver:
         # By version: when every worker first served it or kept an older one.
         self.end_times: dict[int, float] = {}
         self.handoff_count = 0
+        self._release_heads: dict[str, int] = {}  # By address: the head at a keeper's release.
+
+    def _is_settled(self, worker: dict, head_version: int) -> bool:
+        is_released = self._release_heads.get(worker["address"]) == head_version
+        return worker["serving_version"] == head_version or worker["kept_version"] or is_released
 
     async def run(self, cluster: LocalCluster) -> None:
         async with OriginConnections(cluster.config, Role.FLEET) as origins:
             while True:
                 status, now_seconds = await read_fleet_status(origins), time.monotonic()
                 self.keeper_counts.append((now_seconds, status.totals.keeping_worker_count))
+                workers = [worker for host in status.hosts for worker in host.workers]
+                for worker in workers:
+                    if worker["kept_version"] and worker["unloading_version"]:
+                        self._release_heads[worker["address"]] = status.head_version
                 self.handoff_count = status.totals.handoff_count
-                if not status.totals.max_lag:
+                if all(self._is_settled(w, status.head_version) for w in workers):
                     self.end_times.setdefault(status.head_version, now_seconds)
                 await asyncio.sleep(STATUS_INTERVAL_SECONDS)
 

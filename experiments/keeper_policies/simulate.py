@@ -2,8 +2,8 @@
 
     python experiments/keeper_policies/simulate.py [CONSTANT=VALUE ...]
 
-Each argument overrides a constant of `weightcast.fleet.engine_planner`. The model has no network
-and no report delay, so its figures only rank the settings.
+Each argument overrides a constant of `fleet/engine_planner.py` or `fleet/keepers.py`. The model has
+no network and no report delay, so its figures only rank the settings.
 """
 
 import argparse
@@ -13,12 +13,13 @@ import random
 
 import numpy as np
 
-from weightcast.fleet import engine_planner
-from weightcast.fleet.engine_planner import EnginePlanner, PlannedEngine
+from weightcast.fleet import engine_planner, keepers
+from weightcast.fleet.engine_planner import EnginePlanner
+from weightcast.fleet.keepers import PlannedEngine
 from weightcast.fleet.messages import HostReport
 from weightcast.gateway.worker_table import OLDER_VERSION_LOAD_FACTOR, SAMPLE_COUNT
 from weightcast.versions.state import EngineAction, EngineAssignment, HostState, WorkerState
-from weightcast.worker.reload_schedule import HANDOFF_SHARE_OF_LOAD
+from weightcast.worker.reload_schedule import HANDOFF_SHARE_OF_LOAD, RELEASE_SHARE_OF_LOAD
 
 TICK_SECONDS = 0.1
 INTERVAL_SECONDS = 90.0
@@ -26,6 +27,7 @@ LOAD_SECONDS = 0.02 * INTERVAL_SECONDS
 HANDOFF_SECONDS = HANDOFF_SHARE_OF_LOAD * LOAD_SECONDS
 PREFILL_SHARE = 0.002  # Of a request's time so far, for which a hand-off stops the whole engine.
 PROMPT_SECONDS = INTERVAL_SECONDS / 6
+ROLLOUT_ACTIONS = (EngineAction.WAIT, EngineAction.RELOAD)
 
 
 class Worker:
@@ -49,6 +51,7 @@ class Worker:
             len(self.requests),
             capacity,
             serving_version=self.version,
+            refusal_code="not_ready" if self.reload_seconds else "",
             loaded_version=0 if self.reload_seconds else self.version,
             unloading_version=self.version if self.reload_seconds else 0,
             reload_seconds=HANDOFF_SECONDS + LOAD_SECONDS,
@@ -84,6 +87,8 @@ class Fleet:
             worker.assignment = engine.assignment
             if worker.assignment.action is EngineAction.RELOAD:
                 worker.reload_seconds = engine.state.reload_seconds
+            elif worker.assignment.is_permit and not worker.reload_seconds:
+                worker.reload_seconds = (1 + RELEASE_SHARE_OF_LOAD) * LOAD_SECONDS
 
     def run_tick(self) -> float:
         """Return the seconds of generation, summed over the requests."""
@@ -103,7 +108,7 @@ class Fleet:
 
     def _advance_reload(self, worker: Worker) -> None:
         share = TICK_SECONDS / max(worker.reload_seconds - LOAD_SECONDS, TICK_SECONDS)
-        for _ in range(round(share * len(worker.requests))):
+        for _ in range(int(share * len(worker.requests) + self._random.random())):
             end_seconds, length_seconds = worker.requests.pop()
             elapsed_seconds = length_seconds - (end_seconds - worker.clock_seconds)
             self._moving.append((worker.version, length_seconds, elapsed_seconds))
@@ -116,8 +121,8 @@ class Fleet:
         ready = [worker for worker in self.workers if not worker.reload_seconds]
         moving, self._moving = self._moving, []
         for version, *times in moving:
-            keepers = [worker for worker in ready if worker.assignment.kept_version == version]
-            if worker := self._choose_worker(keepers):
+            holders = [worker for worker in ready if worker.assignment.kept_version == version]
+            if worker := self._choose_worker(holders):
                 worker.add_request(*times)
             else:
                 self._moving.append((version, *times))
@@ -147,7 +152,7 @@ def simulate_fleet(options: argparse.Namespace) -> str:
         for index in range(tick_count):
             fleet.plan(len(shares) * TICK_SECONDS)
             shares.append(fleet.run_tick() / baseline)
-            others = [worker for worker in fleet.workers if not worker.assignment.kept_version]
+            others = [w for w in fleet.workers if w.assignment.action in ROLLOUT_ACTIONS]
             keeper_counts.append(len(fleet.workers) - len(others))
             is_rolling_out &= any(worker.version < fleet.head_version for worker in others)
             rollout_seconds = max(rollout_seconds, is_rolling_out * index * TICK_SECONDS)
@@ -166,13 +171,19 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("constants", nargs="*", metavar="CONSTANT=VALUE")
-    defaults = {"worker-count": 64, "concurrency": 20, "capacity": 4096, "version-count": 16, "seed": 0}
+    defaults = {
+        "worker-count": 64,
+        "concurrency": 20,
+        "capacity": 4096,
+        "version-count": 16,
+        "seed": 0,
+    }
     for name, value in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=value)
     options = parser.parse_args()
     for name, _, value in (constant.partition("=") for constant in options.constants):
-        getattr(engine_planner, name)
-        setattr(engine_planner, name, float(value))
+        (module,) = [item for item in (engine_planner, keepers) if hasattr(item, name)]
+        setattr(module, name, float(value))
     print(*options.constants, simulate_fleet(options))
 
 

@@ -99,7 +99,7 @@ class Fleet:
             self.failed_versions[address] = (assignment.version,)
         elif assignment.action == "fetch":
             self.resident_versions[address].add(assignment.version)
-        elif assignment.action in ("reload", "load"):
+        elif assignment.action in ("reload", "release", "load"):
             keepers = self.list_keepers(worker.loaded_version)
             for _ in range(worker.active_count if keepers else 0):
                 keeper = min((self.workers[a] for a in keepers), key=lambda w: w.active_count)
@@ -115,8 +115,8 @@ def test_rollout_pauses_an_eighth_of_the_fleet_and_ends_within_15_reloads(planne
     fleet = Fleet(*[(8, 1)] * 64)
     fleet.planners = [RetentionPlanner() for _ in range(planner_count)]
     fleet.run(15 * RELOAD_SECONDS)
-    assert fleet.count_versions() == {8: 1, HEAD_VERSION: 63}
-    assert fleet.workers[fleet.list_keepers(8)[0]].active_count == 64
+    assert fleet.count_versions() == {8: 2, HEAD_VERSION: 62}
+    assert fleet.workers[fleet.list_keepers(8)[0]].active_count == 32
     assert 4 <= fleet.max_loading_count <= 8
     assert max(Counter(fleet.start_times).values()) <= planner_count
 
@@ -130,7 +130,7 @@ def test_near_deadline_outranks_the_limit_on_permits():
 
 @pytest.mark.parametrize(
     ("active_count", "capacity", "expected_count"),
-    [(0, 4096, 0), (4, 4096, 1), (20, 4096, 5), (200, 4096, 8), (10, 17, 10), (15, 16, 15)],
+    [(0, 4096, 0), (2, 4096, 1), (10, 4096, 5), (200, 4096, 8), (10, 17, 10), (15, 16, 15)],
 )
 def test_keepers_are_as_few_as_the_requests_fit_on(active_count, capacity, expected_count):
     fleet = Fleet(*[(8, active_count)] * 16, capacity=capacity)
@@ -140,15 +140,15 @@ def test_keepers_are_as_few_as_the_requests_fit_on(active_count, capacity, expec
 
 
 def test_busiest_worker_keeps_its_requests():
-    fleet = Fleet((8, 1), (8, 30), (8, 2))
+    fleet = Fleet((8, 1), (8, 20), (8, 2))
     fleet.plan()
     assert fleet.list_keepers(8) == ["w001:1"]
 
 
 def test_surplus_keeper_moves_on_only_once_it_is_less_busy_than_average():
-    fleet = Fleet((8, 50), (8, 50), *[(HEAD_VERSION, 20)] * 6)
+    fleet = Fleet((8, 30), (8, 30), *[(HEAD_VERSION, 10)] * 6)
     fleet.run(1.0)
-    for active_count, expected_count in ((30, 2), (10, 1), (0, 0)):
+    for active_count, expected_count in ((15, 2), (8, 1), (0, 0)):
         for address in fleet.list_keepers(8):
             fleet.update_worker(address, active_count=active_count)
         fleet.run(5.0)

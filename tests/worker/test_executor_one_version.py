@@ -172,7 +172,7 @@ async def test_prefill_of_a_resumed_request_stops_the_other_requests(tmp_path, h
 
 @pytest.mark.parametrize(
     ("load_seconds", "transfer_seconds", "expected_range"),
-    [(2, 0, (10, 26)), (2, 20, (22, 26)), (2, 29, (41, 60)), (40, 0, (240, 601))],
+    [(2, 0, (15, 26)), (2, 20, (23, 26)), (2, 29, (47, 60)), (40, 0, (360, 601))],
 )
 def test_starts_are_spread_before_the_deadline_or_after_a_missed_one(
     monkeypatch, load_seconds, transfer_seconds, expected_range

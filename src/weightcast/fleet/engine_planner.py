@@ -1,100 +1,32 @@
 """Plans the engines that hold one version: which keep an old one, and when the rest reload. No I/O.
 
-1. Each old version with requests or sessions gets keepers: as few workers as its requests fit on.
-   At least one worker keeps nothing, so new versions are always served.
-2. A hand-off costs a prefill, so a keeper that is no longer needed stays while it is busier than
-   the average worker.
-3. The other workers get reload permits, a few at a time and evenly spaced. More are granted only
-   if the workers' own deadlines would otherwise pass.
-4. If no worker has a needed version, or its keepers are overloaded, another worker loads it.
+`keepers` chooses the former. The others get reload permits, a few at a time and evenly spaced. More
+are granted only if the workers' own deadlines would otherwise pass. Surplus keepers follow later
+and more slowly, unless the fleet needs their capacity.
 
 A planner that has just started continues from the assignments that the hosts echo. A wrong or
 missing assignment costs throughput, a reload or an explicit abort, never a wrong output.
 """
 
 import math
-from collections import Counter, defaultdict, deque
+from collections import Counter, deque
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass
 
-from weightcast.fleet.messages import HostReport
-from weightcast.versions.state import EngineAction, EngineAssignment, WorkerState
+from weightcast.fleet.keepers import KeeperSelection, PlannedEngine
+from weightcast.versions.state import EngineAction, EngineAssignment
 
-# A keeper takes this many requests, or this multiple of the fleet's mean if that is more, within
-# its capacity. An accelerator's step time changes little up to such a batch size.
-MIN_KEEPER_REQUEST_COUNT = 64
-KEEPER_LOAD_RATIO = 2.0
-OVERLOAD_RATIO = 2.0  # Of the above; a version whose keepers reach it gets another.
-ROLLOUT_STAGE_COUNT = 9  # A rollout takes about this multiple of one reload.
+ROLLOUT_STAGE_COUNT = 10  # A rollout's permits are spread over this multiple of one reload.
 MAX_RELOADING_SHARE = 0.125  # P7 allows 15%, and prefills need some of that.
-MAX_FAILED_RELOAD_COUNT = 3  # Hosts or workers that may fail on a version before it is given up.
-
-_WAIT = EngineAssignment()
-
-
-@dataclass(eq=False, slots=True)
-class PlannedEngine:
-    """A worker whose engine holds one version. Only a follower's `assignment` is changed."""
-
-    host: HostReport
-    state: WorkerState
-    is_follower: bool
-    assignment: EngineAssignment
-
-    @property
-    def is_waiting(self) -> bool:
-        return self.assignment.action is EngineAction.WAIT
-
-    @property
-    def is_reloading(self) -> bool:
-        """A worker that starts or fails has not been serving, so it takes no permit."""
-        state = self.state
-        has_served = bool(state.serving_version) and not state.engine_error
-        return self.assignment.action in (EngineAction.RELOAD, EngineAction.LOAD) or (
-            has_served and bool(state.unloading_version or state.loading_version)
-        )
-
-    @property
-    def is_unused(self) -> bool:
-        gets_no_requests = self.state.refusal_code or self.assignment.action is EngineAction.KEEP
-        return bool(gets_no_requests) and not self.state.active_count
-
-    def has_files(self, version: int) -> bool:
-        return any(v.version == version and not v.is_evicting for v in self.host.state.versions)
-
-    def has_failed(self, version: int) -> bool:
-        return version == self.state.failed_version or version in self.host.failed_reload_versions
-
-    def can_load(self, version: int) -> bool:
-        return version < self.host.state.current_version and not self.has_failed(version)
-
-    def assign_load(self, version: int) -> None:
-        is_ready = self.has_files(version) or self.state.loading_version == version
-        action = EngineAction.LOAD if is_ready else EngineAction.FETCH
-        self.assignment = EngineAssignment(action, version)
-
-    def advance_assignment(self) -> None:
-        """Replace an assignment that the worker has carried out, or cannot."""
-        action, version, state = self.assignment.action, self.assignment.version, self.state
-        if action in (EngineAction.FETCH, EngineAction.LOAD):
-            if state.loaded_version == version:
-                self.assignment = EngineAssignment(EngineAction.KEEP, version)
-            elif self.can_load(version):
-                self.assign_load(version)
-            else:
-                self.assignment = _WAIT
-        elif state.loaded_version != version or (
-            action is EngineAction.RELOAD and not state.remaining_reload_count
-        ):
-            self.assignment = _WAIT
+RELEASE_RATE_SHARE = 0.25  # Of the rate of a rollout. A keeper's requests have longer prefills.
+MIN_FULL_FLEET_RATE = 0.025  # The share of a full fleet that may start within one reload.
 
 
 class EnginePlanner:
     def __init__(self) -> None:
         self.next_planning_seconds = math.inf  # When to plan again even if no report changes.
         self._recent_counts: deque[tuple[float, Counter[int]]] = deque()
-        self._next_permit_seconds = -math.inf
-        self._is_permit_delayed = False
+        self._reloads = _PermitQueue(EngineAction.RELOAD)
+        self._releases = _PermitQueue(EngineAction.RELEASE)
 
     def update_assignments(
         self,
@@ -116,16 +48,15 @@ class EnginePlanner:
         idle_versions = {version for version, count in session_counts.items() if count}
         if not is_roster_complete:  # Their requests may be on hosts that have not connected yet.
             idle_versions |= {engine.assignment.kept_version for engine in engines} - {0}
-        selection = _KeeperSelection(engines, request_counts, idle_versions)
+        selection = KeeperSelection(engines, request_counts, idle_versions)
         selection.assign_keepers(retained_versions if is_roster_complete else selection.versions)
-        self._grant_permits(engines, selection.released_keepers, now_seconds)
-        if self._is_permit_delayed:
-            self.next_planning_seconds = self._next_permit_seconds
-        else:
-            has_keeper = any(engine.assignment.kept_version for engine in engines)
-            self.next_planning_seconds = (
-                now_seconds + report_delay_seconds / 4 if has_keeper else math.inf
-            )
+        self._grant_permits(engines, selection, now_seconds)
+        has_keeper = any(engine.assignment.kept_version for engine in engines)
+        self.next_planning_seconds = min(
+            self._reloads.wakeup_seconds,
+            self._releases.wakeup_seconds,
+            now_seconds + report_delay_seconds / 4 if has_keeper else math.inf,
+        )
         return {v: cause for v, cause in selection.causes.items() if v in awaited_versions}
 
     def _count_requests(
@@ -145,39 +76,53 @@ class EnginePlanner:
         return max_counts
 
     def _grant_permits(
-        self, engines: Sequence[PlannedEngine], released: list[PlannedEngine], now_seconds: float
+        self, engines: Sequence[PlannedEngine], selection: KeeperSelection, now_seconds: float
     ) -> None:
         waiting = [e for e in engines if e.is_waiting and e.state.remaining_reload_count]
         waiting.sort(key=lambda e: (e.state.remaining_reload_count, e.state.address))
         reloading_count = sum(engine.is_reloading for engine in engines)
-        usual_count = _compute_usual_permit_count(engines)
-        permit_count = max(usual_count, _compute_required_permit_count(waiting, reloading_count))
-        if not self._is_permit_delayed:  # Permits that no worker could take do not accumulate.
+        max_count = max(int(MAX_RELOADING_SHARE * len(engines)), 1)
+        moving_count = sum(not engine.assignment.kept_version for engine in engines)
+        rate = min(max(moving_count / ROLLOUT_STAGE_COUNT, 1.0), max_count)
+        released, urgent = selection.released_keepers, list[PlannedEngine]()
+        if selection.lacks_capacity():
+            released, urgent = urgent, released
+            rate = max(rate, MIN_FULL_FLEET_RATE * len(engines))
+        required_count = _compute_required_permit_count(waiting, reloading_count)
+        if required_count > math.ceil(rate):
+            free_count, reload_rate = required_count - reloading_count, math.inf
+        else:
+            free_count, reload_rate = max_count - reloading_count, rate
+        self._reloads.grant_permits(waiting + urgent, free_count, reload_rate, now_seconds)
+        reloading_count += sum(e.assignment.action is EngineAction.RELEASE for e in engines)
+        free_count = 0 if waiting else max_count - reloading_count
+        self._releases.grant_permits(released, free_count, RELEASE_RATE_SHARE * rate, now_seconds)
+
+
+class _PermitQueue:
+    def __init__(self, action: EngineAction) -> None:
+        self.wakeup_seconds = math.inf  # Finite while only the spacing delays a permit.
+        self._action = action
+        self._next_permit_seconds = -math.inf
+
+    def grant_permits(
+        self, engines: list[PlannedEngine], free_count: int, rate: float, now_seconds: float
+    ) -> None:
+        """Grant `rate` permits in the time of a reload. An unused worker gets one in any case."""
+        if self.wakeup_seconds == math.inf:  # Permits that no worker could take do not accumulate.
             self._next_permit_seconds = max(self._next_permit_seconds, now_seconds)
-        self._is_permit_delayed = False
-        for engine in (*waiting, *released):
+        self.wakeup_seconds = math.inf
+        for engine in engines:
             if not engine.is_unused:
-                if reloading_count >= permit_count:
+                free_count -= 1  # Also for another planner's follower: it has the same queue.
+                if free_count < 0 or not engine.is_follower:
                     continue
-                if not engine.is_follower:  # Its own planner has the same queue.
-                    reloading_count += 1
+                if rate < math.inf and now_seconds < self._next_permit_seconds:
+                    self.wakeup_seconds = self._next_permit_seconds
                     continue
-                if permit_count == usual_count:
-                    if now_seconds < self._next_permit_seconds:
-                        self._is_permit_delayed = True
-                        continue
-                    self._next_permit_seconds += engine.state.reload_seconds / permit_count
-                reloading_count += 1
+                self._next_permit_seconds += engine.state.reload_seconds / rate
             if engine.is_follower:
-                engine.assignment = EngineAssignment(
-                    EngineAction.RELOAD, engine.state.loaded_version
-                )
-
-
-def _compute_usual_permit_count(engines: Sequence[PlannedEngine]) -> int:
-    moving_count = sum(not engine.assignment.kept_version for engine in engines)
-    max_count = max(int(MAX_RELOADING_SHARE * len(engines)), 1)
-    return min(math.ceil(moving_count / ROLLOUT_STAGE_COUNT), max_count) or 1
+                engine.assignment = EngineAssignment(self._action, engine.state.loaded_version)
 
 
 def _compute_required_permit_count(waiting: list[PlannedEngine], reloading_count: int) -> int:
@@ -187,146 +132,3 @@ def _compute_required_permit_count(waiting: list[PlannedEngine], reloading_count
         for position, engine in enumerate(waiting, start=reloading_count + 1)
     )
     return math.ceil(max(counts, default=0))
-
-
-class _KeeperSelection:
-    def __init__(
-        self,
-        engines: Sequence[PlannedEngine],
-        request_counts: Counter[int],
-        idle_versions: Collection[int],
-    ) -> None:
-        self.causes: dict[int, str] = {}  # By version that no engine has or can load.
-        self.released_keepers: list[PlannedEngine] = []  # They keep on until they get a permit.
-        self._engines = engines
-        self._request_counts = request_counts
-        self._mean_load = sum(engine.state.active_count for engine in engines) / len(engines)
-        self._keeper_load = max(MIN_KEEPER_REQUEST_COUNT, KEEPER_LOAD_RATIO * self._mean_load)
-        self._keepers: dict[PlannedEngine, int] = {}  # With the version of each.
-        # The workers that have each version or are about to, the best keeper first.
-        self._holders: defaultdict[int, list[PlannedEngine]] = defaultdict(list)
-        for engine in engines:
-            if engine.is_follower:
-                engine.advance_assignment()
-        for engine in sorted(engines, key=_rank_keeper):
-            if engine.assignment.action is not EngineAction.RELOAD:
-                version = engine.assignment.kept_version or engine.state.loaded_version
-                self._holders[version].append(engine)
-        self._newest_loaded_version = max(
-            max(engine.state.loaded_version, engine.state.serving_version) for engine in engines
-        )
-        newest_version = max(engine.host.state.current_version for engine in engines)
-        # When workers run out, requests outrank idle sessions, whose version can be loaded later.
-        self.versions = sorted(
-            {
-                version
-                for version in (*request_counts, *idle_versions)
-                if 0 < version < newest_version
-            },
-            key=lambda v: (not request_counts[v], not self._holders[v], v),
-        )
-
-    def assign_keepers(self, excluded_versions: Collection[int]) -> None:
-        """Every version gets one keeper before any gets a second.
-
-        `excluded_versions` are kept where they are, but no worker loads them.
-        """
-        loading_versions = {engine.state.loading_version for engine in self._engines}
-        unloadable_versions = loading_versions.union(excluded_versions)
-        for version in self.versions:
-            if holders := self._holders[version]:
-                self._add_keeper(holders[0], version)
-            elif version not in unloadable_versions:
-                self._load_version(version)
-        for version in self.versions:
-            remaining_count: float = self._request_counts[version]
-            is_overloaded = bool(self._holders[version])
-            for engine in self._holders[version]:
-                if remaining_count > 0 or is_overloaded:
-                    self._add_keeper(engine, version)
-                remaining_count -= min(engine.state.capacity, self._keeper_load)
-                is_overloaded = is_overloaded and self._is_overloaded(engine)
-            if is_overloaded and version not in unloadable_versions:
-                self._load_version(version)
-        for version, holders in self._holders.items():
-            for engine in holders:
-                if engine.assignment.kept_version and self._is_costly_to_move(engine):
-                    self._add_keeper(engine, version)
-            self._assign_holders(version, holders)
-
-    def _add_keeper(self, engine: PlannedEngine, version: int) -> None:
-        if len(self._keepers) < len(self._engines) - 1:
-            self._keepers.setdefault(engine, version)
-
-    def _is_costly_to_move(self, engine: PlannedEngine) -> bool:
-        has_version = engine.state.loaded_version == engine.assignment.kept_version
-        return has_version and engine.state.active_count > max(
-            self._mean_load, min(engine.state.capacity, self._keeper_load) / 8
-        )
-
-    def _is_overloaded(self, engine: PlannedEngine) -> bool:
-        limit = min(engine.state.capacity, OVERLOAD_RATIO * self._keeper_load)
-        return engine.assignment.action is EngineAction.KEEP and engine.state.active_count >= limit
-
-    def _load_version(self, version: int) -> None:
-        failure_count = len({e.host.address for e in self._engines if e.has_failed(version)})
-        candidates = [engine for engine in self._engines if not engine.has_failed(version)]
-        if len(self._engines) == 1:
-            self.causes[version] = (
-                "the only worker holds one version, and has moved to a newer one: "
-                "a second worker would keep it"
-            )
-        elif failure_count >= MAX_FAILED_RELOAD_COUNT or not candidates:
-            self.causes[version] = (
-                "the workers failed to load it again, or the archive has dropped it"
-            )
-        elif candidates := [
-            e for e in candidates if e.can_load(version) and e not in self._keepers
-        ]:
-            if sum(not e.assignment.kept_version for e in self._engines) <= 1:
-                candidates = [e for e in candidates if e.assignment.kept_version] or candidates
-            engine = min(candidates, key=lambda candidate: self._rank_loader(candidate, version))
-            self._add_keeper(engine, version)
-            if engine.is_follower and engine in self._keepers:
-                engine.assign_load(version)
-
-    def _rank_loader(self, engine: PlannedEngine, version: int) -> tuple[object, ...]:
-        state = engine.state
-        held_version = engine.assignment.kept_version or state.loaded_version
-        is_needed = held_version in self.versions and self._holders[held_version][:1] == [engine]
-        return (
-            is_needed,
-            bool(state.engine_error),
-            bool(engine.assignment.kept_version),
-            not engine.has_files(version),
-            state.active_count,
-            state.address,
-        )
-
-    def _assign_holders(self, version: int, holders: list[PlannedEngine]) -> None:
-        # While other workers admit on the version, its keepers would only be idle if they did not.
-        is_in_service = version >= self._newest_loaded_version or any(
-            engine.assignment.action in (EngineAction.WAIT, EngineAction.RECEIVE)
-            and not (engine in self._keepers or engine.state.refusal_code)
-            for engine in holders
-        )
-        action = EngineAction.RECEIVE if is_in_service else EngineAction.KEEP
-        for engine in holders:
-            if not engine.is_follower:
-                continue
-            if engine in self._keepers:
-                if self._keepers[engine] == engine.state.loaded_version == version:
-                    engine.assignment = EngineAssignment(action, version)
-            elif engine.assignment.action is EngineAction.KEEP and (
-                engine.state.remaining_reload_count
-            ):
-                self.released_keepers.append(engine)
-            else:
-                engine.assignment = _WAIT
-
-
-def _rank_keeper(engine: PlannedEngine) -> tuple[object, ...]:
-    """The address breaks ties, so two planners with the same reports choose the same workers."""
-    kept_version, state = engine.assignment.kept_version, engine.state
-    is_loaded = kept_version in (0, state.loaded_version)
-    return not is_loaded, not kept_version, -state.active_count, state.address

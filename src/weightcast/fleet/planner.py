@@ -23,7 +23,8 @@ from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from weightcast.errors import ErrorCode
-from weightcast.fleet.engine_planner import MAX_FAILED_RELOAD_COUNT, EnginePlanner, PlannedEngine
+from weightcast.fleet.engine_planner import EnginePlanner
+from weightcast.fleet.keepers import MAX_FAILED_RELOAD_COUNT, PlannedEngine
 from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.timing import compute_heartbeat_interval
 from weightcast.versions.state import EngineAssignment

@@ -130,7 +130,8 @@ class VersionPin:
             if self._descriptor < 0:
                 return self._orphan_eviction
             state, deadline = layout.read_header(self._descriptor)
-            if self.is_copied and state in (SlotState.EVICTING, SlotState.REVOKING):
+            is_requested = state in (SlotState.EVICTING, SlotState.REVOKING)
+            if is_requested and self.is_copied and self._is_in_agent_directory():
                 self._unlock_slot()
                 self._is_detached = True
                 return None

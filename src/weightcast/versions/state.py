@@ -29,6 +29,7 @@ class ResidentVersion(msgspec.Struct, frozen=True, array_like=True):
 class EngineAction(StrEnum):
     WAIT = "wait"  # For a permit, once the host has a newer version.
     RELOAD = "reload"  # The permit to replace `version`.
+    RELEASE = "release"  # The same for a keeper, which has no deadline and so hands off slowly.
     RECEIVE = "receive"  # Keep `version`, on which other workers still admit new requests.
     KEEP = "keep"  # Keep `version`. Gateways send new requests only if no other worker admits.
     FETCH = "fetch"  # The host downloads the old `version`, which the worker loads next.
@@ -42,8 +43,12 @@ class EngineAssignment(msgspec.Struct, frozen=True, array_like=True):
     version: int = 0
 
     @property
+    def is_permit(self) -> bool:
+        return self.action in (EngineAction.RELOAD, EngineAction.RELEASE)
+
+    @property
     def kept_version(self) -> int:
-        return 0 if self.action is EngineAction.RELOAD else self.version
+        return 0 if self.is_permit else self.version
 
     @property
     def needs_files(self) -> bool:

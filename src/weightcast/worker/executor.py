@@ -198,9 +198,9 @@ class Executor:
         )
 
     def _get_kept_version(self) -> int:
-        version = self._schedule.kept_version
+        version = self._schedule.kept_version or self._schedule.released_version
         is_old = version and version < self._versions.read_admission_record().current_version
-        return version if is_old and self._find_version(version) else 0
+        return version if is_old and any(s.version == version for s in self._served) else 0
 
     def _check_not_draining(self) -> None:
         if self._is_draining:

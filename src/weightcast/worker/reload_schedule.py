@@ -14,9 +14,10 @@ from weightcast.versions.state import EngineAction, EngineAssignment
 
 DEADLINE_MARGIN_SECONDS = 2.0  # For the commit notice, and a load that is slower than the last.
 HANDOFF_SHARE_OF_LOAD = 0.25  # Spreading the hand-offs spreads the keepers' prefills.
+RELEASE_SHARE_OF_LOAD = 4.0  # Likewise for a keeper, whose requests have the longest prefills.
 # Each worker's latest start is at a random share of its window from this to 1, so a fleet without
 # a planner does not pause at once.
-MIN_WINDOW_SHARE = 0.4
+MIN_WINDOW_SHARE = 0.6
 # The window, in reloads, if the deadline cannot be met any more or no planner knows the worker.
 FALLBACK_RELOAD_COUNT = 12
 MAX_LOAD_ATTEMPT_COUNT = 3  # Of one assigned version.
@@ -47,11 +48,12 @@ class ReloadSchedule:
 
     @property
     def handoff_seconds(self) -> float:
-        return HANDOFF_SHARE_OF_LOAD * self.load_seconds
+        is_released = self._has_action(EngineAction.RELEASE)
+        return (RELEASE_SHARE_OF_LOAD if is_released else HANDOFF_SHARE_OF_LOAD) * self.load_seconds
 
     @property
     def reload_seconds(self) -> float:
-        return max(self.handoff_seconds + self.load_seconds, _MIN_RELOAD_SECONDS)
+        return max((1 + HANDOFF_SHARE_OF_LOAD) * self.load_seconds, _MIN_RELOAD_SECONDS)
 
     @property
     def kept_version(self) -> int:
@@ -62,16 +64,22 @@ class ReloadSchedule:
         return 0 if assignment.action is EngineAction.FETCH else assignment.kept_version
 
     @property
+    def released_version(self) -> int:
+        """The version that the engine keeps only until its requests have moved, or 0."""
+        assignment = self._assignment
+        return assignment.version if assignment and self._has_action(EngineAction.RELEASE) else 0
+
+    @property
     def needs_fallback(self) -> bool:
         """Whether the engine may have to load its version again, if the next one fails."""
-        is_receiving = self._assignment and self._assignment.action is EngineAction.RECEIVE
-        return bool(is_receiving or not self.kept_version)
+        return self._has_action(EngineAction.RECEIVE) or not (
+            self.kept_version or self.released_version
+        )
 
     @property
     def version_to_load(self) -> int:
         """The old version to load now, or 0."""
-        is_due = self._assignment is not None and self._assignment.action is EngineAction.LOAD
-        return self.kept_version if is_due else 0
+        return self.kept_version if self._has_action(EngineAction.LOAD) else 0
 
     @property
     def failed_version(self) -> int:
@@ -123,11 +131,17 @@ class ReloadSchedule:
             self._set_deadline(now)
         if loaded_version == self.kept_version:
             return False
-        has_permit = self._assignment == EngineAssignment(EngineAction.RELOAD, loaded_version)
+        assignment = self._assignment or EngineAssignment()
+        has_permit = assignment.is_permit and assignment.version == loaded_version
+        if has_permit and assignment.action is EngineAction.RELEASE:
+            self.end_wait()
         return has_permit or now >= self._start_boot_seconds
 
     def end_wait(self) -> None:
         self._start_boot_seconds = self._end_boot_seconds = math.inf
+
+    def _has_action(self, action: EngineAction) -> bool:
+        return self._assignment is not None and self._assignment.action is action
 
     def _set_deadline(self, now: float) -> None:
         deadlines = [s + self._deadline_seconds for s in self._head_boot_seconds.values() or [now]]

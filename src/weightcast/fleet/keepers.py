@@ -1,0 +1,241 @@
+"""Chooses the keepers: workers whose engines hold one version, and stay on an old one. No I/O.
+
+1. Each old version with requests or sessions gets as few keepers as its requests fit on. At least
+   one worker keeps nothing, so new versions are always served.
+2. A hand-off costs a prefill, so a surplus keeper stays while it is busier than the average worker.
+3. If no worker has a needed version, or its keepers are overloaded, another worker loads it.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+from weightcast.fleet.messages import HostReport
+from weightcast.versions.state import EngineAction, EngineAssignment, WorkerState
+
+# A keeper takes this many requests, or this multiple of the fleet's mean if that is more, within
+# its capacity. Each prefill stops all of them; see journal/one-version-workers.md.
+MIN_KEEPER_REQUEST_COUNT = 32
+KEEPER_LOAD_RATIO = 2.0
+OVERLOAD_RATIO = 2.0  # Of that limit; a version whose keepers all reach it gets another.
+# A surplus keeper moves on at this multiple of the fleet's mean load, or this share of its limit.
+RELEASE_LOAD_RATIO = 1.0
+RELEASE_LIMIT_SHARE = 0.125
+FULL_LOAD_SHARE = 0.9
+MAX_FAILED_RELOAD_COUNT = 3  # Hosts that may fail on a version before it is given up.
+
+_WAIT = EngineAssignment()
+
+
+@dataclass(eq=False, slots=True)
+class PlannedEngine:
+    """A worker whose engine holds one version. Only a follower's `assignment` is changed."""
+
+    host: HostReport
+    state: WorkerState
+    is_follower: bool
+    assignment: EngineAssignment
+
+    @property
+    def is_waiting(self) -> bool:
+        return self.assignment.action is EngineAction.WAIT
+
+    @property
+    def is_reloading(self) -> bool:
+        """A worker that starts or fails has not been serving, so it takes no permit."""
+        state = self.state
+        has_served = bool(state.serving_version) and not state.engine_error
+        if self.assignment.action is EngineAction.RELEASE:
+            return False
+        return self.assignment.action in (EngineAction.RELOAD, EngineAction.LOAD) or (
+            has_served and bool(state.unloading_version or state.loading_version)
+        )
+
+    @property
+    def is_unused(self) -> bool:
+        gets_no_requests = self.state.refusal_code or self.assignment.action is EngineAction.KEEP
+        return bool(gets_no_requests) and not self.state.active_count
+
+    def has_files(self, version: int) -> bool:
+        return any(v.version == version and not v.is_evicting for v in self.host.state.versions)
+
+    def has_failed(self, version: int) -> bool:
+        return version == self.state.failed_version or version in self.host.failed_reload_versions
+
+    def can_load(self, version: int) -> bool:
+        return version < self.host.state.current_version and not self.has_failed(version)
+
+    def assign_load(self, version: int) -> None:
+        is_ready = self.has_files(version) or self.state.loading_version == version
+        action = EngineAction.LOAD if is_ready else EngineAction.FETCH
+        self.assignment = EngineAssignment(action, version)
+
+    def advance_assignment(self) -> None:
+        """Replace an assignment that the worker has carried out, or cannot."""
+        action, version, state = self.assignment.action, self.assignment.version, self.state
+        if action in (EngineAction.FETCH, EngineAction.LOAD):
+            if state.loaded_version == version:
+                self.assignment = EngineAssignment(EngineAction.KEEP, version)
+            elif self.can_load(version):
+                self.assign_load(version)
+            else:
+                self.assignment = _WAIT
+        elif action is EngineAction.RELEASE and state.unloading_version == version:
+            return
+        elif state.loaded_version != version or (
+            self.assignment.is_permit and not state.remaining_reload_count
+        ):
+            self.assignment = _WAIT
+
+
+class KeeperSelection:
+    def __init__(
+        self,
+        engines: Sequence[PlannedEngine],
+        request_counts: Counter[int],
+        idle_versions: Collection[int],
+    ) -> None:
+        self.causes: dict[int, str] = {}  # By version that no engine has or can load.
+        self.released_keepers: list[PlannedEngine] = []  # They keep on until they get a permit.
+        self._engines = engines
+        self._request_counts = request_counts
+        self._mean_load = sum(engine.state.active_count for engine in engines) / len(engines)
+        self._keeper_load = max(MIN_KEEPER_REQUEST_COUNT, KEEPER_LOAD_RATIO * self._mean_load)
+        self._keepers: dict[PlannedEngine, int] = {}  # With the version of each.
+        # The workers that have each version or are about to, the best keeper first.
+        self._holders: defaultdict[int, list[PlannedEngine]] = defaultdict(list)
+        for engine in engines:
+            if engine.is_follower:
+                engine.advance_assignment()
+        for engine in sorted(engines, key=_rank_keeper):
+            if not engine.assignment.is_permit:
+                version = engine.assignment.kept_version or engine.state.loaded_version
+                self._holders[version].append(engine)
+        self._newest_loaded_version = max(
+            max(engine.state.loaded_version, engine.state.serving_version) for engine in engines
+        )
+        newest_version = max(engine.host.state.current_version for engine in engines)
+        # When workers run out, requests outrank idle sessions, whose version can be loaded later.
+        self.versions = sorted(
+            {
+                version
+                for version in (*request_counts, *idle_versions)
+                if 0 < version < newest_version
+            },
+            key=lambda v: (not request_counts[v], not self._holders[v], v),
+        )
+
+    def assign_keepers(self, excluded_versions: Collection[int]) -> None:
+        """Every version gets one keeper before any gets a second.
+
+        `excluded_versions` are kept where they are, but no worker loads them.
+        """
+        loading_versions = {engine.state.loading_version for engine in self._engines}
+        unloadable_versions = loading_versions.union(excluded_versions)
+        for version in self.versions:
+            if holders := self._holders[version]:
+                self._add_keeper(holders[0], version)
+            elif version not in unloadable_versions:
+                self._load_version(version)
+        for version in self.versions:
+            remaining_count: float = self._request_counts[version]
+            is_overloaded = bool(self._holders[version])
+            for engine in self._holders[version]:
+                if remaining_count > 0 or is_overloaded:
+                    self._add_keeper(engine, version)
+                remaining_count -= self._get_load_limit(engine)
+                is_overloaded = is_overloaded and self._is_overloaded(engine)
+            if is_overloaded and version not in unloadable_versions:
+                self._load_version(version)
+        for version, holders in self._holders.items():
+            for engine in holders:
+                if engine.assignment.kept_version and self._is_costly_to_move(engine):
+                    self._add_keeper(engine, version)
+            self._assign_holders(version, holders)
+        self.released_keepers.sort(key=lambda engine: engine.state.active_count)
+
+    def lacks_capacity(self) -> bool:
+        """Return whether the workers that take new requests have little room for more."""
+        others = [e for e in self._engines if e.is_waiting and not e.state.refusal_code]
+        limit = FULL_LOAD_SHARE * sum(map(self._get_load_limit, others))
+        return sum(engine.state.active_count for engine in others) >= limit
+
+    def _get_load_limit(self, engine: PlannedEngine) -> float:
+        return min(engine.state.capacity, self._keeper_load)
+
+    def _add_keeper(self, engine: PlannedEngine, version: int) -> None:
+        if len(self._keepers) < len(self._engines) - 1:
+            self._keepers.setdefault(engine, version)
+
+    def _is_costly_to_move(self, engine: PlannedEngine) -> bool:
+        has_version = engine.state.loaded_version == engine.assignment.kept_version
+        return has_version and engine.state.active_count > max(
+            RELEASE_LOAD_RATIO * self._mean_load, RELEASE_LIMIT_SHARE * self._get_load_limit(engine)
+        )
+
+    def _is_overloaded(self, engine: PlannedEngine) -> bool:
+        limit = min(engine.state.capacity, OVERLOAD_RATIO * self._keeper_load)
+        return engine.assignment.action is EngineAction.KEEP and engine.state.active_count >= limit
+
+    def _load_version(self, version: int) -> None:
+        failure_count = len({e.host.address for e in self._engines if e.has_failed(version)})
+        candidates = [engine for engine in self._engines if not engine.has_failed(version)]
+        if len(self._engines) == 1:
+            self.causes[version] = (
+                "the only worker holds one version, and has moved to a newer one: "
+                "a second worker would keep it"
+            )
+        elif failure_count >= MAX_FAILED_RELOAD_COUNT or not candidates:
+            self.causes[version] = (
+                "the workers failed to load it again, or the archive has dropped it"
+            )
+        elif candidates := [
+            e for e in candidates if e.can_load(version) and e not in self._keepers
+        ]:
+            if sum(not e.assignment.kept_version for e in self._engines) <= 1:
+                candidates = [e for e in candidates if e.assignment.kept_version] or candidates
+            engine = min(candidates, key=lambda candidate: self._rank_loader(candidate, version))
+            self._add_keeper(engine, version)
+            if engine.is_follower and engine in self._keepers:
+                engine.assign_load(version)
+
+    def _rank_loader(self, engine: PlannedEngine, version: int) -> tuple[object, ...]:
+        state = engine.state
+        held_version = engine.assignment.kept_version or state.loaded_version
+        is_needed = held_version in self.versions and self._holders[held_version][:1] == [engine]
+        return (
+            is_needed,
+            bool(state.engine_error),
+            bool(engine.assignment.kept_version),
+            not engine.has_files(version),
+            state.active_count,
+            state.address,
+        )
+
+    def _assign_holders(self, version: int, holders: list[PlannedEngine]) -> None:
+        # While other workers admit on the version, its keepers would only be idle if they did not.
+        is_in_service = version >= self._newest_loaded_version or any(
+            engine.assignment.action in (EngineAction.WAIT, EngineAction.RECEIVE)
+            and not (engine in self._keepers or engine.state.refusal_code)
+            for engine in holders
+        )
+        action = EngineAction.RECEIVE if is_in_service else EngineAction.KEEP
+        for engine in holders:
+            if not engine.is_follower:
+                continue
+            if engine in self._keepers:
+                if self._keepers[engine] == engine.state.loaded_version == version:
+                    engine.assignment = EngineAssignment(action, version)
+            elif engine.assignment.action is EngineAction.KEEP and (
+                engine.state.remaining_reload_count
+            ):
+                self.released_keepers.append(engine)
+            else:
+                engine.assignment = _WAIT
+
+
+def _rank_keeper(engine: PlannedEngine) -> tuple[object, ...]:
+    """The address breaks ties, so two planners with the same reports choose the same workers."""
+    kept_version, state = engine.assignment.kept_version, engine.state
+    is_loaded = kept_version in (0, state.loaded_version)
+    return not is_loaded, not kept_version, -state.active_count, state.address
