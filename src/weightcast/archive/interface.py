@@ -4,6 +4,7 @@ from contextlib import AbstractContextManager
 from typing import Protocol
 
 from weightcast.archive.reader import ProgressCallback
+from weightcast.broadcast.state.masks import ALL_CHUNKS
 from weightcast.format.chunk_table import ChunkTable, UploadDigests
 from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.format.version_data import VersionData
@@ -40,5 +41,5 @@ class VersionReader(Protocol):
         digests: UploadDigests,
         on_progress: ProgressCallback | None = None,
         *,
-        skipped_chunks: int = 0,
+        required_mask: int = ALL_CHUNKS,
     ) -> None: ...

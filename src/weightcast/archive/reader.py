@@ -189,13 +189,12 @@ class ArchiveReader:
         on_progress: ProgressCallback | None = None,
         *,
         required_mask: int = ALL_CHUNKS,
-        skipped_chunks: int = 0,
     ) -> None:
         """Fill `sink`, taking each chunk from any origin where it is intact."""
         with self._open_node() as node:
             table = await self.read_table(sink.manifest, digests)
             try:
-                download = node.start_download(sink, required_mask & ~skipped_chunks)
+                download = node.start_download(sink, required_mask)
                 download.require_table(table)
                 await self._wait_for_download(node, download, on_progress)
             finally:

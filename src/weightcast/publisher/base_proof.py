@@ -195,7 +195,7 @@ class BaseProof:
             await self._archive.read_chunks(
                 _PayloadSink(data, prove_chunk),
                 entry.digests,
-                skipped_chunks=(1 << data.layout.chunk_count) - 1 - evicted_mask,
+                required_mask=evicted_mask,
             )
 
 

@@ -24,10 +24,11 @@ from weightcast.errors import ChecksumMismatchError, StorageUnavailableError
 from weightcast.format.chunk_table import ChunkTable
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
-from weightcast.format.manifest import MIN_CHUNK_SIZE
+from weightcast.format.manifest import MIN_CHUNK_SIZE, ChunkRange
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
+from weightcast.publisher.seeder import interleave_partitions
 from weightcast.publisher.segment_writer import SegmentWriter
 from weightcast.publisher.upload_buffer import UploadBuffer
 from weightcast.publisher.window_encoder import ChunkResult
@@ -71,6 +72,9 @@ class ObjectUpload(OriginUpload):
             super().begin(epoch, request)
         else:
             self._is_decided.set()
+
+    def order_windows(self, windows: list[ChunkRange]) -> list[ChunkRange]:
+        return interleave_partitions(self._manifest, windows)
 
     def is_limited_by_link(self) -> bool:
         return self._segments.is_limited_by_link() or super().is_limited_by_link()

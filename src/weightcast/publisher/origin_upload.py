@@ -15,6 +15,7 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.format.chunk_table import UploadDigests
+from weightcast.format.manifest import ChunkRange
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.upload_buffer import UploadBuffer
 from weightcast.publisher.window_encoder import ChunkResult
@@ -61,6 +62,9 @@ class OriginUpload:
             create_logged_task(self._store_on_origin(origin, epoch, request))
             for origin in self._origins
         ]
+
+    def order_windows(self, windows: list[ChunkRange]) -> list[ChunkRange]:
+        return windows  # The buffer's backlog relies on the origins' ascending order.
 
     def is_limited_by_link(self) -> bool:
         return self.buffer.is_limited_by_link()

@@ -49,7 +49,7 @@ class UploadPipeline:
             max(MIN_WINDOW_SIZE, manifest.chunk_size, base_chunk_size)
         )
         try:
-            self._encoders.run_in_parallel(self._add_window, windows)
+            self._encoders.run_in_parallel(self._add_window, self._upload.order_windows(windows))
         finally:
             self._is_stopped = True
         if self._rejected_indexes:

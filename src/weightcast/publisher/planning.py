@@ -121,18 +121,21 @@ def _choose_chunk_size(total_size: int, min_chunk_size: int, min_chunk_count: in
 def _list_ranges(
     files: tuple[FileSpec, ...], headers: Mapping[str, Header]
 ) -> Iterator[tuple[object, ChunkRange]]:
-    """Yield, in file order, each tensor and other file with a key that survives added rows."""
+    """Yield, in file order, each tensor and other file with a key that survives added rows.
+
+    The key includes the partition, because a host lacks the base of another partition.
+    """
     for file_index, file in enumerate(files):
         if (header := headers.get(file.name)) is None:
-            yield file.name, ChunkRange(file_index, 0, file.size)
+            yield (file.partition, file.name), ChunkRange(file_index, 0, file.size)
             continue
         prefix = get_name_prefix(file.name)
         yield (
-            file.name,
+            (file.partition, file.name),
             ChunkRange(file_index, 0, file.size - sum(t.length for t in header.tensors)),
         )
         for tensor in header.tensors:
-            key = (prefix + tensor.name, tensor.dtype, tensor.shape[1:])
+            key = (file.partition, prefix + tensor.name, tensor.dtype, tensor.shape[1:])
             yield key, ChunkRange(file_index, tensor.offset, tensor.length)
 
 

@@ -29,6 +29,7 @@ from weightcast.publisher.pipeline import UploadPipeline
 from weightcast.publisher.planning import UploadPlan, add_base, plan_delta_upload
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
+from weightcast.publisher.seeder import Seeder
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.upload_buffer import UploadBuffer
 from weightcast.system.loop_thread import LoopThread
@@ -123,6 +124,7 @@ class PublishSession:
         self._node.set_upload_addresses(config.origins)
         for origin in self._origins:
             origin.add_connect_callback(lambda connection: self._node.probe_links(connection.peer))
+        self._seeder = Seeder(self._origins, self._node, self._group.rank)
         self._link_speed = LinkSpeed(self._node.list_sending_sockets)
 
     async def _open_archive(self, request: PublishRequest) -> None:
@@ -286,6 +288,7 @@ class PublishSession:
                 request,
                 is_sparse=plan.is_sparse,
             )
+            self._seeder.seed_upload(plan.manifest, is_sparse=plan.is_sparse)
         self._upload.begin(epoch, request)
         return self._upload
 

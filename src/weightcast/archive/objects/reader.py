@@ -10,6 +10,7 @@ from weightcast.archive.objects.log import ArchivedLog
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.reader import ProgressCallback
 from weightcast.archive.rebuild import PackSource
+from weightcast.broadcast.state.masks import ALL_CHUNKS
 from weightcast.errors import (
     ChecksumMismatchError,
     ConfigurationError,
@@ -112,11 +113,11 @@ class ObjectReader:
         digests: UploadDigests,
         on_progress: ProgressCallback | None = None,
         *,
-        skipped_chunks: int = 0,
+        required_mask: int = ALL_CHUNKS,
     ) -> None:
         manifest, layout = sink.manifest, ChunkLayout(sink.manifest)
         table = await self.read_table(manifest, digests)
-        indexes = (index for index in range(layout.chunk_count) if not skipped_chunks >> index & 1)
+        indexes = (index for index in range(layout.chunk_count) if required_mask >> index & 1)
         completed_bytes = 0
 
         def copy_chunk(source: PackSource, index: int) -> None:
