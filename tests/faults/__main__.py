@@ -114,6 +114,7 @@ def run_campaign(options: argparse.Namespace) -> int:
         model_bytes=int(options.model_mib * MIB),
         max_pin_seconds=options.max_pin_seconds,
         archive_limit_bytes=int(options.archive_limit_mib * MIB) or None,
+        archive_url=options.archive_url,
         step_read_bytes=options.step_read_bytes,
         host_cores=sorted(os.sched_getaffinity(0))[: options.host_core_count],
         profile=build_profile(options),
@@ -187,6 +188,9 @@ def parse_options() -> argparse.Namespace:
         "--only-host-failures", action="store_true", help=Campaign.run_host_failures.__doc__
     )
     schedules.add_argument("--only-updates", action="store_true", help=Campaign.run_updates.__doc__)
+    campaign.add_argument(
+        "--archive-url", help="an empty location, reachable from the cluster's network namespaces"
+    )
     campaign.add_argument("--tls", action="store_true", help="use TLS on every connection")
     add_numbers(campaign, fault_count=200, output_count=100_000, version_count=6)
     add_numbers(campaign, python_client_count=1, zone_count=2, max_pin_seconds=120.0)
@@ -209,6 +213,8 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if getattr(options, "unloadable_versions", False) and options.engine == "standin":
         parser.error("--unloadable-versions needs another --engine: standin loads any tensors")
+    if getattr(options, "restore_origins", False) and options.archive_url:
+        parser.error("--restore-origins expects lost versions, which --archive-url brings back")
     return options
 
 

@@ -72,6 +72,7 @@ class Scenario:
     min_lease_seconds: float = DEFAULT_MIN_LEASE_SECONDS  # `lease_seconds` overrides a greater one.
     max_pin_seconds: float = 120.0
     archive_limit_bytes: int | None = None
+    archive_url: str | None = None
     step_read_bytes: int = 65536
     host_cores: Sequence[
         int
@@ -302,6 +303,7 @@ def _build_spec(scenario: Scenario, log_directory: Path, tls_directory: Path) ->
             f"--max-pin-seconds={scenario.max_pin_seconds}",
         ],
         origin_arguments=[f"--archive-limit-bytes={limit_bytes}"] if limit_bytes else [],
+        archive_url=scenario.archive_url,
         worker_arguments=standin_arguments if scenario.engine == "standin" else [],
         environment={"OMP_NUM_THREADS": "1"},
         tls=tls if scenario.has_tls else None,
