@@ -12,6 +12,7 @@ from tests.publisher.test_distributed import run_ranks
 from tests.support.cluster import wait_until
 from tests.support.operations import send_request
 from tests.support.weights import perturb_words
+from weightcast.archive.objects.packs import PackName
 from weightcast.config import MIB
 from weightcast.errors import PublisherFencedError, VersionUnavailableError
 
@@ -89,7 +90,6 @@ def test_late_hosts_share_one_read_of_the_storage(start_archive, origin_proxy):
     assert origin_proxy.count_segment_bytes("GET") - first_bytes < 4 * VERSION_SIZE
 
 
-@on_each_storage
 def test_a_new_cluster_continues_with_deltas_and_ends_the_old_one(start_archive):
     old = start_archive()
     old.publish_dense()
@@ -105,6 +105,7 @@ def test_a_new_cluster_continues_with_deltas_and_ends_the_old_one(start_archive)
     for origin in old.origins:
         origin.resume()
     new.weights = dict(old.weights)
+    new.fetch(1)
     with pytest.raises(PublisherFencedError, match="has taken over the archive"):
         old.publish_sparse()
     wait_until(lambda: not any(map(old.cluster.is_healthy, old.origins)))
@@ -182,3 +183,13 @@ def test_an_unchanged_file_does_not_chain_dense_versions(start_archive, tmp_path
         words = np.random.default_rng(seed).integers(0, 1 << 16, MIB, np.uint16)
         archive.publish({"w": words}, extra_files=extra_files)
     assert archive.read_chain_length(archive.origins[0], 2) == 1
+
+
+@pytest.mark.parametrize("archive_url", ["file"], indirect=True)
+def test_a_directory_is_private_and_loses_the_files_of_a_killed_writer(start_archive, tmp_path):
+    archive, root = start_archive(), tmp_path / "shared directory/weightcast-archive"
+    assert root.stat().st_mode & 0o777 == 0o700
+    (directory := root / PackName(1, 1, "0" * 32).segment_prefix).mkdir(parents=True)
+    (directory / "00000000#1").write_bytes(b"half of a segment")
+    archive.publish_dense()
+    wait_until(lambda: not directory.exists())

@@ -79,7 +79,10 @@ class UploadStored(Struct, frozen=True):
 
 
 class ArchiveEntries(Struct, frozen=True):
-    """To an origin: reply once the storage has the cluster's claim, and entries to `version`."""
+    """To an origin: reply once the storage has the cluster's claim, and entries to `version`.
+
+    `init` sends 0, which raises NotReadyError until the origin can serve the archived versions.
+    """
 
     version: int
 

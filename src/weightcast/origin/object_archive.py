@@ -9,7 +9,7 @@ from functools import partial
 from weightcast.archive import messages
 from weightcast.archive.messages import FullCopyNeed
 from weightcast.archive.objects.bucket import Bucket
-from weightcast.archive.objects.catalog import ObjectCatalog
+from weightcast.archive.objects.catalog import LOADING_CAUSE, ObjectCatalog
 from weightcast.archive.objects.ownership import HEARTBEAT_INTERVAL_SECONDS, write_heartbeat
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.rebuild import PackSource
@@ -58,7 +58,7 @@ class ObjectArchive:
         self._retention = ObjectRetention(log, self.catalog, settings.max_pin_seconds, limit_bytes)
         self._scan_interval_seconds = min(SCAN_INTERVAL_SECONDS, settings.max_pin_seconds)
         self._scan_requested = asyncio.Event()
-        self._has_scanned = False
+        self.catalog.is_loading = True
         self._connection: Connection | None = None  # Of the latest upload's publisher.
         self._base_check: tuple[str, asyncio.Task[bool]] | None = None  # With that upload's ID.
         log.add_head_callback(self._scan_requested.set)
@@ -68,9 +68,9 @@ class ObjectArchive:
 
     def describe_recovery(self) -> str:
         """Return why this origin cannot use the archive yet, or any more."""
-        if self._has_scanned and not self._archiver.is_superseded:
+        if not (self.catalog.is_loading or self._archiver.is_superseded):
             return ""
-        return self.catalog.storage_error or "the origin is reading the archive's indexes"
+        return self.catalog.storage_error or LOADING_CAUSE
 
     def get_state(self) -> messages.ArchiveState:
         return self._retention.get_state()
@@ -133,6 +133,8 @@ class ObjectArchive:
         await self._archiver.synchronize_log()
         if self._archiver.archived_version < version:
             raise NotReadyError(f"the origin has not learned version {version} yet")
+        if self.catalog.is_loading and not version:
+            raise NotReadyError(self.describe_recovery())
 
     async def _notify_subscribers(self, update_id: str) -> None:
         """Hosts have subscribed to the upload before this origin could send it."""
@@ -183,7 +185,7 @@ class ObjectArchive:
         start_seconds = time.monotonic()
         removals = await self._retention.plan_removals()
         await self._archiver.synchronize_log()
-        self._has_scanned = True
+        self.catalog.is_loading = False
         pause_seconds = SCAN_PAUSE_MULTIPLE * (time.monotonic() - start_seconds)
         await self._retention.apply_removals(removals)
         self.catalog.storage_error = ""

@@ -100,10 +100,10 @@ class Bucket:
             )
 
     def create_directory(self) -> None:
-        """A bucket must exist already."""
+        """Only this user can read a new archive. A bucket must exist already."""
         if self._directory is not None:
             with self._convert_errors("open"):
-                self._directory.mkdir(parents=True, exist_ok=True)
+                (self._directory / ROOT_PREFIX).mkdir(0o700, parents=True, exist_ok=True)
                 sync_directory(self._directory.parent)
 
     def measure_free_bytes(self) -> int | None:
@@ -173,9 +173,16 @@ class Bucket:
                 for path in paths:
                     with contextlib.suppress(FileNotFoundError):
                         self._store.delete(path)
+
+    def remove_directory(self, prefix: str, name_pattern: re.Pattern[str]) -> None:
+        """Remove the temporary files (`NAME#1`) of killed writers, and the directory if empty."""
         if self._directory is not None:
-            with contextlib.suppress(OSError):  # It succeeds only if the directory is empty.
-                (self._directory / ROOT_PREFIX / prefix).rmdir()
+            with contextlib.suppress(OSError):
+                for path in (directory := self._directory / ROOT_PREFIX / prefix).glob("*#*"):
+                    name, _, suffix = path.name.partition("#")
+                    if name_pattern.fullmatch(name) and suffix.isdecimal():
+                        path.unlink()
+                directory.rmdir()
 
     def _sync_object(self, name: str) -> None:
         """The library renames a file into a directory, but calls no fsync."""

@@ -16,7 +16,7 @@ from weightcast.archive.objects.packs import (
     parse_pack_names,
 )
 from weightcast.archive.pack import PackIndex
-from weightcast.errors import ChecksumMismatchError
+from weightcast.errors import ChecksumMismatchError, NotReadyError
 from weightcast.format.chunk_table import ChunkTable
 from weightcast.format.manifest import validate_manifest
 from weightcast.store.interface import PayloadHeader
@@ -29,6 +29,7 @@ ResultT = TypeVar("ResultT")
 
 REQUEST_THREAD_COUNT = 16
 MAX_REBUILD_COUNT = 8  # At a time. They mostly wait for the storage.
+LOADING_CAUSE = "the origin is reading the archive's indexes"
 CACHED_INDEX_COUNT = 96  # More than two chains.
 
 
@@ -38,6 +39,7 @@ class ObjectCatalog(PackCatalog):
     def __init__(self, bucket: Bucket) -> None:
         super().__init__(REQUEST_THREAD_COUNT, MAX_REBUILD_COUNT, on_corruption=lambda: None)
         self.bucket = bucket
+        self.is_loading = False  # While the owner sets it, an unknown pack may yet be stored.
         self.names: dict[str, PackName] = {}  # Of `packs`. A full copy replaces its upload.
         self.stored_packs: dict[PackName, StoredPack] = {}  # With the replaced ones.
         self._unreadable_names: set[PackName] = set()
@@ -92,6 +94,11 @@ class ObjectCatalog(PackCatalog):
                 await self.call_storage(check_objects, self.names[update_id], pack)
             except ChecksumMismatchError as error:
                 self.mark_corrupt(pack, str(error))
+
+    def get_pack(self, update_id: str) -> StoredPack:
+        if self.is_loading and update_id not in self.packs:
+            raise NotReadyError(self.storage_error or LOADING_CAUSE)
+        return super().get_pack(update_id)
 
     def forget_pack(self, name: PackName) -> None:
         self.stored_packs.pop(name, None)

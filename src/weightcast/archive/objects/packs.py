@@ -102,9 +102,12 @@ def remove_pack(bucket: Bucket, name: PackName) -> None:
 
 def remove_unfinished_pack(bucket: Bucket, name: PackName) -> None:
     """Do nothing if its writer completes it first."""
-    if (numbers := list_segments(bucket, name)) and not bucket.create_object(name.index_name, b""):
+    if not (numbers := list_segments(bucket, name)):
+        bucket.remove_directory(name.segment_prefix, _SEGMENT_NAME)  # It fails a write in progress.
+    elif not bucket.create_object(name.index_name, b""):
         _remove_segments(bucket, name, numbers)
 
 
 def _remove_segments(bucket: Bucket, name: PackName, numbers: Iterable[int]) -> None:
     bucket.remove_objects(name.segment_prefix, [f"{number:08d}" for number in numbers])
+    bucket.remove_directory(name.segment_prefix, _SEGMENT_NAME)

@@ -1,11 +1,13 @@
 """What `init` asks of the origins before and after it creates a cluster with an archive URL."""
 
+import asyncio
+import time
 from collections.abc import Iterable
 
 import msgspec
 
 from weightcast.archive.messages import ArchiveEntries, PrepareStorage
-from weightcast.errors import WeightcastError
+from weightcast.errors import NotReadyError, WeightcastError
 from weightcast.log.entry import ClusterSettings
 from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import PersistentConnection
@@ -30,8 +32,13 @@ async def wait_for_claim(origins: Iterable[PersistentConnection], timeout_second
 async def _call_each(
     origins: Iterable[PersistentConnection], message: msgspec.Struct, timeout_seconds: float
 ) -> None:
+    deadline = time.monotonic() + timeout_seconds
     for origin in origins:
-        try:
-            await origin.call(message, Empty, timeout_seconds=timeout_seconds)
-        except WeightcastError as error:
-            raise type(error)(f"origin {origin.address}: {error}") from error
+        while True:
+            try:
+                await origin.call(message, Empty, timeout_seconds=timeout_seconds)
+                break
+            except WeightcastError as error:
+                if not isinstance(error, NotReadyError) or time.monotonic() > deadline:
+                    raise type(error)(f"origin {origin.address}: {error}") from error
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
