@@ -1,0 +1,48 @@
+"""Real origins keep publishing at a limit that holds the versions that requests may pin."""
+
+import numpy as np
+import pytest
+
+from tests.support.archive import ELEMENT_COUNT
+from tests.support.cluster import wait_until
+from weightcast.errors import InsufficientSpaceError
+
+SIZE_BYTES = 2 * ELEMENT_COUNT
+
+
+def create_weights(version: int, frozen_share: float) -> dict[str, np.ndarray]:
+    words = np.random.default_rng(version).integers(0, 1 << 16, ELEMENT_COUNT, np.uint16)
+    words[: int(frozen_share * ELEMENT_COUNT)] = 0
+    return {"w": words}
+
+
+def test_unchanged_file_does_not_make_a_dense_version_depend_on_its_base(start_archive, tmp_path):
+    archive = start_archive()
+    (extra_directory := tmp_path / "extra").mkdir()
+    (extra_directory / "tokenizer_config.json").write_text('{"model_max_length": 4096}'.ljust(64))
+
+    for version in (1, 2):
+        archive.publish(create_weights(version, 0.0), extra_files=extra_directory)
+        archive.wait_for_packs()
+
+    assert {archive.read_chain_length(origin, 2) for origin in archive.origins} == {1}
+    archive.assert_fetchable()
+
+
+@pytest.mark.parametrize("frozen_share", [0.5, 0.8])
+def test_chain_that_fills_the_archive_is_compacted(start_archive, frozen_share):
+    def attempt_publish(version: int) -> bool:
+        try:
+            return bool(archive.publish(create_weights(version, frozen_share)))
+        except InsufficientSpaceError:
+            return False
+
+    limit_bytes = int(SIZE_BYTES * (1.2 + 5 * (1 - frozen_share)))
+    archive = start_archive(limit_bytes=limit_bytes, max_pin_seconds=0.2)
+
+    for version in range(1, 11):
+        wait_until(lambda version=version: attempt_publish(version))
+
+    archive.assert_fetchable(7, 8, 9, 10)
+    for origin in archive.origins:
+        wait_until(lambda origin=origin: archive.read_state(origin).used_bytes <= limit_bytes)
