@@ -37,12 +37,13 @@ def test_chain_that_fills_the_archive_is_compacted(start_archive, frozen_share):
         except InsufficientSpaceError:
             return False
 
-    limit_bytes = int(SIZE_BYTES * (1.2 + 5 * (1 - frozen_share)))
+    limit_bytes = int(5.5 * SIZE_BYTES)  # Four versions and an upload, none of them deltas.
+    version_count = round(8 / (1 - frozen_share))
     archive = start_archive(limit_bytes=limit_bytes, max_pin_seconds=0.2)
 
-    for version in range(1, 11):
+    for version in range(1, version_count + 1):
         wait_until(lambda version=version: attempt_publish(version))
 
-    archive.assert_fetchable(7, 8, 9, 10)
+    archive.assert_fetchable(*range(version_count - 3, version_count + 1))
     for origin in archive.origins:
         wait_until(lambda origin=origin: archive.read_state(origin).used_bytes <= limit_bytes)

@@ -24,7 +24,8 @@ DEFAULT_USER_TIMEOUT_SECONDS = 900.0
 KEEPALIVE_INTERVAL_SECONDS = 10.0
 MAX_PACKET_BYTES = 1500
 FIRST_DESCRIPTOR = 1 << 20  # Above every real one.
-_TCP_INFO = struct.Struct("=120xQ40xQQ")  # tcpi_bytes_acked, tcpi_busy_time, tcpi_rwnd_limited.
+# tcpi_bytes_acked, tcpi_bytes_received, tcpi_busy_time, tcpi_rwnd_limited.
+_TCP_INFO = struct.Struct("=120xQQ32xQQ")
 
 
 class Control(Enum):
@@ -150,7 +151,9 @@ class Socket:
 
     def getsockopt(self, level: int, option: int, length: int = 0) -> int | bytes:
         if (level, option) == (socket.IPPROTO_TCP, socket.TCP_INFO):
-            return _TCP_INFO.pack(self._sent_bytes, int(1e6 * self._busy_seconds), 0)
+            return _TCP_INFO.pack(
+                self._sent_bytes, self._count_arrived_bytes(), int(1e6 * self._busy_seconds), 0
+            )
         value = self._error_number if (level, option) == (socket.SOL_SOCKET, socket.SO_ERROR) else 0
         return struct.pack("i", value).ljust(length, b"\0") if length else value
 
@@ -272,6 +275,19 @@ class Socket:
     def is_writable(self) -> bool:
         has_space = self._is_connected and self._unread_bytes < BUFFER_BYTES
         return has_space or self._has_sent_fin or self._has_failed()
+
+    def _count_arrived_bytes(self) -> int:
+        """A segment stands for many packets, of which ever fewer remain as its arrival nears."""
+        if (peer := self._peer) is None:
+            return 0
+        pending_bytes = 0.0
+        for arrival_seconds, segment in peer._outbox:
+            if isinstance(segment, bytes):
+                remaining_seconds = max(arrival_seconds - kernel.now_seconds, 0.0)
+                is_congested = self._machine in network.download_rates and remaining_seconds
+                share = remaining_seconds / (1 + remaining_seconds) if is_congested else 1.0
+                pending_bytes += share * len(segment)
+        return int(peer._sent_bytes - pending_bytes)
 
     def _has_failed(self) -> bool:
         return bool(self._error_number) or self._is_closed

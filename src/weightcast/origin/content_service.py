@@ -216,7 +216,9 @@ class ContentService:
             if not store.is_usable_base(update_id) or store.free_disk_bytes < size:
                 return
             chain = [pack.summary for pack in store.get_chain(update_id) or ()]
-            if is_compaction_due(chain, store.available_bytes):
+            # After a refused upload, any gain may be the one that it needs.
+            is_refusing = bool(store.storage_error) and store.available_bytes < size
+            if is_compaction_due(chain, 0 if is_refusing else store.available_bytes):
                 await write_full_copy(store, chain[-1], may_exceed_limit=True)
                 logger.info("compacted the archive: version=%d", version)
                 await self._retention.free_space(size)

@@ -76,6 +76,7 @@ class _Source:
     silent_seconds: float = 0.0  # For which it has had subscribed chunks and sent no byte.
     window: int = 1  # Limits `moved`, and doubles each time that all of those have arrived.
     silent_tick_count: int = 0
+    congestion_seconds: float = -math.inf
     damaged_count: int = 0
     retry_seconds: float = 0.0  # Until then, no chunk moves to it.
     longest_wait_seconds: float = 0.0  # For a chunk. It is measured only for origins.
@@ -126,6 +127,11 @@ class Schedule(Generic[SourceT]):
             if is_declined:  # It sends an assigned chunk only after a request.
                 source.subscribed &= source.moved
             source.is_queried = False
+
+    def handle_congestion(self, keys: Collection[SourceT], now_seconds: float) -> None:
+        """Bytes of `keys` arrive slowly on the receiver's full link, so they keep moved chunks."""
+        for key in keys:
+            self._sources[key].congestion_seconds = self._resubscription_seconds = now_seconds
 
     def handle_refusal(self, key: SourceT, mask: int) -> None:
         if (source := self._sources.get(key)) is not None:
@@ -242,7 +248,8 @@ class Schedule(Generic[SourceT]):
             if source.moved and not source.moved & self._missing:
                 source.window = min(2 * source.window, self._required_mask.bit_count())
             source.moved &= self._missing
-            if source.moved and source.activity_seconds < start_seconds:
+            activity_seconds = max(source.activity_seconds, source.congestion_seconds)
+            if source.moved and activity_seconds < start_seconds:
                 source.failed |= source.moved
                 source.moved, source.window = 0, 1
             moved |= source.moved
