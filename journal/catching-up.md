@@ -15,6 +15,11 @@ for up to 1.6 s behind the refill's chunks, were dropped, and had to be refilled
 now counts dense uploads only. A health check that demanded every version but the head would fail under
 the same queueing, so a version may also be missing for 2 s after its commit.
 
+A host on a link of 343 KB/s still failed in the simulation once it got chains. A stream reports progress per
+read of 1 MiB, so every source looked silent, was replaced after 0.1 s, and sent the chunk too: 630 KB took
+6 s. Now the kernel's count of received bytes is read when no read has ended. If it grows on two links,
+moved chunks stay. One link is not enough, because a slow parent must still be replaced.
+
 ## A full archive
 
 One unchanged tokenizer file made each dense version a delta of the one before. No pack could be
