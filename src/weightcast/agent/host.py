@@ -175,6 +175,10 @@ class Host:
         return self._admission.record.current_version
 
     @property
+    def target_version(self) -> int:
+        return max((report.target_version for report in self._get_reports()), default=0)
+
+    @property
     def has_free_slot(self) -> bool:
         # On a full file system, an old version has to go even though the bound permits it.
         is_space_limited = self._pool.is_out_of_space and len(self._residents) > 1
@@ -218,6 +222,7 @@ class Host:
             workers=tuple(report.state for report in reports if report.state is not None),
             update_error=self._update_error or self._admission.record.refusal_cause,
             client_addresses=tuple(filter(None, (report.listen_address for report in reports))),
+            target_version=self.target_version,
             local_client_count=sum(report.state is None for report in reports),
             partition=self.partition,
             replica=self._admission.record.replica,
@@ -288,6 +293,8 @@ class Host:
 
     def set_head_version(self, version: int) -> None:
         self._engine_notices.head_version = version  # Sent in answer to each worker's next report.
+        if not (self.partition.is_whole or self.partition.index):
+            self._admission.update(head_version=version)
 
     def set_engine_assignments(self, assignments: dict[str, EngineAssignment]) -> None:
         if assignments != self._engine_notices.assignments:

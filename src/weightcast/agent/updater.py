@@ -43,7 +43,7 @@ REMEMBERED_ENTRY_COUNT = 64
 
 
 class Updater:
-    """Works on one version at a time, and always skips to the newest."""
+    """Works on one version at a time, and skips to the newest, or to its replica's target."""
 
     def __init__(self, origins: OriginConnections, relay: Relay, host: Host) -> None:
         self.retention = RetentionController(host, self._reload_version)
@@ -58,6 +58,8 @@ class Updater:
         self._recent_entries: dict[str, LogEntry] = {}
         self._commit_times: dict[int, float] = {}  # By version: when this agent learned of it.
         self._abandoned_download_count = 0
+        self._is_outpaced = False  # A newer version was committed during the last download.
+        self._downloaded_version = 0  # The last that was started.
         host.add_change_callback(self._changed.set)
 
     def set_head(self, entry: LogEntry) -> None:
@@ -117,7 +119,9 @@ class Updater:
         head, staged = self._head, self._staged.expected
         if head is not None and head.version > self._host.current_version:
             if self._host.get_data(head.version) is None:
-                await self._download_version(await self._acquire_committed_slot(head))
+                entry = self._find_target_entry() or head
+                self._downloaded_version = entry.version
+                await self._download_version(await self._acquire_committed_slot(entry))
             elif self._is_evicting(head.version):  # It has just been revoked.
                 await self._host.evict(head.version, 0.0)
             else:
@@ -131,6 +135,14 @@ class Updater:
             await self._download_version(data)
         else:
             await wait_for_event(self._changed, RETRY_SECONDS)
+
+    def _find_target_entry(self) -> LogEntry | None:
+        """A host that keeps up reaches the head sooner without it. Each is attempted once."""
+        version = self._host.target_version
+        is_missing = version > self._host.current_version and self._host.get_data(version) is None
+        if not (self._is_outpaced and is_missing and version != self._downloaded_version):
+            return None
+        return next((e for e in self._recent_entries.values() if e.version == version), None)
 
     def _is_evicting(self, version: int) -> bool:
         residents = self._host.get_state().versions
@@ -216,6 +228,12 @@ class Updater:
                 commit_seconds = commit_seconds or now_seconds
                 idle_seconds = now_seconds - max(download.progress_seconds, commit_seconds)
                 may_yield = self._abandoned_download_count < MAX_ABANDONED_DOWNLOAD_COUNT
+                self._is_outpaced |= entry is not self._head
+                if entry.version == self._host.target_version:
+                    may_yield &= entry is self._head or idle_seconds <= OUTDATED_IDLE_SECONDS
+                elif may_yield and self._find_target_entry() is not None:
+                    self._abandoned_download_count += 1
+                    return None
                 outdated_seconds = OUTDATED_IDLE_SECONDS if may_yield else ORIGIN_TIMEOUT_SECONDS
                 if entry is not self._head and idle_seconds > outdated_seconds:
                     self._abandoned_download_count += 1
@@ -234,6 +252,7 @@ class Updater:
 
     def _activate(self, entry: LogEntry) -> None:
         self._host.activate(entry.version)
+        self._is_outpaced = entry is not self._head
         commit_times = self._commit_times if self._is_behind() else {}
         self._commit_times = {v: s for v, s in commit_times.items() if v >= entry.version}
         self._abandoned_download_count = 0

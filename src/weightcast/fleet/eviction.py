@@ -31,6 +31,7 @@ def estimate_eviction_cost(
         if resident.is_in_service:
             return EvictionCost.SERVICE
         is_loading = any(worker.loading_version == resident.version for worker in state.workers)
+        is_loading |= resident.version == state.target_version
         if is_loading and not exceeds_lag(resident.version, state.current_version):
             return EvictionCost.LOAD
     # An engine that reloads in place uses its version between requests too, and moves on by itself.
@@ -55,7 +56,7 @@ def _list_skippable_versions(state: HostState) -> list[tuple[EvictionCost, Resid
     is_served = any(version in (w.loaded_version, w.serving_version) for w in state.workers)
     if is_served or state.local_client_count or any(w.is_single_version for w in loaders):
         return []
-    cost = EvictionCost.LOAD if loaders else EvictionCost.SKIP
+    cost = EvictionCost.LOAD if loaders or version == state.target_version else EvictionCost.SKIP
     return [(cost, resident) for resident in state.versions if resident.version == version]
 
 

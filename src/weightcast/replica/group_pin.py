@@ -108,7 +108,7 @@ class GroupPin(VersionPin):
             replies[index] = reply
         return replies
 
-    def apply_member_states(self, current_version: int) -> bool:
+    def apply_member_states(self, newest_version: int) -> bool:
         """Called on the event loop. Return whether the pin has changed."""
         previous = (self._phase, self._failure_cause, self._member_eviction)
         members, phases = self._members or self._leader.members, []
@@ -123,7 +123,7 @@ class GroupPin(VersionPin):
         self._phase = min(phases, default=PinPhase.LOADED)
         if self._phase >= PinPhase.PINNED:
             self._members = dict(members)
-        elif not self._failure_cause and self._should_abandon(current_version):
+        elif not self._failure_cause and self._should_abandon(newest_version):
             self._revoke(ErrorCode.VERSION_EVICTED, self.describe_wait())
         has_changed = previous != (self._phase, self._failure_cause, self._member_eviction)
         if has_changed:
@@ -146,14 +146,14 @@ class GroupPin(VersionPin):
             self._member_eviction_cause = ErrorCode.VERSION_EVICTED, message
             self._member_eviction = Eviction(self.version, deadline, status.is_eviction_urgent)
 
-    def _should_abandon(self, current_version: int) -> bool:
+    def _should_abandon(self, newest_version: int) -> bool:
         """A member that is behind is waited for, so a slow one cannot prevent every version."""
-        if current_version <= self.version or not self.describe_wait():
+        if newest_version <= self.version or not self.describe_wait():
             return False
         members = self._leader.members.values()
         return (
             not self._was_current
-            or exceeds_lag(self.version, current_version)
+            or exceeds_lag(self.version, newest_version)
             or len(members) < self.partition.count - 1
             or any(
                 member.state.current_version >= self.version

@@ -12,6 +12,7 @@ from weightcast.replica.leader import Leader
 from weightcast.replica.link import DEFAULT_HOST_TIMEOUT_SECONDS, LeaderState
 from weightcast.replica.member import Member, Membership, OpenPartition
 from weightcast.system.tasks import call_on_loop, cancel_tasks, start_task
+from weightcast.versions.link import WorkerReport
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
 from weightcast.versions.state import WorkerState, truncate_cause
@@ -35,6 +36,7 @@ class GroupVersions(LocalVersions):
         self.leader = Leader(self, host_timeout_seconds)
         self.member = Member(self, open_partition, host_timeout_seconds, self._report_as_member)
         self._has_changed = asyncio.Event()
+        self._listen_address = ""  # A worker has its address in its state instead.
         super().__init__(agent_directory)
         loop = asyncio.get_running_loop()
         self.add_change_callback(lambda: call_on_loop(loop, self._has_changed.set))
@@ -55,6 +57,7 @@ class GroupVersions(LocalVersions):
                         start_task(tasks, self.member.follow_leader(config, membership))
                 self.member.send_changed_state()
                 self.leader.update_pins()
+                self._link.send_report()
                 await self._has_changed.wait()
         finally:
             await self.leader.close_links()
@@ -77,7 +80,7 @@ class GroupVersions(LocalVersions):
             if pin.partition.index or not (pin.partition.is_whole or isinstance(pin, GroupPin)):
                 message = f"{version=} has partition {pin.partition}: the agent has just changed"
                 raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
-            if version != record.current_version:
+            if version != max(record.current_version, self.leader.target_version):
                 pin.check_available()
         except RequestRefusedError:
             pin.release()
@@ -128,6 +131,13 @@ class GroupVersions(LocalVersions):
         if partition.is_whole or partition.index:
             return super()._create_pin(version)
         return GroupPin(self._directory, version, self._remove_pin, self.leader)
+
+    def _create_report(self) -> WorkerReport:
+        return replace(
+            super()._create_report(),
+            listen_address=self._listen_address,
+            target_version=self.leader.target_version or self.member.leader_state.target_version,
+        )
 
     def _report_as_member(self) -> None:
         own_state = self.leader.reported_state.worker

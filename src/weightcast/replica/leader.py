@@ -3,10 +3,12 @@
 import asyncio
 import itertools
 import logging
+from collections.abc import Collection
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from weightcast.errors import ProtocolError
+from weightcast.log.lease_table import exceeds_lag
 from weightcast.replica.link import (
     Call,
     LeaderState,
@@ -20,6 +22,7 @@ from weightcast.replica.link import (
 )
 from weightcast.system.tasks import call_on_loop
 from weightcast.transport.websocket import CONNECTION_ERRORS, LinkChannel
+from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.local import LocalVersions
 
 if TYPE_CHECKING:
@@ -73,6 +76,8 @@ class Leader:
         self.versions = versions
         self.members: dict[int, MemberLink] = {}  # By partition index.
         self.reported_state = LeaderState()  # Without the pins.
+        self.target_version = 0  # The head when the previous one was complete; 0 once complete.
+        self._complete_version = 0
         self._host_timeout_seconds = host_timeout_seconds
         self._loop = asyncio.get_running_loop()
         self._pins: dict[int, GroupPin] = {}
@@ -108,14 +113,18 @@ class Leader:
             for pin_id, pin in self._pins.copy().items()
         }
         state = self.reported_state
-        return LeaderState(pins, state.worker, state.lease_version)
+        return LeaderState(pins, state.worker, state.lease_version, self.target_version)
 
     def update_pins(self) -> None:
         """Apply the members' states and this host's current version."""
-        if pins := self._pins.copy():
-            current_version = self.versions.read_admission_record().current_version
-            if sum(pin.apply_member_states(current_version) for pin in pins.values()):
-                self.versions.announce_changes()
+        record, pins = self.versions.read_admission_record(), self._pins.copy().values()
+        newest_version = max(record.current_version, self.target_version)
+        if sum(pin.apply_member_states(newest_version) for pin in pins):
+            self.versions.announce_changes()
+        if (version := self._select_target_version(record, pins)) != self.target_version:
+            self.target_version = version
+            self._send_to_members()
+            self.versions.announce_changes()
 
     def update_member(self, member: MemberLink, state: MemberState) -> None:
         index = state.partition.index
@@ -149,6 +158,17 @@ class Leader:
 
     async def close_links(self) -> None:
         await asyncio.gather(*map(LinkChannel.close, self._channels))
+
+    def _select_target_version(self, record: AdmissionRecord, pins: Collection["GroupPin"]) -> int:
+        """Hosts that publishes outpace would otherwise each skip other versions."""
+        complete_versions = (pin.version for pin in pins if pin.is_complete)
+        self._complete_version = max(complete_versions, default=self._complete_version)
+        version, head_version = self.target_version, record.head_version
+        can_pin = record.current_version <= version or any(pin.version == version for pin in pins)
+        is_useful = self._complete_version < version <= head_version
+        if can_pin and is_useful and not exceeds_lag(version, head_version):
+            return version
+        return 0 if head_version == self._complete_version else head_version
 
     def _send_to_members(self) -> None:
         for member in self.members.values():

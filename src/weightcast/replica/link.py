@@ -41,6 +41,7 @@ class LeaderState(_Message, frozen=True):
     pins: dict[int, PinRequest] = {}  # By pin ID.
     worker: WorkerState | None = None
     lease_version: int = 0
+    target_version: int = 0
 
 
 class PinPhase(IntEnum):

@@ -41,6 +41,7 @@ class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
     partition: Partition = WHOLE_VERSION
     replica: str = ""
     leader_address: str = ""  # Of the replica's process with partition 0, if known.
+    head_version: int = 0  # Set only for a replica's leader.
 
     def get_refusal_code(self, now_boot_seconds: float) -> str:
         """Return why the host refuses new requests, or an empty string if it admits them."""

@@ -43,6 +43,7 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     lease_version: int = 0
     state: WorkerState | None = None  # None for a process that gateways cannot route to.
     listen_address: str = ""  # Of such a process, if it can lead a replica.
+    target_version: int = 0  # As in `HostState`.
 
     def get_needed_versions(self, head_version: int) -> set[int]:
         """Return the versions on which the process admits now, or will once it has loaded."""

@@ -8,6 +8,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Self, TypeVar
 
+from msgspec.structs import replace
+
 from weightcast.errors import (
     ConfigurationError,
     ErrorCode,
@@ -52,7 +54,6 @@ class LocalVersions:
         self._highest_admitted_version = 0
         self._announced_copy = (0, 0)  # The version and its `current_copy_id`.
         self._worker_report = WorkerReport()
-        self._listen_address = ""
         self._change_callbacks: list[Callable[[], object]] = []
         self._activation_callbacks: list[Callable[[int], object]] = []
         self._eviction_callbacks: list[Callable[[Eviction], object]] = []
@@ -217,10 +218,7 @@ class LocalVersions:
         for pin in self._pins.copy():  # Atomic; the link's lock is held, so ours must not be taken.
             if not pin.is_copied:
                 pin_counts[pin.version] += pin.request_count
-        report = self._worker_report
-        return WorkerReport(
-            dict(pin_counts), report.lease_version, report.state, self._listen_address
-        )
+        return replace(self._worker_report, pin_counts=dict(pin_counts))
 
     def _handle_notice(self, agent_id: str) -> None:
         with self._condition:

@@ -109,6 +109,7 @@ class HostState(msgspec.Struct, frozen=True, array_like=True):
     partition: Partition = WHOLE_VERSION  # The part of each version that the host holds.
     replica: str = ""  # Shared by the hosts that together hold every partition.
     client_addresses: tuple[str, ...] = ()  # Of the processes that use `ReplicaVersions`.
+    target_version: int = 0  # The replica serves it next, so none of its hosts may skip it.
 
     def get_service_refusal_code(self) -> str:
         """Return why nothing on this host takes new requests, or an empty string."""
