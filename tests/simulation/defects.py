@@ -21,6 +21,7 @@ from weightcast.broadcast.state.schedule import Schedule
 from weightcast.broadcast.streams import ReceivingStream
 from weightcast.fleet.eviction import HandoffWindow
 from weightcast.fleet.planner import RetentionPlanner, _PlanningRound
+from weightcast.fleet.replicas import fold_reports
 from weightcast.gateway.worker_link import WorkerLink
 from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
@@ -29,6 +30,9 @@ from weightcast.origin.health import get_health
 from weightcast.origin.session_service import SessionService
 from weightcast.origin.upload_receiver import UploadReceiver
 from weightcast.publisher.log_writer import LogWriter
+from weightcast.replica.leader import Leader
+from weightcast.replica.link import ReplicaLink
+from weightcast.replica.member import Member
 from weightcast.sessions.client import SessionClient
 from weightcast.store.content import ContentStore
 from weightcast.store.deltas import join_deltas
@@ -53,6 +57,48 @@ class UnitTestedDefect(NamedTuple):
 
 
 SIMULATED_DEFECTS = {
+    # Replicas.
+    "member_pins_its_own_current_version": SimulatedDefect(
+        "replica_with_lagging_member",
+        "P1",
+        [
+            Defect(
+                Member._pin_partition,
+                "request.version, request.digest",
+                "self._versions.read_admission_record().current_version",
+            )
+        ],
+    ),
+    "replica_admits_below_the_lease_of_its_leader": SimulatedDefect(
+        "replica_with_lagging_member",
+        "P5",
+        [Defect(LocalVersions.check_admission, "record.lease_version", "0")],
+    ),
+    "member_ignores_the_digest": SimulatedDefect(
+        "replica_with_restored_origin",
+        "P1",
+        [Defect(Member._pin_partition, "request.digest", "None")],
+    ),
+    "member_replies_without_checking_its_pin": SimulatedDefect(
+        "replica_with_revoked_member",
+        "P1",
+        [Defect(Member._answer_call, "held.pin.is_valid()", "True")],
+    ),
+    "leader_waits_forever_for_a_silent_member": SimulatedDefect(
+        "replica_host_losses",
+        "P8",
+        [Defect(ReplicaLink._monitor_peer, "+= KEEPALIVE_SECONDS", "+= 0")],
+    ),
+    "replica_holds_whatever_its_leader_does": SimulatedDefect(
+        "replica_with_replaced_member",
+        "P8",
+        [Defect(fold_reports, "[leader, *members]", "[leader]")],
+    ),
+    "hosts_of_a_replica_skip_versions_independently": SimulatedDefect(
+        "outpaced_replica",
+        "P4",
+        [Defect(Leader._select_target_version, "record.head_version", "0")],
+    ),
     # Manifest log and archive.
     "entry_is_accepted_without_its_bytes": SimulatedDefect(
         "expired_upload", "P2", [Defect(ContentService._can_accept, "return False", "return True")]

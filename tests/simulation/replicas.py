@@ -44,13 +44,15 @@ def require_output(world: World, version: int) -> None:
         kernel.fail("P4", f"expected {version=}, but the result is {request}")
 
 
-@add_schedule("replica_with_lagging_member", host_count=3, partition_count=3, lease_seconds=1.0)
+@add_schedule(
+    "replica_with_lagging_member", host_count=3, partition_count=3, max_resident_versions=6
+)
 def publish_past_lagging_member(world: World) -> None:
     """The replica serves the version that all hosts have, until that is four behind."""
     leader = world.cluster.leaders[0]
     with world.injector.pause(world.cluster.agents[1]):
         for _ in range(4):
-            world.wait_for_outcome([world.start_request(leader, 3.0)])
+            world.start_request(leader, 6.0)
             world.publish_versions()
             kernel.sleep(0.5)
         world.start_request(leader, 3.0)

@@ -1,0 +1,171 @@
+"""Replicas as real processes, through the HTTP API, the commands and the Python API."""
+
+import json
+import urllib.error
+import urllib.request
+from contextlib import ExitStack
+from unittest import mock
+
+import numpy as np
+import pytest
+
+import weightcast
+from tests.support.cluster import wait_until
+from tests.support.http_api import compute_tokens, create_weights
+
+TENSOR_BOUNDS = [1, 8, 5000, 90_000, 90_100, 180_000]
+
+
+def publish_partitions(version, partition_count, partition_of):
+    parts = np.split(np.frombuffer(create_weights(version), np.uint8), TENSOR_BOUNDS)
+    with weightcast.Publisher(
+        partition_count=partition_count, partition_of=lambda name: partition_of(int(name))
+    ) as publisher:
+        assert publisher.publish({str(i): part for i, part in enumerate(parts)}).version == version
+
+
+def send_request(cluster, server, path, body=None):
+    request = urllib.request.Request(
+        f"http://{server.address}{path}",
+        body and json.dumps(body).encode(),
+        {"Authorization": f"Bearer {cluster.config.api_key}", "Content-Type": "application/json"},
+    )
+    try:
+        with urllib.request.urlopen(request, timeout=60) as response:
+            return response.status, json.load(response)
+    except urllib.error.HTTPError as error:
+        with error:
+            return error.code, json.load(error)
+
+
+def request_completion(cluster, server, token_count=1):
+    body = {"prompt": "hello", "seed": 7, "max_tokens": token_count}
+    return send_request(cluster, server, "/v1/completions", body)[1]
+
+
+def read_replicas(cluster):
+    return json.loads(cluster.run_command("status", "--json").stdout)["replicas"]
+
+
+@pytest.mark.parametrize("read_bytes", [3000, 150_000])  # Most windows cross hosts at the second.
+def test_outputs_equal_those_of_one_host_and_every_partition_is_read(start_cluster, read_bytes):
+    cluster = start_cluster(
+        origin_count=1,
+        agent_count=3,
+        partition_count=3,
+        worker_arguments=[f"--step-read-bytes={read_bytes}"],
+    )
+    for version, partition_of in enumerate([lambda i: i % 3, lambda i: 2 - i // 3], start=1):
+        publish_partitions(version, 3, partition_of)
+        cluster.wait_until_serving()
+        wait_until(
+            lambda expected=version: (
+                send_request(cluster, cluster.workers[0], "/health")[1]["weight_version"]
+                == expected
+            )
+        )
+        response = request_completion(cluster, cluster.gateways[0], 300)
+        assert response["weight_version"] == version
+        assert response["choices"][0]["token_ids"] == compute_tokens(
+            version, "hello", 300, 7, read_bytes
+        )
+    byte_counts = [
+        send_request(cluster, worker, "/v1/statistics")[1]["partition_read_bytes"]
+        for worker in cluster.workers
+    ]
+    assert min(byte_counts) > 0
+    assert sum(byte_counts) == 2 * 300 * read_bytes
+    error = request_completion(cluster, cluster.workers[2])["error"]
+    assert error["code"] == "not_replica_leader"
+    assert cluster.workers[0].address in error["message"]
+    assert send_request(cluster, cluster.gateways[0], "/health")[1]["admitting_worker_count"] == 1
+
+
+def test_status_names_missing_and_duplicate_partitions_and_a_duplicate_takes_over(start_cluster):
+    cluster = start_cluster(origin_count=1, agent_count=2, partition_count=3)
+    publish_partitions(1, 3, lambda index: index % 3)
+    wait_until(lambda: "partitions [2]" in str(request_completion(cluster, cluster.workers[0])))
+    assert "no host has partitions [2]" in " ".join(cluster.run_command("status").stdout.split())
+
+    cluster.add_agent()
+    cluster.wait_until_serving()
+    for index in (0, 2):
+        cluster.add_agent(f"--partition={index}/3", "--replica=replica0")
+    cluster.wait_until_listening(cluster.workers)
+    wait_until(lambda: read_replicas(cluster)[0]["duplicate_partitions"] == [0, 2])
+    (replica,) = read_replicas(cluster)
+    assert (replica["leader_address"], replica["is_admitting"]) == (
+        cluster.workers[0].address,
+        True,
+    )
+
+    for index in (0, 2):
+        cluster.agents[index].kill()
+        cluster.workers[index].kill()
+    choices = wait_until(lambda: request_completion(cluster, cluster.gateways[0], 9).get("choices"))
+    assert choices[0]["token_ids"] == compute_tokens(1, "hello", 9, 7)
+
+
+def test_engine_that_needs_the_whole_version_refuses_a_partition(start_cluster):
+    arguments = ["--engine=external", "--server-type=vllm"]
+    arguments += ["--server-command=false {directory} {name} --uds {socket}"]
+    cluster = start_cluster(
+        origin_count=1, gateway_count=0, partition_count=2, worker_arguments=arguments
+    )
+    publish_partitions(1, 2, lambda index: index % 2)
+    cause = "only partition 0/2, and this engine needs the whole version"
+    wait_until(lambda: cause in str(request_completion(cluster, cluster.workers[0])))
+
+
+def test_python_api_pins_one_version_on_every_host(start_cluster):
+    cluster = start_cluster(
+        origin_count=1, agent_count=3, partition_count=3, workers_per_agent=0, gateway_count=0
+    )
+    publish_partitions(1, 3, lambda index: index % 3)
+    with ExitStack() as stack:
+
+        def open_versions(agent):
+            address = cluster.network.allocate_address(agent.host)
+            return stack.enter_context(weightcast.ReplicaVersions(agent.data_directory, address))
+
+        leader, *members = map(open_versions, cluster.agents)
+        leader.wait_for_version()
+        with leader.pin_current_version() as pin:
+            host_pins = [pin, *(member.get_pin(pin.pin_id) for member in members)]
+            assert {(item.version, item.digest) for item in host_pins} == {(1, pin.digest)}
+            tensors = sorted(item for part in host_pins for item in part.load_tensors().items())
+            assert b"".join(tensor.data for _, tensor in tensors) == create_weights(1)
+        wait_until(lambda: not any(item.is_valid() for item in host_pins))
+        with pytest.raises(weightcast.RequestRefusedError, match="partition 1/3"):
+            members[0].pin_current_version()
+
+        first_pin = leader.pin_current_version()
+        leader.report_state(lease_version=1)
+        cluster.agents[2].pause()
+        publish_partitions(2, 3, lambda index: index % 3)
+        leader.wait_for_version(2)
+        with pytest.raises(weightcast.RequestRefusedError, match=r"2\] .* not have version=2"):
+            leader.pin_current_version(timeout_seconds=0.5)
+        with pytest.raises(weightcast.RequestRefusedError, match="not every host"):
+            leader.check_admission(2)
+        assert leader.check_admission(1) == 2
+        first_pin.check()
+        cluster.agents[2].resume()
+
+        evictions = []
+        leader.add_eviction_callback(evictions.append)
+        second_pin = leader.pin_current_version()
+        assert second_pin.version == 2
+        # No message tells the leader of this revocation, as when that is still in transit.
+        with mock.patch.object(members[1].get_pin(second_pin.pin_id), "is_valid", lambda: False):
+            assert second_pin.is_valid()
+            with pytest.raises(weightcast.PinRevokedError, match="partition 2"):
+                second_pin.check()
+
+        members[0].close()
+        with pytest.raises(weightcast.PinRevokedError, match="partition 1"):
+            first_pin.check()
+        wait_until(lambda: {item.version for item in evictions if item.is_urgent} == {1, 2})
+        open_versions(cluster.agents[1])
+        with leader.pin_current_version() as pin:
+            assert pin.version == 2
