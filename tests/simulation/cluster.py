@@ -5,7 +5,7 @@ import logging
 import queue
 import random
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Container, Coroutine
 from dataclasses import dataclass
 from functools import partial
 from hashlib import sha256
@@ -71,12 +71,15 @@ class ClusterShape:
 
 
 class SimulatedEngine(StandinEngine):
-    def __init__(self, shape: ClusterShape) -> None:
+    def __init__(self, shape: ClusterShape, unloadable_versions: Container[int] = ()) -> None:
         super().__init__(shape.step_interval_seconds, STEP_READ_BYTES)
         self.has_slow_load = shape.load_seconds > 0
         self._load_seconds = shape.load_seconds
+        self._unloadable_versions = unloadable_versions
 
     def open_model(self, pin: VersionPin) -> Model:
+        if pin.version in self._unloadable_versions:
+            raise WeightcastError(f"version={pin.version} is unloadable")
         model = super().open_model(pin)
         model.load = partial(asyncio.sleep, random.uniform(0, self._load_seconds))
         return model
@@ -105,6 +108,7 @@ class Server:
         self.address = f"{machine.ip_address}:{port}"
         self.data_directory = ROOT_DIRECTORY / machine.ip_address
         self.process: Process
+        self.unloadable_versions: set[int] = set()  # For a worker's engine.
         self._serve = serve
         self._request_stop: Callable[[], object] | None = None
 
@@ -210,7 +214,8 @@ class Cluster:
         )
 
     async def _serve_worker(self, server: Server, stop: asyncio.Event) -> None:
-        executor = Executor(server.data_directory, SimulatedEngine(self.shape), server.address)
+        engine = SimulatedEngine(self.shape, server.unloadable_versions)
+        executor = Executor(server.data_directory, engine, server.address)
         await serve_worker(self.config, server.address, executor, DRAIN_TIMEOUT_SECONDS, stop)
 
     async def _serve_gateway(self, server: Server, stop: asyncio.Event) -> None:

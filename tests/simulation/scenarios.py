@@ -144,6 +144,41 @@ def restart_agent_under_pins(world: World) -> None:
     world.wait_for_outcome([world.start_request(worker, 0.5)])
 
 
+@add_schedule("unloadable_head", workers_per_host=2)
+def restart_workers_under_unloadable_head(world: World) -> None:
+    """Both return to version 1. One then loads version 2 once, and must not return again."""
+    first, _ = workers = world.cluster.workers
+    for worker in workers:
+        worker.unloadable_versions.update(range(2, 6))
+    world.publish_versions()
+    kernel.sleep(0.5)
+    with world.injector.kill(*workers):
+        kernel.sleep(3.0)  # An unused version is retired sooner.
+    for worker in workers:
+        world.wait_until(partial(world.read_health, worker), "availability", "the worker admits")
+    first.unloadable_versions.remove(2)
+    world.wait_until_admitted(2, [first])
+    with world.injector.kill(first):
+        first.unloadable_versions.add(2)
+    kernel.sleep(1.0)
+    world.publish_versions(3)
+    kernel.sleep(0.5)
+
+
+@add_schedule("clean_restart", origin_count=3, lease_seconds=5.0)
+def restart_every_origin_cleanly(world: World) -> None:
+    """Only the fourth publish waits, for the lease of a paused agent whose worker runs on."""
+    world.advance_fleet(4)
+    with world.injector.pause(*world.cluster.agents):
+        with ExitStack() as stack:
+            for origin in world.cluster.origins:
+                stack.enter_context(world.injector.terminate(origin))
+        publishes = world.run_function(world.publish_versions, 2)
+        world.wait_until(publishes.done, "availability", "publishing resumes", 2.5)
+        world.publish_versions(2)
+        kernel.sleep(0.5)
+
+
 @add_schedule("staging", host_count=2)
 def stage_upload_that_never_commits(world: World) -> None:
     """First no slot is free, and then one is. At last another entry wins."""
