@@ -7,7 +7,8 @@ import torch
 
 from tests.support.tiny_model import write_tiny_model
 from weightcast.api.requests import parse_completion_request
-from weightcast.audit.records import find_difference, parse_record
+from weightcast.audit.comparison import find_difference
+from weightcast.audit.records import parse_record
 from weightcast.engines.registry import open_recomputer
 from weightcast.engines.transformers_engine import get_engine_parameters
 
@@ -32,7 +33,7 @@ def test_text_of_every_prefix_and_suffix_is_compared_exactly(tmp_path, request):
         }
         response = {"weight_version": 1, "engine_parameters": parameters, "choices": [choice]}
         record = {"request": REQUEST, "response": response | {"first_token_index": start}}
-        claim = parse_record(json.dumps(record), 1)
+        (claim,) = parse_record(json.dumps(record), 1)
         return find_difference(claim, recompute_output(claim.request), 0)
 
     for index in range(1, REQUEST["max_tokens"]):

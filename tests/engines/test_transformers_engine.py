@@ -5,6 +5,7 @@ import re
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import torch
@@ -150,7 +151,7 @@ async def test_versions_run_side_by_side_and_share_no_state(
     await wait_for_serving_version(executor, 2)
     sink = start_request(executor, request)
     assert await sink.wait_for_outcome() == "length"
-    token_ids, token_texts, logprobs, _ = recomputers[2](request)
+    token_ids, token_texts, logprobs, *_ = recomputers[2](request)
     assert (sink.token_ids, sink.text, sink.logprobs) == (token_ids, "".join(token_texts), logprobs)
     assert sink.token_ids != recomputers[1](request).token_ids
     token_count = len(long_sink.token_ids)
@@ -236,3 +237,35 @@ def test_example_trajectories_pass_the_audit(start_cluster, model_directories, t
     first |= {name: last[name] for name in ("weight_version", "weight_digest")}
     output.write_text(json.dumps(records[0]))
     assert cluster.run_command("audit", output).returncode == 1
+
+
+async def test_alternatives_and_prompt_logprobs_equal_those_of_one_forward_pass(executor, model):
+    parameters = SAMPLING | {"top_logprobs": 3, "prompt_logprobs": 2}
+    request = GenerationRequest("hello", 4, parameters=parameters, needs_prompt_details=True)
+    sink = start_request(executor, request)
+    await sink.wait_for_outcome()
+    prompt = sink.prompt_details
+    assert prompt.token_ids == model.tokenizer.encode("hello")
+    token_ids = prompt.token_ids + sink.token_ids
+    with torch.no_grad():
+        rows = model.network(torch.tensor([token_ids[:-1]])).logits[0].float().log_softmax(-1)
+    expected = rows[range(8), token_ids[1:]].tolist()
+    assert prompt.logprobs + sink.logprobs == pytest.approx(expected, abs=0.1)
+    tops = prompt.top_logprobs + sink.top_logprobs
+    for row, top, count in zip(rows, tops, [2] * 4 + [3] * 4, strict=True):
+        assert list(top.values()) == pytest.approx(row.topk(count).values.tolist(), abs=0.1)
+        assert list(top.values()) == pytest.approx(row[list(top)].tolist(), abs=0.1)
+
+
+async def test_group_shares_one_prefill_and_equals_separate_requests(
+    executor, recomputers, monkeypatch
+):
+    requests = [GenerationRequest("hello", 12, seed, SAMPLING, group_id="a") for seed in range(20)]
+    expected = [recomputers[1](request) for request in requests]
+    run_prefill = mock.Mock(wraps=transformers_decoder._run_prefill)
+    monkeypatch.setattr(transformers_decoder, "_run_prefill", run_prefill)
+    sinks = [start_request(executor, request) for request in requests]
+    for sink, output in zip(sinks, expected, strict=True):
+        await sink.wait_for_outcome()
+        assert (sink.token_ids, sink.logprobs) == (output.token_ids, output.logprobs)
+    assert run_prefill.call_count == 1

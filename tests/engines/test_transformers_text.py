@@ -9,7 +9,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from weightcast.engines.interface import GenerationRequest
-from weightcast.engines.transformers_text import Detokenizer, tokenize_prompt
+from weightcast.engines.transformers_text import Detokenizer, check_tool_support, tokenize_prompt
 from weightcast.errors import InvalidRequestError
 
 CHAT_TEMPLATE = (
@@ -123,7 +123,17 @@ def test_stop_string_of_byte_tokens_stops_at_once(tokenizer):
     assert results == [("", False), ("a", True)]
 
 
+def create_tool_request(**fields):
+    return GenerationRequest("", 1, 0, {"messages": [USER], "tools": [{"name": "f"}]} | fields)
+
+
 def test_tools_are_refused_if_the_template_ignores_them(tokenizer, monkeypatch):
     monkeypatch.setattr(tokenizer, "chat_template", "{# no tools #}{{ messages[0].content }}")
     with pytest.raises(InvalidRequestError, match="does not support 'tools'"):
-        render_chat(tokenizer, {"tools": [{"name": "f"}]})
+        check_tool_support(tokenizer, create_tool_request())
+
+
+def test_unknown_tool_call_format_needs_tool_choice_none(tokenizer):
+    check_tool_support(tokenizer, create_tool_request(tool_choice="none"))
+    with pytest.raises(InvalidRequestError, match="unknown format"):
+        check_tool_support(tokenizer, create_tool_request())

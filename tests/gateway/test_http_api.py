@@ -180,7 +180,10 @@ UNAPPLIED_INPUTS = [
     ("completions", {"stop": "0"}, {}, "stop"),
     ("completions", {"temprature": 0}, {}, "temprature"),
     ("completions", {"temperature": "hot"}, {}, "temperature"),
-    ("completions", {"logprobs": 5}, {}, "logprobs=5"),
+    ("completions", {"logprobs": 21}, {}, "logprobs=21"),
+    ("completions", {"prompt_logprobs": 0}, {}, "prompt_logprobs"),
+    ("completions", {"n": 32, "max_tokens": 1 << 20}, {}, "n=32"),
+    ("tokenize", {"return_token_strs": True}, {}, "return_token_strs"),
     ("completions", {"stream_options": {"usage": True}}, {}, "stream_options.usage"),
     ("completions?weight_version=1", {}, {}, "?weight_version"),
     ("completions", {}, {"X-Weightcast-Version": "1"}, "x-weightcast-version"),
@@ -324,3 +327,57 @@ async def test_every_kind_of_response_passes_the_audit(api, cluster, tmp_path):
     resumed["choices"][0]["token_ids"][-1] ^= 1
     path.write_text(json.dumps(records[1]))
     assert cluster.run_command("audit", path).returncode == 1
+
+
+async def test_group_has_one_worker_and_consecutive_seeds(api, server):
+    _, response = await api.complete(server, prompt="é", n=4, seed=7, return_token_ids=True)
+    assert response["system_fingerprint"] == f"default:1:{response['weight_digest']}"
+    assert response["weight_model"] == "default"
+    assert response["worker_id"] in [worker.address for worker in api.cluster.workers]
+    assert response["usage"] == {"prompt_tokens": 2, "completion_tokens": 64, "total_tokens": 66}
+    assert [
+        [choice[name] for name in ("index", "token_ids", "prompt_token_ids", "worker_id")]
+        for choice in response["choices"]
+    ] == [
+        [index, compute_expected_tokens("é", 16, 7 + index), [195, 169], response["worker_id"]]
+        for index in range(4)
+    ]
+    _, tokenization = await api.call("POST", "/tokenize", server, json={"prompt": "é"})
+    assert [tokenization[n] for n in ("tokens", "count", "weight_version")] == [[195, 169], 2, 1]
+
+
+async def test_streaming_helper_gets_every_token_of_a_group(openai_client):
+    arguments = {"model": "m", "messages": MESSAGES, "n": 3, "seed": 1, "max_tokens": 600}
+    arguments |= {"logprobs": True, "top_logprobs": 2, "extra_body": {"return_token_ids": True}}
+    expected = await openai_client.chat.completions.create(**arguments)
+    async with openai_client.chat.completions.stream(**arguments) as helper:
+        actual = (await helper.until_done()).current_completion_snapshot
+    assert actual.prompt_token_ids == expected.prompt_token_ids
+    assert actual.system_fingerprint == expected.system_fingerprint
+    assert [(choice.message.token_ids, choice.logprobs.content) for choice in actual.choices] == [
+        (choice.token_ids, choice.logprobs.content) for choice in expected.choices
+    ]
+
+
+async def test_session_and_long_prefix_stay_on_one_worker_through_any_gateway(api):
+    _, session = await api.call("POST", "/v1/sessions")
+    for session_id, prefix in [(session["session_id"], ""), (None, "a" * 3000)]:
+        responses = [
+            (await api.complete(gateway, session_id, prompt=prefix + "b" * 20 * turn))[1]
+            for turn in range(20)
+            for gateway in api.cluster.gateways
+        ]
+        assert (
+            len({response["worker_id"] for response in responses}) == 1 < len(api.cluster.workers)
+        )
+
+
+async def test_python_client_generates_a_group_and_tokenizes(cluster):
+    async with weightcast.Client() as client:
+        completions = await client.generate_group("a", 3, max_tokens=5)
+        assert await client.tokenize("a") == [97]
+        with pytest.raises(weightcast.InvalidRequestError, match="generate_group"):
+            await client.generate("a", n=2)
+    assert [(item.index, item.token_ids) for item in completions] == [
+        (index, compute_expected_tokens("a", 5, completions[0].seed + index)) for index in range(3)
+    ]

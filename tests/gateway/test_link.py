@@ -118,7 +118,7 @@ async def fleet(tmp_path):
 @pytest.mark.parametrize("direction", ["to_worker", "to_gateway"])
 async def test_link_fault_repeats_and_loses_nothing(fleet, direction, fault):
     first = await fleet.start_request(prompt="a", max_tokens=1_000_000, stream=True)
-    await first.read_batch(1)
+    await first.wait_until_readable()
     fleet.proxy.faults[direction] = fault
     second = await fleet.start_request(prompt="b", max_tokens=300)
     batch = await second.read_all()
@@ -172,7 +172,7 @@ async def test_request_that_always_fails_has_bounded_attempts(
 
 async def test_request_does_not_continue_on_other_engine_parameters(fleet):
     trajectory = await fleet.start_request(prompt="a", max_tokens=1_000_000, stream=True)
-    await trajectory.read_batch(1)
+    await trajectory.wait_until_readable()
     fleet.engine.parameters = {"engine": "other"}
     fleet.proxy.faults["to_gateway"] = "corrupt"
     await wait_until_async(lambda: len(fleet.engine.requests) >= 2)

@@ -1,6 +1,7 @@
 """Requests across publishes, faults and shutdowns of real processes."""
 
 import asyncio
+import json
 import signal
 from contextlib import AsyncExitStack
 
@@ -12,6 +13,7 @@ import trustme
 import weightcast
 from tests.support.cluster import wait_until_async
 from tests.support.http_api import compute_tokens, get_token_ids, open_http_api, publish_version
+from weightcast.api.responses import assemble_stream
 
 # The `openai` client marks its completions method as deprecated.
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
@@ -257,3 +259,47 @@ async def test_tls_covers_the_listeners_and_the_link(start_api, tmp_path):
             for scheme in ("http", "https"):
                 with pytest.raises(aiohttp.ClientError):
                     await untrusting_session.get(f"{scheme}://{server.address}/health")
+
+
+async def test_group_keeps_its_version_across_a_lost_worker_and_gateway(start_api, tmp_path):
+    api = await start_api(agent_count=2, gateway_count=2)
+    body = {"prompt": "a", "n": 3, "max_tokens": ENDLESS_TOKEN_COUNT, "seed": None}
+    stream = await api.open_stream(**body)
+    await stream.read(30)
+    await api.publish(2)
+    (worker,) = await api.find_busy_workers()
+    assert {event["worker_id"] for event in stream.events} == {worker.address}
+    worker.kill()
+    while stream.events[-1]["worker_id"] == worker.address:
+        await stream.read(len(get_token_ids(stream.events)) + 30)
+    api.cluster.gateways[0].kill()
+    resume = [
+        {name: choice[name] for name in ("index", "resume_token", "token_ids")}
+        for choice in assemble_stream(stream.events)["choices"][1:]
+    ]
+    resumed = await api.open_stream(api.cluster.gateways[1], resume=resume, **body)
+    events = stream.events + await resumed.read(60)
+    assert {event["choices"][0]["index"] for event in resumed.events} == {1, 2}
+    response = assemble_stream(events)
+    for choice in response["choices"]:
+        seed = response["seed"] + choice["index"]
+        assert choice["token_ids"] == compute_tokens(1, "a", len(choice["token_ids"]), seed)
+    (path := tmp_path / "records.jsonl").write_text(
+        json.dumps({"request": body, "response": events})
+    )
+    assert "3 verified" in api.cluster.run_command("audit", path).stdout
+
+    resume[0]["index"], resume[1]["index"] = 2, 1
+    _, refusal = await api.complete(api.cluster.gateways[1], resume=resume, **body)
+    assert refusal["error"]["code"] == "invalid_resume_token"
+
+
+async def test_group_beyond_a_workers_capacity_waits_only_on_a_gateway(start_api):
+    api = await start_api(agent_count=1, worker_arguments=["--max-concurrent-requests", "2"])
+    _, response = await api.complete(prompt="a", n=5, max_tokens=3)
+    assert get_token_ids([response]) == [i for s in range(5) for i in compute_tokens(1, "a", 3, s)]
+    (worker,) = api.cluster.workers
+    body = {"prompt": "a", "n": 3, "max_tokens": ENDLESS_TOKEN_COUNT}
+    async with api.session.post(api.get_url("/v1/completions", worker), json=body) as refusal:
+        assert (refusal.status, refusal.headers["Retry-After"]) == (503, "1")
+    await api.wait_for_metric("weightcast_worker_active_requests", 0, worker)

@@ -36,7 +36,7 @@ async def create_events(batches, finish_reason=None, body=BODY):
         trajectory.add_tokens(token_ids, "x" * len(token_ids), [-0.5] * len(token_ids))
     if finish_reason:
         trajectory.finish(finish_reason, 1)
-    return [formatter.format_event(await trajectory.read_batch(1)) for _ in batches]
+    return [formatter.format_event(trajectory.pop_batch(1)) for _ in batches]
 
 
 def add_resume(body, event, token_ids):
@@ -61,7 +61,7 @@ def add_resume(body, event, token_ids):
         (b'{"prompt": "a", "max_tokens": 2000000}', "1048576"),
         (b'{"prompt": "a", "max_tokens": true}', "max_tokens"),
         (b'{"prompt": "a", "seed": 18446744073709551616}', "8 bytes"),
-        (b'{"prompt": "a", "n": 2}', "n=2"),
+        (b'{"prompt": "a", "n": 0}', r"\$\.n"),
         (b'{"prompt": "a", "x": 99999999999999999999999}', "cannot be encoded"),
         (b'{"prompt": "a", "resume": {"token_ids": []}}', "resume_token"),
         (b'{"messages": []}', "messages"),
@@ -133,7 +133,7 @@ async def test_resumption_and_audit_get_the_time_of_the_first_request(monkeypatc
         (event,) = await create_events([[1]])
     body = add_resume(BODY, event, [1])
     resumed = create_trajectory(body).create_generation_request(can_hand_off=True)
-    claim = parse_record(json.dumps({"request": BODY, "response": event}), 1)
+    (claim,) = parse_record(json.dumps({"request": BODY, "response": event}), 1)
     assert resumed.created_unix_seconds == claim.request.created_unix_seconds == 86_400
 
 
@@ -191,10 +191,10 @@ async def test_tokens_before_an_abort_are_read_before_it():
     trajectory.add_tokens([1], "a", None)
     trajectory.abort("version_evicted", "evicted")
     trajectory.finish("length", 1)
-    batch = await trajectory.read_batch(10)
+    batch = trajectory.pop_batch(10)
     assert (batch.token_ids, batch.finish_reason) == ([1], None)
     with pytest.raises(RequestAbortedError):
-        await trajectory.read_batch(10)
+        trajectory.pop_batch(10)
 
 
 async def test_assembled_stream_spans_a_resumption():

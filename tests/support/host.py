@@ -100,14 +100,21 @@ class RecordingSink:
         self.token_seconds: list[float] = []
         self.outcome: str | None = None  # The finish reason or the error code.
         self.end_seconds = 0.0
+        self.top_logprobs = []
+        self.prompt_details = None
+
+    def set_prompt_details(self, details) -> None:
+        assert not self.token_ids, "prompt details after a token"
+        self.prompt_details = details
 
     def add_tokens(
-        self, token_ids: Sequence[int], text: str, logprobs: Sequence[float] | None
+        self, token_ids: Sequence[int], text: str, logprobs: Sequence[float] | None, top_logprobs=()
     ) -> None:
         assert self.outcome is None, "tokens after the end"
         self.token_ids += token_ids
         self.text += text
         self.logprobs += logprobs or ()
+        self.top_logprobs += top_logprobs
         self.token_seconds.append(time.monotonic())
 
     def finish(self, finish_reason: str, prompt_token_count: int) -> None:

@@ -110,6 +110,49 @@ def compute_output(
     return token_ids, logprobs
 
 
+def list_alternatives(token_id: int, logprob: float, count: int) -> dict[int, float]:
+    """Return the most probable tokens of a position, given the first."""
+    return {token_id + rank: logprob - rank for rank in range(count)}
+
+
+def _list_entries(logprobs: Mapping[int, float]) -> list[Any]:
+    return [[logprob, token_id, None] for token_id, logprob in logprobs.items()]
+
+
+def _convert_generate_body(body: Any) -> Any:
+    return {
+        **body,
+        **body["sampling_params"],
+        "prompt": body["input_ids"],
+        "max_tokens": body["sampling_params"]["max_new_tokens"],
+        "logprobs": body["top_logprobs_num"],
+        "model": f":{body['lora_path'] or ''}",
+    }
+
+
+class _GenerateEncoder:
+    """The events of SGLang's own route."""
+
+    def __init__(self, settings: Mapping[str, Any]) -> None:
+        self._is_incremental = settings.get("incremental_streaming_output")
+        self._output: list[tuple[int, float]] = []
+
+    def encode_event(
+        self, body: Any, token_ids: list[int], logprobs: list[float], finish_reason: str | None
+    ) -> bytes:
+        self._output += (new_output := list(zip(token_ids, logprobs, strict=True)))
+        output = new_output if self._is_incremental else self._output
+        tops = [list_alternatives(*item, body["logprobs"]) for item in output]
+        info = {
+            "finish_reason": finish_reason and {"type": finish_reason},
+            "output_token_logprobs_length": len(self._output),
+            "output_token_logprobs": [[logprob, token_id, None] for token_id, logprob in output],
+            "output_top_logprobs": list(map(_list_entries, tops)),
+        }
+        event = {"text": bytes(token_id for token_id, _ in output).decode(), "meta_info": info}
+        return f"data: {json.dumps(event)}\n\n".encode()
+
+
 def _read_weights(directory: str) -> dict[str, bytes]:
     return {name: bytes(tensor.data) for name, tensor in map_tensors(Path(directory)).items()}
 
@@ -137,7 +180,7 @@ class MockServer:
         # One of: nothing, uninitialized, partial, partial_tensor, error, hang.
         self.reload_fault: str | None = None
         self.can_clear_cache = True
-        self.renders_tools = True
+        self.tool_instructions = "<tool_call>"  # What the chat template renders for tools.
         self.step_interval_seconds = 0.0
         self.step_gate = asyncio.Event()  # Cleared, it stops generation.
         self.step_gate.set()
@@ -207,6 +250,13 @@ class MockServer:
     async def _handle_request(self, request: web.Request) -> web.StreamResponse:
         body = await request.json() if request.can_read_body else {}
         route = f"{request.method} {request.path}"
+        if route == "POST /generate" and self.server_type == "sglang":
+            route, body = "POST /v1/completions", _convert_generate_body(body)
+        if route == "POST /detokenize":
+            text = "".join("ab" if i == MERGED_TOKEN_ID else chr(i) for i in body["tokens"])
+            return web.json_response({"prompt" if self.server_type == "vllm" else "text": text})
+        if route == "POST /v1/completions" and not body.get("stream"):
+            return web.json_response(self._score_prompt(body))
         if route == "POST /v1/completions":
             return await self._stream_completion(request, body)
         if route == "GET /v1/models":
@@ -244,8 +294,8 @@ class MockServer:
         text = "".join(
             f"<{m['role']}>{m['content']}{'.' * (m['role'] == 'assistant')}" for m in messages
         )
-        if self.renders_tools and "tools" in body:
-            text = f"<tools>{text}"
+        if "tools" in body:
+            text = f"{self.tool_instructions}{text}"
         return arguments.get("reasoning_effort", "") + (text[:-1] if is_continued else text)
 
     async def _run_vllm_route(self, route: str, query: Mapping[str, str], body: Any) -> Any:
@@ -379,6 +429,25 @@ class MockServer:
         tail_index = len(prompt_ids) - len(prompt_ids) % _BLOCK_TOKEN_COUNT
         return _advance_state(state, digest, prompt_ids[tail_index:])
 
+    def _score_prompt(self, body: Any) -> Any:
+        adapter = self.adapters.get(self._find_adapter_name(body.get("model")) or "")
+        digest, prompt_ids = self._hash_model(adapter), body["prompt"]
+        top_count = body["prompt_logprobs" if self.server_type == "vllm" else "logprobs"]
+        actual, tops = [], []
+        for index, token_id in enumerate(prompt_ids[1:], 1):
+            best = _select_token(_advance_state(b"", digest, prompt_ids[:index]))
+            tops.append(list_alternatives(*best, top_count))
+            actual.append({token_id: tops[-1].get(token_id, best[1] - 100)})
+        if self.server_type == "vllm":
+            positions = [
+                {token_id: {"logprob": value} for token_id, value in (first | top).items()}
+                for first, top in zip(actual, tops, strict=True)
+            ]
+            return {"choices": [{"prompt_logprobs": [None, *positions]}]}
+        entries = [[None, prompt_ids[0], None], *(_list_entries(item)[0] for item in actual)]
+        top_entries = [None, *map(_list_entries, tops)] if top_count else []
+        return {"meta_info": {"input_token_logprobs": entries, "input_top_logprobs": top_entries}}
+
     async def _stream_completion(self, request: web.Request, body: Any) -> web.StreamResponse:
         self.completion_bodies.append(body)
         is_sglang = self.server_type == "sglang"
@@ -397,6 +466,9 @@ class MockServer:
         digest = self._hash_model(adapter)
         state = self._run_prefill(body["prompt"], digest, body.get("cache_salt"), adapter_name)
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
+        encode_event = _encode_event
+        if "input_ids" in body:
+            encode_event = _GenerateEncoder(self.settings).encode_event
         self.running_requests[request_key := object()] = False
         try:
             if not is_sglang:
@@ -406,13 +478,13 @@ class MockServer:
                 await self.step_gate.wait()
                 await response.prepare(request)
                 if self.running_requests[request_key]:
-                    await response.write(_encode_event(body, [], [], "abort"))
+                    await response.write(encode_event(body, [], [], "abort"))
                     break
                 token_id, logprob = _select_token(state)
                 state = _advance_state(state, self._hash_model(adapter), [token_id])
                 logprob *= logprob_scale
                 finish_reason = "length" if token_count == body["max_tokens"] else None
-                await response.write(_encode_event(body, [token_id], [logprob], finish_reason))
+                await response.write(encode_event(body, [token_id], [logprob], finish_reason))
             await response.write_eof(b"data: [DONE]\n\n")
         except ConnectionError:
             pass
@@ -431,6 +503,12 @@ def _encode_event(
         "finish_reason": finish_reason,
         "token_ids": token_ids if body.get("return_token_ids") else None,
     }
+    if body.get("logprobs"):
+        format_token = "token_id:{}".format if body.get("return_tokens_as_token_ids") else chr
+        choice["logprobs"]["top_logprobs"] = [
+            {format_token(k): v for k, v in list_alternatives(*item, body["logprobs"]).items()}
+            for item in zip(token_ids, logprobs, strict=True)
+        ]
     event = {"id": "cmpl-0", "object": "text_completion", "model": "base", "choices": [choice]}
     return f"data: {json.dumps(event)}\n\n".encode()
 

@@ -2,19 +2,22 @@
 
 import secrets
 import time
-from typing import Annotated, Any
+from typing import Annotated, Any, Self
 
 import msgspec
 
 from weightcast.api.token_format import TokenFields, decode_token
 from weightcast.config import MIB
 from weightcast.engines.chat import join_content
-from weightcast.engines.fields import refuse_fields
+from weightcast.engines.fields import CHAT_TEMPLATE_FIELDS, refuse_fields
 from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import InvalidRequestError
 
 MAX_BODY_BYTES = 16 * MIB
 MAX_TOKEN_COUNT = 1 << 20  # The token IDs of a resumed request then fit in MAX_BODY_BYTES.
+MAX_SAMPLE_COUNT = 1024
+MAX_GROUP_TOKEN_COUNT = 1 << 24
+MAX_GROUP_INPUT_BYTES = 128 * MIB  # Each sample sends the inputs to its worker.
 MAX_MODEL_NAME_LENGTH = 256
 MAX_NESTING_DEPTH = 64
 DEFAULT_COMPLETION_MAX_TOKENS = 16
@@ -30,24 +33,43 @@ _canonical_encoder = msgspec.msgpack.Encoder(order="sorted")
 class Resume(msgspec.Struct, frozen=True):
     resume_token: str
     token_ids: list[TokenId]
+    index: int | None = None  # Of the choice. The default is the position in `resume`.
 
 
 class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
-    """A validated request."""
+    """A validated request, or one of its samples."""
 
     prompt: str | list[int]
     max_tokens: int  # Includes the tokens in `resume`.
     seed: int = 0
     parameters: dict[str, Any] = {}  # Every field that only the engine interprets.
     model: str = DEFAULT_MODEL_NAME
-    resume: Resume | None = None
+    resumes: dict[int, Resume] = {}  # By the index of each choice that continues.
     is_streamed: bool = False
     includes_usage_event: bool = False
     created_unix_seconds: int = 0  # A resumption keeps that of the first request.
+    sample_count: int = 1
+    sample_index: int = 0  # Its `seed` is the request's plus this.
+    group_id: str = ""  # Empty for a single sample.
+    needs_prompt_details: bool = False
+
+    @property
+    def resume(self) -> Resume | None:
+        return self.resumes.get(self.sample_index)
 
     @property
     def is_chat(self) -> bool:
         return "messages" in self.parameters
+
+    def select_sample(self, index: int) -> Self:
+        seed = (self.seed - self.sample_index + index) % (1 << 64)
+        return msgspec.structs.replace(self, seed=seed, sample_index=index)
+
+    def split_samples(self) -> list[Self]:
+        """Return the samples to generate. Only the first asks for the prompt's details."""
+        first_index, *other_indexes = sorted(self.resumes) or range(self.sample_count)
+        other = msgspec.structs.replace(self, needs_prompt_details=False)
+        return [self.select_sample(first_index), *map(other.select_sample, other_indexes)]
 
     def create_generation_request(self) -> GenerationRequest:
         """Return the engine's input for the whole output, ignoring `resume`."""
@@ -84,14 +106,15 @@ class _Body(msgspec.Struct):
     max_completion_tokens: _TokenCount | None = None
     seed: int | None = None
     model: Annotated[str, msgspec.Meta(max_length=MAX_MODEL_NAME_LENGTH)] | None = None
-    n: int | None = None
+    n: Annotated[int, msgspec.Meta(ge=1, le=MAX_SAMPLE_COUNT)] | None = None
+    return_token_ids: bool | None = None
     stream: bool | None = None
     stream_options: _StreamOptions | None = None
-    resume: Resume | None = None
+    resume: Resume | Annotated[list[Resume], msgspec.Meta(min_length=1)] | None = None
 
 
-# An engine with a chat template reads `messages` from the parameters.
-_NON_ENGINE_FIELDS = frozenset(_Body.__struct_fields__) - {"messages"}
+# An engine with a chat template reads `messages` from the parameters, which resume tokens bind.
+_NON_ENGINE_FIELDS = frozenset(_Body.__struct_fields__) - {"messages", "return_token_ids"}
 _NESTED_FIELDS = {
     "resume": Resume.__struct_fields__,
     "stream_options": _StreamOptions.__struct_fields__,
@@ -115,20 +138,23 @@ def parse_completion_request(
         raise InvalidRequestError(f"invalid request: {error}") from error
     if is_chat is None:
         is_chat = fields.messages is not None
-    if fields.n not in (None, 1):
-        raise InvalidRequestError(
-            f"n={fields.n} is not supported: send one request per sample, in one session, "
-            "each with its own seed or none"
-        )
-    token = _decode_unverified_token(fields.resume)
-    seed = _select_seed(fields, token)
+    sample_count = fields.n or 1
+    resumes = _index_resumes(fields.resume, sample_count)
+    first_index = min(resumes, default=0)
+    token = _decode_unverified_token(resumes.get(first_index))
+    seed = _select_seed(fields, token, first_index)
     if not -(1 << 63) <= seed < 1 << 64:
         raise InvalidRequestError(f"seed={seed} does not fit in 8 bytes")
     default_max_tokens = DEFAULT_CHAT_MAX_TOKENS if is_chat else DEFAULT_COMPLETION_MAX_TOKENS
     max_tokens = fields.max_completion_tokens or fields.max_tokens or default_max_tokens
-    if fields.resume is not None and len(fields.resume.token_ids) > max_tokens:
+    for resume in resumes.values():
+        if len(resume.token_ids) > max_tokens:
+            raise InvalidRequestError(
+                f"resume.token_ids has {len(resume.token_ids)} tokens, more than {max_tokens=}"
+            )
+    if sample_count * max_tokens > MAX_GROUP_TOKEN_COUNT:
         raise InvalidRequestError(
-            f"resume.token_ids has {len(fields.resume.token_ids)} tokens, more than {max_tokens=}"
+            f"n={sample_count} times {max_tokens=} exceeds the limit of {MAX_GROUP_TOKEN_COUNT}"
         )
     request = CompletionRequest(
         prompt=_render_messages(fields, body) if is_chat else _parse_prompt(fields),
@@ -140,13 +166,38 @@ def parse_completion_request(
             if name not in _NON_ENGINE_FIELDS and value is not None
         },
         model=fields.model or DEFAULT_MODEL_NAME,
-        resume=fields.resume,
+        resumes=resumes,
         is_streamed=bool(fields.stream),
         includes_usage_event=bool(fields.stream_options and fields.stream_options.include_usage),
         created_unix_seconds=(token and token.created_unix_seconds) or int(time.time()),
+        sample_count=sample_count,
+        group_id=secrets.token_hex(12) if sample_count > 1 else "",
+        needs_prompt_details=fields.return_token_ids or body.get("prompt_logprobs") is not None,
     )
     _check_encodable(request)
     return request
+
+
+def parse_tokenize_request(body: dict[str, Any]) -> CompletionRequest:
+    """Return a request for no tokens, with the details of its prompt."""
+    applied_names = {"add_special_tokens", "messages", "model", "prompt", *CHAT_TEMPLATE_FIELDS}
+    names = [name for name in body.keys() - applied_names if body[name] not in (None, False)]
+    refuse_fields(sorted(names), "POST /tokenize")
+    fields = {name: body[name] for name in body.keys() & applied_names}
+    request = parse_completion_request(fields | {"tool_choice": "none"})
+    return msgspec.structs.replace(request, max_tokens=0, needs_prompt_details=True)
+
+
+def _index_resumes(resume: Resume | list[Resume] | None, sample_count: int) -> dict[int, Resume]:
+    resumes: dict[int, Resume] = {}
+    for position, item in enumerate([resume] if isinstance(resume, Resume) else resume or ()):
+        index = position if item.index is None else item.index
+        if index in resumes or not 0 <= index < sample_count:
+            raise InvalidRequestError(
+                f"resume has {index=}, which is repeated or is no choice of n={sample_count}"
+            )
+        resumes[index] = item
+    return resumes
 
 
 def _decode_unverified_token(resume: Resume | None) -> TokenFields | None:
@@ -157,11 +208,11 @@ def _decode_unverified_token(resume: Resume | None) -> TokenFields | None:
         return None
 
 
-def _select_seed(fields: _Body, token: TokenFields | None) -> int:
+def _select_seed(fields: _Body, token: TokenFields | None, sample_index: int) -> int:
     if fields.seed is not None:
         return fields.seed
     if token is not None:
-        return token.seed
+        return (token.seed - sample_index) % (1 << 64)
     # Not `random`: every process of a learner that uses `Client` may have seeded it equally.
     return secrets.randbits(RANDOM_SEED_BITS)
 
@@ -171,7 +222,9 @@ def check_nested_fields(body: dict[str, Any]) -> None:
     names = [
         f"{parent}.{name}"
         for parent, known_names in _NESTED_FIELDS.items()
-        for name, value in (body.get(parent) or {}).items()
+        if (nested := body.get(parent))
+        for item in (nested if isinstance(nested, list) else [nested])
+        for name, value in item.items()
         if name not in known_names and value is not None and value is not False
     ]
     refuse_fields(names, "the server")
@@ -214,6 +267,11 @@ def _check_encodable(request: CompletionRequest) -> None:
         raise InvalidRequestError(
             f"the prompt and parameters encode to {input_byte_count} bytes; "
             f"the limit is {2 * MAX_BODY_BYTES}"
+        )
+    if request.sample_count * input_byte_count > MAX_GROUP_INPUT_BYTES:
+        raise InvalidRequestError(
+            f"n={request.sample_count} times the {input_byte_count} bytes of the prompt and "
+            f"parameters exceeds the limit of {MAX_GROUP_INPUT_BYTES}"
         )
     _check_nesting_depth(request.parameters, MAX_NESTING_DEPTH)
 

@@ -1,14 +1,18 @@
 """Response bodies and streamed events in the OpenAI format, with the version fields added."""
 
 import secrets
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Iterable, Sequence
+from itertools import repeat
 
 from weightcast.api.resume_token import ResumeTokenSigner
+from weightcast.api.stream_assembly import JsonObject as JsonObject
+from weightcast.api.stream_assembly import assemble_stream as assemble_stream
 from weightcast.api.trajectory import TokenBatch, Trajectory
+from weightcast.engines.interface import PromptDetails, TopLogprobs
+from weightcast.engines.tool_calls import ToolCall
 from weightcast.errors import ErrorCode, GenerationError, InvalidRequestError, RequestRefusedError
 
-JsonObject = dict[str, Any]
+WEIGHT_MODEL = "default"
 
 # How long a client should wait after each refusal. OpenAI clients retry twice, which then outlasts
 # a drain and a reload.
@@ -58,148 +62,144 @@ def format_error(error: GenerationError) -> JsonObject:
     return {"error": {"code": error.code, "message": str(error), "type": error_type}}
 
 
+def format_fingerprint(version: int, digest: str) -> str:
+    return f"{WEIGHT_MODEL}:{version}:{digest}"
+
+
+def format_token(token_id: int) -> str:
+    return f"token_id:{token_id}"
+
+
+def format_usage(trajectories: Sequence[Trajectory]) -> JsonObject:
+    prompt_token_count = trajectories[0].prompt_token_count
+    completion_token_count = sum(len(item.token_ids) for item in trajectories)
+    return {
+        "prompt_tokens": prompt_token_count,
+        "completion_tokens": completion_token_count,
+        "total_tokens": prompt_token_count + completion_token_count,
+    }
+
+
+def format_tokenization(trajectory: Trajectory) -> JsonObject:
+    assert trajectory.prompt_details is not None, "the engine did not describe the prompt"
+    token_ids = trajectory.prompt_details.token_ids
+    provenance = _format_provenance(trajectory, trajectory.worker_id)
+    return {"count": len(token_ids), "tokens": token_ids, **provenance}
+
+
+def _format_provenance(trajectory: Trajectory, worker_id: str) -> JsonObject:
+    pin = trajectory.get_pin()
+    return {
+        "system_fingerprint": format_fingerprint(pin.version, pin.digest),
+        "weight_model": WEIGHT_MODEL,
+        "weight_version": pin.version,
+        "weight_digest": pin.digest,
+        "worker_id": worker_id,
+    }
+
+
+def _format_prompt(details: PromptDetails) -> JsonObject:
+    """The fields have vLLM's format. A token outside the requested top ones has no rank."""
+    if details.logprobs is None:
+        return {"prompt_token_ids": details.token_ids}
+    positions: list[JsonObject | None] = [None]
+    tops: Iterable[TopLogprobs] = details.top_logprobs or repeat({})
+    for token_id, logprob, top in zip(details.token_ids[1:], details.logprobs, tops, strict=False):
+        position = {str(token_id): {"logprob": logprob, "rank": None}}
+        for rank, (top_id, top_logprob) in enumerate(top.items(), 1):
+            position[str(top_id)] = {"logprob": top_logprob, "rank": rank}
+        positions.append(position)
+    return {"prompt_token_ids": details.token_ids, "prompt_logprobs": positions}
+
+
+def _format_tool_call(call: ToolCall) -> JsonObject:
+    return {"id": f"call_{secrets.token_hex(12)}", "type": "function", "function": call._asdict()}
+
+
 class ResponseFormatter:
     """Formats one trajectory. Its batches must be passed in order."""
 
-    def __init__(self, trajectory: Trajectory, signing_key: bytes) -> None:
+    def __init__(self, trajectory: Trajectory, signing_key: bytes, response_id: str = "") -> None:
         self._trajectory = trajectory
         self._request = trajectory.request
+        self._group_seed = self._request.select_sample(0).seed
         self._signer = ResumeTokenSigner(signing_key, trajectory)
-        self._id = ("chatcmpl-" if self._request.is_chat else "cmpl-") + secrets.token_hex(12)
-        self._is_first_event = True
+        self._id = ("chatcmpl-" if self._request.is_chat else "cmpl-") + response_id
+        self._is_first_batch = True
 
     def format_response(self, batch: TokenBatch) -> JsonObject:
-        choice = self._format_choice(batch)
-        if self._request.is_chat:
-            choice["message"] = {"role": "assistant", "content": batch.text}
-        response = self._format_envelope(batch, [choice], "chat.completion")
-        response["usage"] = self._format_usage()
+        message: JsonObject = {"role": "assistant", "content": batch.text}
+        if calls := list(map(_format_tool_call, batch.tool_calls)):
+            message |= {"content": batch.text or None, "tool_calls": calls}
+        response = self._format_batch(batch, "chat.completion", {"message": message})
+        response["usage"] = format_usage([self._trajectory])
         return response
 
     def format_event(self, batch: TokenBatch) -> JsonObject:
-        choice = self._format_choice(batch)
-        if self._request.is_chat:
-            choice["delta"] = {"content": batch.text, "token_ids": batch.token_ids}
-            if self._is_first_event:
-                choice["delta"]["role"] = "assistant"
-        self._is_first_event = False
-        return self._format_envelope(batch, [choice], "chat.completion.chunk")
+        delta: JsonObject = {"content": batch.text, "token_ids": batch.token_ids}
+        if self._is_first_batch:
+            delta["role"] = "assistant"
+        if batch.tool_calls:
+            calls = enumerate(map(_format_tool_call, batch.tool_calls))
+            delta["tool_calls"] = [{"index": index, **call} for index, call in calls]
+        return self._format_batch(batch, "chat.completion.chunk", {"delta": delta})
 
-    def format_role_event(self, first_token_index: int) -> JsonObject:
-        """Return the first event of a chat stream, which has no tokens.
+    def format_opening_event(self) -> JsonObject:
+        token_count = len(self._request.resume.token_ids) if self._request.resume else 0
+        worker_id = self._trajectory.worker_id
+        return self.format_event(TokenBatch(token_count, [], "", None, None, worker_id))
 
-        OpenAI's streaming helper joins each `delta`, but keeps the first event's `token_ids`.
-        """
-        return self.format_event(TokenBatch(first_token_index, [], "", None, None))
-
-    def format_usage_event(self, finish_reason: str) -> JsonObject:
-        batch = TokenBatch(len(self._trajectory.token_ids), [], "", None, finish_reason)
-        event = self._format_envelope(batch, [], "chat.completion.chunk")
-        event["usage"] = self._format_usage()
-        return event
-
-    def _format_envelope(
-        self, batch: TokenBatch, choices: list[JsonObject], chat_object_name: str
+    def _format_batch(
+        self, batch: TokenBatch, chat_object_name: str, chat_fields: JsonObject
     ) -> JsonObject:
-        pin = self._trajectory.get_pin()
-        return {
-            "id": self._id,
-            "object": chat_object_name if self._request.is_chat else "text_completion",
-            "created": self._request.created_unix_seconds,
-            "model": self._request.model,
-            "choices": choices,
-            "seed": self._request.seed,
-            "weight_version": pin.version,
-            "weight_digest": pin.digest,
-            "engine_parameters": self._trajectory.engine_parameters,
+        request = self._request
+        position = {
             "first_token_index": batch.first_token_index,
             "resume_token": self._signer.sign_batch(batch),
         }
-
-    def _format_choice(self, batch: TokenBatch) -> JsonObject:
         choice = {
-            "index": 0,
+            "index": request.sample_index,
             "token_ids": batch.token_ids,
-            "logprobs": batch.logprobs and self._format_logprobs(batch.token_ids, batch.logprobs),
+            "logprobs": batch.logprobs and self._format_logprobs(batch, batch.logprobs),
             "finish_reason": batch.finish_reason,
+            **(chat_fields if request.is_chat else {"text": batch.text}),
         }
-        if not self._request.is_chat:
-            choice["text"] = batch.text
-        return choice
+        if request.sample_count > 1:
+            choice |= {"seed": request.seed, "worker_id": batch.worker_id, **position}
+        body = {
+            "id": self._id,
+            "object": chat_object_name if request.is_chat else "text_completion",
+            "created": request.created_unix_seconds,
+            "model": request.model,
+            "choices": [choice],
+            "seed": self._group_seed,
+            **_format_provenance(self._trajectory, batch.worker_id),
+            "engine_parameters": self._trajectory.engine_parameters,
+            **position,
+        }
+        if self._is_first_batch and (details := self._trajectory.prompt_details):
+            (body if request.is_chat else choice).update(_format_prompt(details))
+        self._is_first_batch = False
+        return body
 
-    def _format_logprobs(self, token_ids: list[int], logprobs: list[float]) -> JsonObject:
-        tokens = [f"token_id:{token_id}" for token_id in token_ids]
-        if not self._request.is_chat:
-            return {"tokens": tokens, "token_logprobs": logprobs}
-        return {
-            "content": [
-                {"token": token, "logprob": logprob, "bytes": None, "top_logprobs": []}
-                for token, logprob in zip(tokens, logprobs, strict=False)
+    def _format_logprobs(self, batch: TokenBatch, logprobs: list[float]) -> JsonObject:
+        positions = zip(batch.token_ids, logprobs, batch.top_logprobs or repeat({}), strict=False)
+        if self._request.is_chat:
+            content = [
+                _format_chat_logprob(token_id, logprob)
+                | {"top_logprobs": [_format_chat_logprob(*item) for item in top.items()]}
+                for token_id, logprob, top in positions
             ]
-        }
-
-    def _format_usage(self) -> JsonObject:
-        prompt_token_count = self._trajectory.prompt_token_count
-        completion_token_count = len(self._trajectory.token_ids)
-        return {
-            "prompt_tokens": prompt_token_count,
-            "completion_tokens": completion_token_count,
-            "total_tokens": prompt_token_count + completion_token_count,
-        }
-
-
-def assemble_stream(events: Iterable[JsonObject]) -> JsonObject:
-    """Join the events of one output, across resumptions too, into a response body for the audit.
-
-    If the last event is an error, it is the result. Raises InvalidRequestError if the events mix
-    versions or seeds, or repeat or omit a token.
-    """
-    response: JsonObject = {}
-    token_ids: list[int] = []
-    texts: list[str] = []
-    logprobs: dict[str, list[Any]] = {}
-    finish_reason = None
-    last_event: JsonObject = {}
-    for last_event in events:
-        if "error" in last_event:
-            continue
-        response = response or dict(last_event)
-        _check_continuation(response, len(token_ids), last_event)
-        response |= {key: last_event[key] for key in ("resume_token", "usage") if key in last_event}
-        for choice in last_event["choices"]:
-            token_ids += choice["token_ids"]
-            texts.append(choice["delta"]["content"] if "delta" in choice else choice["text"])
-            finish_reason = choice["finish_reason"]
-            for name, values in (choice["logprobs"] or {}).items():
-                logprobs.setdefault(name, []).extend(values or ())
-    if "error" in last_event:
-        return last_event
-    if not response:
-        raise InvalidRequestError("the stream has no events")
-    assembled_choice: JsonObject = {
-        "index": 0,
-        "token_ids": token_ids,
-        "logprobs": logprobs or None,
-        "finish_reason": finish_reason,
-    }
-    if response["object"] == "text_completion":
-        assembled_choice["text"] = "".join(texts)
-    else:
-        response["object"] = "chat.completion"
-        assembled_choice["message"] = {"role": "assistant", "content": "".join(texts)}
-    return response | {"choices": [assembled_choice]}
+            return {"content": content}
+        tokens = list(map(format_token, batch.token_ids))
+        fields: JsonObject = {"tokens": tokens, "token_logprobs": logprobs}
+        if batch.top_logprobs:  # As in OpenAI's format, they include the sampled token.
+            fields["top_logprobs"] = [
+                {format_token(key): value for key, value in (top | {token_id: logprob}).items()}
+                for token_id, logprob, top in positions
+            ]
+        return fields
 
 
-def _check_continuation(first_event: JsonObject, token_count: int, event: JsonObject) -> None:
-    expected_fields = {
-        "weight_version": first_event["weight_version"],
-        "weight_digest": first_event["weight_digest"],
-        "first_token_index": first_event["first_token_index"] + token_count,
-    }
-    if "seed" in first_event and "seed" in event:  # Release 0.1 returned none.
-        expected_fields["seed"] = first_event["seed"]
-    for name, expected in expected_fields.items():
-        if event[name] != expected:
-            raise InvalidRequestError(
-                f"the events are not one output: {name}={event[name]}, expected {expected}"
-            )
+def _format_chat_logprob(token_id: int, logprob: float) -> JsonObject:
+    return {"token": format_token(token_id), "logprob": logprob, "bytes": None}

@@ -19,18 +19,22 @@ from weightcast.api.connections import StallMonitor, send_interim_responses
 from weightcast.api.requests import (
     DEFAULT_MODEL_NAME,
     MAX_BODY_BYTES,
+    CompletionRequest,
     check_nested_fields,
     decode_request_body,
     parse_completion_request,
+    parse_tokenize_request,
 )
 from weightcast.api.responses import (
     ERROR_CODES,
     RETRY_AFTER_SECONDS,
-    ResponseFormatter,
     format_error,
+    format_tokenization,
+    format_usage,
     get_error_status,
 )
-from weightcast.api.resume_token import derive_signing_key, verify_resume_token
+from weightcast.api.resume_token import derive_signing_key
+from weightcast.api.sample_group import SampleGroup
 from weightcast.api.trajectory import Trajectory
 from weightcast.config import ClusterConfig
 from weightcast.engines.fields import refuse_fields
@@ -47,7 +51,6 @@ SESSION_HEADER = "X-Weightcast-Session"
 MIN_VERSION_HEADER = "X-Weightcast-Min-Version"
 BODY_TIMEOUT_SECONDS = 60.0
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
-TARGET_EVENT_TOKEN_COUNT = 512
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 # Starts producing the trajectory and returns the function that cancels it.
@@ -102,17 +105,19 @@ class ApiServer:
         self._api_key = config.require_secret("api_key").encode(errors="surrogateescape")
         self._signing_key = derive_signing_key(config)
         self._start_generation = start_generation
-        self._active_trajectories: set[Trajectory] = set()
+        self._active_groups: set[SampleGroup] = set()
         self._start_unix_seconds = int(time.time())
         self._application = web.Application(client_max_size=MAX_BODY_BYTES)
         self.add_route("POST", "/v1/completions", partial(self._complete, is_chat=False))
         self.add_route("POST", "/v1/chat/completions", partial(self._complete, is_chat=True))
+        self.add_route("POST", "/tokenize", self._tokenize)
+        self.add_route("POST", "/v1/tokenize", self._tokenize)
         self.add_route("GET", "/v1/models", self._list_models)
         self.add_route("GET", "/v1/models/{name:.+}", self._list_models)
 
     @property
     def active_count(self) -> int:
-        return len(self._active_trajectories)
+        return len(self._active_groups)
 
     def add_route(
         self, method: str, path: str, handler: Handler, *, is_public: bool = False
@@ -164,11 +169,11 @@ class ApiServer:
         """Let requests finish, then abort the rest. The owner must already refuse new ones."""
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
-                while self._active_trajectories:
+                while self._active_groups:
                     await asyncio.sleep(0.02)
         message = f"the server shut down after draining for {timeout_seconds} s"
-        for trajectory in self._active_trajectories:
-            trajectory.fail(RequestAbortedError(message, code=abort_code))
+        for group in self._active_groups:
+            group.fail(RequestAbortedError(message, code=abort_code))
 
     def _check_api_key(self, request: web.Request) -> None:
         scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
@@ -192,54 +197,59 @@ class ApiServer:
         return create_json_response(model if name else {"object": "list", "data": [model]})
 
     async def _complete(self, http_request: web.Request, is_chat: bool) -> web.StreamResponse:
-        check_query_and_headers(http_request, (SESSION_HEADER, MIN_VERSION_HEADER))
         body = decode_request_body(await _read_body(http_request))
         request = parse_completion_request(body, is_chat=is_chat)
         check_nested_fields(body)
-        trajectory = Trajectory(request, verify_resume_token(self._signing_key, request))
-        cancel_generation = await self._start_generation(trajectory, http_request.headers)
-        self._active_trajectories.add(trajectory)
-        try:
-            formatter = ResponseFormatter(trajectory, self._signing_key)
+        async with self._run_request(http_request, request) as group:
             if request.is_streamed:
-                return await self._stream(http_request, trajectory, formatter)
+                return await self._stream(http_request, group)
             with send_interim_responses(http_request):
-                batch = await trajectory.read_all()
-            response = create_json_response(formatter.format_response(batch))
-            self.outcome_counts["finished"] += 1
-            return response
+                response = create_json_response(await group.read_response())
+        self.outcome_counts["finished"] += 1
+        return response
+
+    async def _tokenize(self, http_request: web.Request) -> web.Response:
+        request = parse_tokenize_request(decode_request_body(await _read_body(http_request)))
+        async with self._run_request(http_request, request) as group:
+            await group.trajectories[0].read_all()
+        self.outcome_counts["finished"] += 1
+        return create_json_response(format_tokenization(group.trajectories[0]))
+
+    @asynccontextmanager
+    async def _run_request(
+        self, http_request: web.Request, request: CompletionRequest
+    ) -> AsyncIterator[SampleGroup]:
+        check_query_and_headers(http_request, (SESSION_HEADER, MIN_VERSION_HEADER))
+        group = SampleGroup(request, self._signing_key)
+        self._active_groups.add(group)
+        try:
+            await group.start(
+                lambda trajectory: self._start_generation(trajectory, http_request.headers),
+                lambda trajectory: self._start_generation(trajectory, {}),
+            )
+            yield group
         except asyncio.CancelledError:
             self.outcome_counts["cancelled"] += 1
             raise
         finally:
-            self._active_trajectories.discard(trajectory)
-            cancel_generation()
+            self._active_groups.discard(group)
+            group.cancel()
 
-    async def _stream(
-        self, http_request: web.Request, trajectory: Trajectory, formatter: ResponseFormatter
-    ) -> web.StreamResponse:
+    async def _stream(self, http_request: web.Request, group: SampleGroup) -> web.StreamResponse:
         # The headers wait for the first token, so that an earlier error gets its own status.
         with send_interim_responses(http_request):
-            batch = await trajectory.read_batch(TARGET_EVENT_TOKEN_COUNT)
+            await group.wait_for_first_token()
         response = web.StreamResponse(
             headers={"Content-Type": "text/event-stream", "Cache-Control": "no-cache"}
         )
         try:
             await response.prepare(http_request)
-            if trajectory.request.is_chat:
-                role_event = formatter.format_role_event(batch.first_token_index)
-                await response.write(_encode_event(role_event))
+            if opening_events := group.format_opening_events():
+                await response.write(b"".join(map(_encode_event, opening_events)))
             try:
-                while batch.finish_reason is None:
-                    await response.write(_encode_event(formatter.format_event(batch)))
-                    batch = await trajectory.read_batch(TARGET_EVENT_TOKEN_COUNT)
+                outcome, ending = "finished", await _write_events(response, group)
             except GenerationError as error:
                 outcome, ending = error.code, _encode_event(format_error(error))
-            else:
-                outcome, ending = "finished", _encode_event(formatter.format_event(batch))
-                if trajectory.request.includes_usage_event:
-                    ending += _encode_event(formatter.format_usage_event(batch.finish_reason))
-                ending += b"data: [DONE]\n\n"
             await response.write_eof(ending)
         except ConnectionError:
             outcome = "cancelled"
@@ -247,6 +257,19 @@ class ApiServer:
                 http_request.transport.abort()  # A truncated stream must not look complete.
         self.outcome_counts[outcome] += 1
         return response
+
+
+async def _write_events(response: web.StreamResponse, group: SampleGroup) -> bytes:
+    """Return the last events instead of writing them, so that they share a write with the end."""
+    unfinished_count = len(group.trajectories)
+    async for batch, event in group.read_events():
+        unfinished_count -= batch.finish_reason is not None
+        if unfinished_count:
+            await response.write(_encode_event(event))
+    ending = _encode_event(event)
+    if group.request.includes_usage_event:
+        ending += _encode_event(event | {"choices": [], "usage": format_usage(group.trajectories)})
+    return ending + b"data: [DONE]\n\n"
 
 
 def _encode_event(event: object) -> bytes:

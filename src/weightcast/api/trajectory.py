@@ -11,7 +11,8 @@ import msgspec
 
 from weightcast.api.requests import CompletionRequest
 from weightcast.api.token_format import ENGINE_FINGERPRINT_BYTES
-from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.interface import GenerationRequest, PromptDetails, TopLogprobs
+from weightcast.engines.tool_calls import ToolCall
 from weightcast.errors import (
     ErrorCode,
     GenerationError,
@@ -48,6 +49,33 @@ class TokenBatch(msgspec.Struct, frozen=True):
     text: str
     logprobs: list[float] | None
     finish_reason: str | None
+    worker_id: str = ""  # Of the last token.
+    top_logprobs: Sequence[TopLogprobs] = ()
+    tool_calls: Sequence[ToolCall] = ()
+
+
+class _UnreadTokens(msgspec.Struct, gc=False):
+    token_count: int
+    text: str
+    logprobs: Sequence[float] | None
+    top_logprobs: Sequence[TopLogprobs]
+    worker_id: str
+
+
+class ReaderSignal:
+    """Wakes the one task that reads one or more trajectories."""
+
+    def __init__(self) -> None:
+        self.is_incremental = False  # If false, new tokens do not wake it.
+        self._future: asyncio.Future[None] | None = None
+
+    def wait(self) -> asyncio.Future[None]:
+        self._future = asyncio.get_running_loop().create_future()
+        return self._future
+
+    def notify(self) -> None:
+        if self._future is not None and not self._future.done():
+            self._future.set_result(None)
 
 
 class Trajectory:
@@ -57,19 +85,29 @@ class Trajectory:
     `GenerationSink`, so an engine can write to it directly.
     """
 
-    def __init__(self, request: CompletionRequest, pin: TrajectoryPin | None = None) -> None:
+    def __init__(
+        self,
+        request: CompletionRequest,
+        pin: TrajectoryPin | None = None,
+        signal: ReaderSignal | None = None,
+    ) -> None:
         self.request = request
         self.pin = pin
         self.engine_parameters: dict[str, Any] = {}
+        self.worker_id = ""
         self.prompt_token_count = 0
+        self.prompt_details: PromptDetails | None = None
         self.token_ids = array("I", request.resume.token_ids if request.resume else ())
         self.is_done = False
         self._finish_reason: str | None = None
         self._error: GenerationError | None = None
         self._read_index = len(self.token_ids)
-        self._unread: deque[tuple[int, str, Sequence[float] | None]] = deque()
-        self._reader: asyncio.Future[None] | None = None
-        self._is_reader_incremental = False
+        self._unread: deque[_UnreadTokens] = deque()
+        self._signal = signal or ReaderSignal()
+
+    @property
+    def has_unread_tokens(self) -> bool:
+        return bool(self._unread)
 
     def create_generation_request(self, *, can_hand_off: bool) -> GenerationRequest:
         """Return the request that continues this output."""
@@ -85,9 +123,13 @@ class Trajectory:
             pin_age_seconds=pin.age_seconds if pin else 0.0,
             can_hand_off=can_hand_off,
             created_unix_seconds=request.created_unix_seconds,
+            group_id=request.group_id,
+            needs_prompt_details=request.needs_prompt_details and self.prompt_details is None,
         )
 
-    def set_source(self, version: int, digest: str, engine_parameters: dict[str, Any]) -> None:
+    def set_source(
+        self, version: int, digest: str, engine_parameters: dict[str, Any], worker_id: str = ""
+    ) -> None:
         """Record what produces the next tokens, or refuse a source that would mix the output."""
         fingerprint = compute_engine_fingerprint(engine_parameters)
         pin = self.pin or TrajectoryPin(version, digest, get_boot_seconds())
@@ -103,23 +145,38 @@ class Trajectory:
                 code=ErrorCode.VERSION_UNAVAILABLE,
             )
         self.pin = TrajectoryPin(version, digest, pin.created_boot_seconds, fingerprint)
-        self.engine_parameters = engine_parameters
+        self.engine_parameters, self.worker_id = engine_parameters, worker_id
+        if self.request.group_id:
+            self._signal.notify()
+
+    def copy_source(self, other: "Trajectory") -> None:
+        self.pin, self.worker_id = other.pin, other.worker_id
+        self.engine_parameters = other.engine_parameters
+
+    def set_prompt_details(self, details: PromptDetails) -> None:
+        self.prompt_details = details
 
     def add_tokens(
-        self, token_ids: Sequence[int], text: str, logprobs: Sequence[float] | None
+        self,
+        token_ids: Sequence[int],
+        text: str,
+        logprobs: Sequence[float] | None,
+        top_logprobs: Sequence[TopLogprobs] = (),
     ) -> None:
         if self.is_done:
             return
         self.token_ids.extend(token_ids)
-        self._unread.append((len(token_ids), text, logprobs))
-        if self._is_reader_incremental:
-            self._notify_reader()
+        self._unread.append(
+            _UnreadTokens(len(token_ids), text, logprobs, top_logprobs, self.worker_id)
+        )
+        if self._signal.is_incremental:
+            self._signal.notify()
 
     def finish(self, finish_reason: str, prompt_token_count: int) -> None:
         if not self.is_done:
             self.prompt_token_count = prompt_token_count
             self.is_done, self._finish_reason = True, finish_reason
-            self._notify_reader()
+            self._signal.notify()
 
     def abort(self, code: str, message: str) -> None:
         is_invalid = code == InvalidRequestError.default_code
@@ -128,54 +185,53 @@ class Trajectory:
     def fail(self, error: GenerationError) -> None:
         if not self.is_done:
             self.is_done, self._error = True, error
-            self._notify_reader()
+            self._signal.notify()
 
     def get_pin(self) -> TrajectoryPin:
         assert self.pin is not None, "a trajectory with output has a pin"
         return self.pin
 
-    async def read_batch(self, target_token_count: int) -> TokenBatch:
-        """Wait for unread tokens and return about `target_token_count` of them at most.
-
-        Raises the producer's error once every token before it has been read.
-        """
-        self._is_reader_incremental = True
-        while not (self._unread or self.is_done):
-            await self._wait_for_producer()
-        if self._error is not None and not self._unread:
+    def raise_if_failed(self) -> None:
+        if self._error is not None:
             raise self._error
-        return self._pop_batch(target_token_count)
+
+    async def wait_until_readable(self) -> None:
+        self._signal.is_incremental = True
+        while not (self._unread or self.is_done):
+            await self._signal.wait()
 
     async def read_all(self) -> TokenBatch:
         """Wait until the output has finished and return it, or raise the producer's error."""
         while not self.is_done:
-            await self._wait_for_producer()
-        if self._error is not None:
-            raise self._error
-        return self._pop_batch(len(self.token_ids) + 1)
+            await self._signal.wait()
+        self.raise_if_failed()
+        return self.pop_batch(len(self.token_ids) + 1)
 
-    def _pop_batch(self, target_token_count: int) -> TokenBatch:
-        start_index = self._read_index
+    def pop_batch(self, target_token_count: int) -> TokenBatch:
+        """Return the unread tokens, about `target_token_count` of them at most.
+
+        Raises the producer's error once every token before it has been read.
+        """
+        if not self._unread:
+            self.raise_if_failed()
+        start_index, worker_id = self._read_index, self.worker_id
         texts: list[str] = []
         logprobs: list[float] = []
+        top_logprobs: list[TopLogprobs] = []
         while self._unread and self._read_index - start_index < target_token_count:
-            token_count, text, token_logprobs = self._unread.popleft()
-            self._read_index += token_count
-            texts.append(text)
-            if token_logprobs:
-                logprobs.extend(token_logprobs)
+            tokens = self._unread.popleft()
+            self._read_index += tokens.token_count
+            texts.append(tokens.text)
+            worker_id = tokens.worker_id
+            if tokens.logprobs:
+                logprobs.extend(tokens.logprobs)
+                top_logprobs.extend(tokens.top_logprobs)
         return TokenBatch(
             start_index,
             self.token_ids[start_index : self._read_index].tolist(),
             "".join(texts),
             logprobs or None,
             None if self._unread else self._finish_reason,
+            worker_id,
+            top_logprobs,
         )
-
-    def _wait_for_producer(self) -> asyncio.Future[None]:
-        self._reader = asyncio.get_running_loop().create_future()
-        return self._reader
-
-    def _notify_reader(self) -> None:
-        if self._reader is not None and not self._reader.done():
-            self._reader.set_result(None)

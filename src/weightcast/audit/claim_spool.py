@@ -59,7 +59,7 @@ class ClaimSpool:
         self._file.close()
 
     def add_line(self, line: str, line_number: int, report: AuditReport) -> None:
-        """Store the line's claim, or add to `report` why it has none."""
+        """Store the line's claims, or add to `report` why it has none."""
         if not (line := line.strip().removeprefix("\ufeff")):  # Concatenated files repeat the BOM.
             return
         if line_number == 1 and line.startswith("["):
@@ -68,19 +68,20 @@ class ClaimSpool:
             )
         self.line_count += 1
         try:
-            claim = parse_record(line, line_number)
+            claims = parse_record(line, line_number)
         except InconsistentRecordError as error:
             return report.add_finding(Finding(line_number, None, Outcome.MISMATCHED, str(error)))
         except InvalidRecordError as error:
             return report.add_finding(Finding(line_number, None, Outcome.INVALID, str(error)))
-        if claim is None:
+        if not claims:
             message = "the response has no tokens to check"
             return report.add_finding(Finding(line_number, None, Outcome.SKIPPED, message))
-        size = self._file.write(msgspec.json.encode(claim))
-        self._ranges[claim.version].extend((self._size, size))
-        self._size += size
-        self.token_counts[claim.version] += claim.request.max_tokens
-        self.engine_names.add(str(claim.engine_parameters.get("engine"))[:64])
+        for claim in claims:
+            size = self._file.write(msgspec.json.encode(claim))
+            self._ranges[claim.version].extend((self._size, size))
+            self._size += size
+            self.token_counts[claim.version] += claim.request.max_tokens
+            self.engine_names.add(str(claim.engine_parameters.get("engine"))[:64])
 
     def read_batches(self, version: int, batch_token_count: int) -> Iterator[list[Claim]]:
         self._file.flush()

@@ -13,7 +13,8 @@ from pathlib import Path
 
 import msgspec
 
-from weightcast.audit.records import Claim, find_difference
+from weightcast.audit.comparison import find_difference
+from weightcast.audit.records import Claim
 from weightcast.audit.report import Finding, Outcome
 from weightcast.config import MIB
 from weightcast.engines.interface import Recomputer

@@ -1,4 +1,4 @@
-"""Turns a line of an audit file into the claim that it makes, and compares it with an output."""
+"""Turns a line of an audit file into the claims that it makes, one for each choice."""
 
 import json
 from typing import Annotated, Any
@@ -6,8 +6,9 @@ from typing import Annotated, Any
 import msgspec
 
 from weightcast.api.requests import CompletionRequest, TokenId, parse_completion_request
-from weightcast.api.responses import assemble_stream
-from weightcast.engines.interface import GenerationRequest, Output
+from weightcast.api.responses import assemble_stream, format_token
+from weightcast.engines.interface import GenerationRequest, TopLogprobs
+from weightcast.engines.tool_calls import ToolCall
 from weightcast.errors import InvalidRequestError, WeightcastError
 
 
@@ -33,15 +34,26 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     text: str | None  # Of `token_ids`, like `logprobs`. None if the record has none.
     logprobs: list[float]  # Empty if the record has none.
     finish_reason: str | None  # None for a stream that was aborted or not read to its end.
+    top_logprobs: list[TopLogprobs]
+    tool_calls: list[ToolCall]
+    system_fingerprint: str | None
+    prompt_token_ids: list[int] | None
+    prompt_logprobs: list[TopLogprobs]
 
 
 _Logprob = Annotated[float, msgspec.Meta(ge=-1e308, le=1e308)]
+_TokenName = Annotated[str, msgspec.Meta(pattern=r"^token_id:[0-9]{1,10}$")]
+
+
+class _Alternative(msgspec.Struct):
+    token: _TokenName
+    logprob: _Logprob
 
 
 class _TokenLogprob(msgspec.Struct):
     logprob: _Logprob
     token: str | None = None
-    top_logprobs: Any = None
+    top_logprobs: list[_Alternative] | None = None
 
 
 class _Logprobs(msgspec.Struct):
@@ -49,32 +61,50 @@ class _Logprobs(msgspec.Struct):
 
     tokens: list[str] | None = None
     token_logprobs: list[_Logprob] | None = None
-    top_logprobs: list[Any] | None = None
+    top_logprobs: list[dict[_TokenName, _Logprob] | None] | None = None
     content: list[_TokenLogprob] | None = None
+
+
+class _Function(msgspec.Struct):
+    name: str
+    arguments: str
+
+
+class _ToolCall(msgspec.Struct):
+    function: _Function
 
 
 class _Message(msgspec.Struct):
     content: str | None = None
-    tool_calls: Any = None
+    tool_calls: list[_ToolCall] | None = None
 
 
-class _Choice(msgspec.Struct):
+class _SharedFields(msgspec.Struct, kw_only=True):
+    """Fields of a response or of one of its choices."""
+
+    seed: int | None = None
+    first_token_index: Annotated[int, msgspec.Meta(ge=0, le=1 << 32)] | None = None
+    prompt_token_ids: list[TokenId] | None = None
+    prompt_logprobs: list[dict[TokenId, _TokenLogprob] | None] | None = None
+
+
+class _Choice(_SharedFields):
     token_ids: list[TokenId]
     finish_reason: str | None
+    index: int = 0
     text: str | None = None
     message: _Message | None = None
     delta: _Message | None = None
     logprobs: _Logprobs | None = None
 
 
-class _Response(msgspec.Struct):
+class _Response(_SharedFields):
     weight_version: Annotated[int, msgspec.Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
     engine_parameters: dict[str, Any]
-    choices: Annotated[list[_Choice], msgspec.Meta(min_length=1, max_length=1)]
+    choices: Annotated[list[_Choice], msgspec.Meta(min_length=1)]
     weight_digest: str | None = None
-    seed: int | None = None
+    system_fingerprint: str | None = None
     created: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)] | None = None
-    first_token_index: Annotated[int, msgspec.Meta(ge=0, le=1 << 32)] | None = None
 
 
 class _Record(msgspec.Struct):
@@ -118,8 +148,6 @@ def _parse_request(body: dict[str, Any], response_seed: int | None) -> Completio
 
 def _extract_text(choice: _Choice) -> str | None:
     messages = [message for message in (choice.message, choice.delta) if message is not None]
-    if any(message.tool_calls for message in messages):
-        raise InvalidRecordError("the audit cannot check `tool_calls`")
     texts = {choice.text, *(message.content for message in messages)} - {None}
     if len(texts) > 1:
         raise InconsistentRecordError("`text`, `message` and `delta` have different texts")
@@ -129,15 +157,32 @@ def _extract_text(choice: _Choice) -> str | None:
 def _extract_logprobs(choice: _Choice) -> list[float]:
     logprobs = choice.logprobs or _Logprobs()
     items = logprobs.content or []
-    if any(logprobs.top_logprobs or ()) or any(item.top_logprobs for item in items):
-        raise InvalidRecordError("the audit cannot check `top_logprobs`")
     values = [*(logprobs.token_logprobs or ()), *(item.logprob for item in items)]
     tokens = [*(logprobs.tokens or ()), *(item.token for item in items if item.token is not None)]
     if values and len(values) != len(choice.token_ids):
         raise InconsistentRecordError(f"{len(values)} logprobs for {len(choice.token_ids)} tokens")
-    if tokens and tokens != [f"token_id:{token_id}" for token_id in choice.token_ids]:
+    if tokens and tokens != list(map(format_token, choice.token_ids)):
         raise InconsistentRecordError("the tokens in `logprobs` differ from `token_ids`")
     return values
+
+
+def _extract_top_logprobs(choice: _Choice) -> list[TopLogprobs]:
+    logprobs = choice.logprobs or _Logprobs()
+    positions = [position or {} for position in logprobs.top_logprobs or ()]
+    positions += [
+        {alternative.token: alternative.logprob for alternative in item.top_logprobs or ()}
+        for item in logprobs.content or ()
+    ]
+    return [
+        {int(token.partition(":")[2]): logprob for token, logprob in position.items()}
+        for position in (positions if any(positions) else ())
+    ]
+
+
+def _extract_tool_calls(choice: _Choice) -> list[ToolCall]:
+    messages = filter(None, (choice.message, choice.delta))
+    functions = [call.function for message in messages for call in message.tool_calls or ()]
+    return [ToolCall(function.name, function.arguments) for function in functions]
 
 
 def _limit_generation(request: GenerationRequest, token_count: int) -> GenerationRequest:
@@ -148,8 +193,8 @@ def _limit_generation(request: GenerationRequest, token_count: int) -> Generatio
     return msgspec.structs.replace(request, max_tokens=min(request.max_tokens, max_tokens))
 
 
-def parse_record(line: str, line_number: int) -> Claim | None:
-    """Return None if the record has no token: a refusal, an abort or an empty part of a stream."""
+def parse_record(line: str, line_number: int) -> list[Claim]:
+    """The result is empty without tokens: for a refusal, an abort or an empty part of a stream."""
     try:
         # Unlike msgspec, `json` reads the NaN that Python writes for a field such as a reward.
         record = msgspec.convert(json.loads(line), _Record)
@@ -158,22 +203,36 @@ def parse_record(line: str, line_number: int) -> Claim | None:
         else:
             body = _decode_object(record.response)
         if _has_only_error(body):
-            return None
-        response = msgspec.convert(body, _Response)
+            return []
+        response = msgspec.convert(body, _Response, str_keys=True)
         request = _parse_request(_decode_object(record.request), response.seed)
         msgspec.json.encode(response)  # Raises for a string that is not valid Unicode.
     except (ValueError, InvalidRequestError, RecursionError) as error:
         raise InvalidRecordError(
             f'{error}; expected {{"request": BODY, "response": BODY}} on one line'
         ) from error
-    choice = response.choices[0]
+    indexes = [choice.index for choice in response.choices]
+    if len(set(indexes).intersection(range(request.sample_count))) != len(indexes):
+        raise InconsistentRecordError(f"the choices have {indexes=}, but n={request.sample_count}")
+    claims = (
+        _create_claim(line_number, request.select_sample(choice.index), response, choice)
+        for choice in response.choices
+    )
+    return list(filter(None, claims))
+
+
+def _create_claim(
+    line_number: int, request: CompletionRequest, response: _Response, choice: _Choice
+) -> Claim | None:
+    if choice.seed not in (None, request.seed):
+        raise InconsistentRecordError(f"a choice has seed={choice.seed}, expected {request.seed}")
+    tool_calls = _extract_tool_calls(choice)
     text, logprobs = _extract_text(choice), _extract_logprobs(choice)
     resumed_token_ids = request.resume.token_ids if request.resume else []
-    first_token_index = response.first_token_index
-    if first_token_index is None:
-        first_token_index = len(resumed_token_ids)
+    token_indexes = (choice.first_token_index, response.first_token_index, len(resumed_token_ids))
+    first_token_index = next(index for index in token_indexes if index is not None)
     if not choice.token_ids:
-        if text:
+        if text or tool_calls:
             raise InconsistentRecordError("the response has text but no token IDs")
         if not resumed_token_ids and (first_token_index or choice.finish_reason is None):
             return None
@@ -183,10 +242,11 @@ def parse_record(line: str, line_number: int) -> Claim | None:
     if choice.finish_reason is None:
         token_count = max(len(resumed_token_ids), first_token_index + len(choice.token_ids))
         generation = _limit_generation(generation, token_count)
+    fingerprint_digest = (response.system_fingerprint or "").rpartition(":")[2] or None
     return Claim(
         line_number=line_number,
         version=response.weight_version,
-        digest=response.weight_digest,
+        digest=fingerprint_digest if response.weight_digest is None else response.weight_digest,
         engine_parameters=response.engine_parameters,
         request=generation,
         resumed_token_ids=resumed_token_ids,
@@ -195,29 +255,12 @@ def parse_record(line: str, line_number: int) -> Claim | None:
         text=text,
         logprobs=logprobs,
         finish_reason=choice.finish_reason,
+        top_logprobs=_extract_top_logprobs(choice),
+        tool_calls=tool_calls,
+        system_fingerprint=response.system_fingerprint,
+        prompt_token_ids=choice.prompt_token_ids or response.prompt_token_ids,
+        prompt_logprobs=[
+            {token_id: item.logprob for token_id, item in (position or {}).items()}
+            for position in choice.prompt_logprobs or response.prompt_logprobs or ()
+        ],
     )
-
-
-def find_difference(claim: Claim, output: Output, logprob_tolerance: float) -> str | None:
-    """Describe the first way in which `claim` differs from the recomputed `output`."""
-    start = claim.first_token_index
-    end = start + len(claim.token_ids)
-    for first_index, token_ids in ((0, claim.resumed_token_ids), (start, claim.token_ids)):
-        pairs = zip(token_ids, output.token_ids[first_index:], strict=False)
-        for token_index, (actual, expected) in enumerate(pairs, first_index):
-            if actual != expected:
-                return f"{token_index=} is {actual}, expected {expected}"
-    if (token_count := max(end, len(claim.resumed_token_ids))) > len(output.token_ids):
-        return f"{token_count=}, expected {len(output.token_ids)}"
-    if claim.finish_reason is not None and end != len(output.token_ids):
-        return f"token_count={end}, expected {len(output.token_ids)}"
-    if claim.finish_reason not in (None, output.finish_reason):
-        return f"finish_reason={claim.finish_reason!r}, expected {output.finish_reason!r}"
-    if claim.text not in (None, "".join(output.token_texts[start:end])):
-        return "the text does not match the token IDs"
-    for token_index, logprob in enumerate(claim.logprobs, start):
-        if output.logprobs is None:
-            return "the response has logprobs that the engine does not produce"
-        if not abs(logprob - output.logprobs[token_index]) <= logprob_tolerance:
-            return f"{token_index=} has {logprob=}, expected {output.logprobs[token_index]}"
-    return None

@@ -5,6 +5,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from weightcast.engines.logprobs import parse_logprob_options
 from weightcast.errors import InvalidRequestError
 
 OptionsT = TypeVar("OptionsT")
@@ -19,12 +20,12 @@ _INERT_FIELDS = frozenset(
         "prompt_cache_key",
         "prompt_cache_retention",
         "request_id",
-        "return_token_ids",
         "safety_identifier",
         "service_tier",
         "user",
     }
 )
+_COMMON_FIELDS = frozenset({"logprobs", "messages", "return_token_ids", "top_logprobs"})
 # The values that ask for what every engine does without the field. Stock clients send them.
 _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "add_generation_prompt": (True,),
@@ -53,7 +54,7 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "store": (False,),
     "suffix": ("",),
     "temperature": (1,),
-    "tool_choice": ("auto", "none"),  # Neither constrains the text, in which tool calls remain.
+    "tool_choice": ("auto", "none"),  # Neither constrains the tokens.
     "tools": ([],),
     "top_k": (0, -1),
     "top_logprobs": (0,),
@@ -93,24 +94,20 @@ def check_fields(
 ) -> None:
     """Raise InvalidRequestError for each field that can affect the output and is not applied.
 
-    Every engine applies `messages`, and returns the logprobs of the sampled tokens only.
+    Every engine applies `_COMMON_FIELDS`.
     """
     is_chat = "messages" in parameters
     names = [
         name
         for name in select_active_fields(parameters)
         if name not in _INERT_FIELDS
-        and name != "messages"
+        and name not in _COMMON_FIELDS
         and (name not in applied_fields or (name in CHAT_TEMPLATE_FIELDS and not is_chat))
     ]
     for index, message in enumerate(parameters.get("messages", ())):
         names += _find_unapplied_message_fields(message, message_fields, f"messages[{index}]")
     refuse_fields(names, engine_name)
-    if isinstance(logprobs := parameters.get("logprobs"), int) and not 0 <= logprobs <= 1:
-        raise InvalidRequestError(
-            f"{logprobs=} is not supported: a response has no alternative tokens, "
-            "so use 0, 1 or true"
-        )
+    parse_logprob_options(parameters)
 
 
 def _find_unapplied_message_fields(

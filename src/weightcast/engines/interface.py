@@ -15,10 +15,12 @@ import msgspec
 if TYPE_CHECKING:
     from weightcast.versions.pin import VersionPin
 
+TopLogprobs = dict[int, float]  # Of one position, by token ID. The most probable is first.
+
 
 class GenerationRequest(msgspec.Struct, frozen=True):
     prompt: str | list[int]
-    max_tokens: int  # Of the whole output, including `token_ids`.
+    max_tokens: int  # Of the whole output, including `token_ids`. 0 only tokenizes the prompt.
     seed: int = 0
     # The other request fields, such as temperature. A chat request has "messages", which an engine
     # with a chat template uses instead of `prompt`.
@@ -31,13 +33,29 @@ class GenerationRequest(msgspec.Struct, frozen=True):
     can_hand_off: bool = False  # The caller resumes elsewhere after an abort, as a gateway does.
     # Of the first attempt. A chat template that prints the date must get it from this.
     created_unix_seconds: int = 0
+    group_id: str = ""  # Shared by the samples of one prompt, which need only one prefill.
+    needs_prompt_details: bool = False
+
+
+class PromptDetails(msgspec.Struct, frozen=True, array_like=True):
+    token_ids: list[int]
+    # If the request has `prompt_logprobs`: of each token but the first.
+    logprobs: list[float] | None = None
+    top_logprobs: list[TopLogprobs] = []
 
 
 class GenerationSink(Protocol):
     """Gets tokens, then exactly one `finish` or `abort`; nothing after a cancellation."""
 
+    def set_prompt_details(self, details: PromptDetails) -> None:
+        """Precedes the tokens, if the request has `needs_prompt_details`."""
+
     def add_tokens(
-        self, token_ids: Sequence[int], text: str, logprobs: Sequence[float] | None
+        self,
+        token_ids: Sequence[int],
+        text: str,
+        logprobs: Sequence[float] | None,
+        top_logprobs: Sequence[TopLogprobs] = (),
     ) -> None: ...
 
     def finish(self, finish_reason: str, prompt_token_count: int) -> None:
@@ -51,6 +69,8 @@ class Output(NamedTuple):
     token_texts: list[str]  # For each token, the text that a stream emits with it; may be empty.
     logprobs: list[float] | None
     finish_reason: str
+    top_logprobs: list[TopLogprobs]
+    prompt_details: PromptDetails
 
 
 Recomputer = Callable[[GenerationRequest], Output]

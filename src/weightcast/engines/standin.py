@@ -22,8 +22,11 @@ from weightcast.engines.interface import (
     GenerationSink,
     Model,
     Output,
+    PromptDetails,
     Recomputer,
+    TopLogprobs,
 )
+from weightcast.engines.logprobs import LogprobOptions, parse_logprob_options
 from weightcast.engines.registry import EngineOptions
 from weightcast.engines.replica import ReplicaEngine
 from weightcast.engines.standin_replica import ReplicaWeights, answer_call
@@ -41,6 +44,7 @@ _TIME_SLICE_SECONDS = 0.002  # Of stepping, between two iterations of the event 
 _UNPACED_BATCH_BYTES = 512 * KIB  # Read by one unpaced request before the next takes its turn.
 _MAX_BATCH_STEP_COUNT = 64
 _TIMER_RESOLUTION_SECONDS = 0.001
+_MAX_PREFILLED_GROUP_COUNT = 256
 _MAX_DURATION_SECONDS = 3600
 _MAX_REPLICA_BATCH_BYTES = 16 * MIB  # Of windows, which may all have to cross the network.
 _CONCURRENT_REPLICA_BATCH_COUNT = 4
@@ -61,11 +65,17 @@ class _SamplingOptions(msgspec.Struct, frozen=True):
     repetition_penalty: Annotated[float, msgspec.Meta(gt=0)] = 1.0
     min_tokens: Annotated[int, msgspec.Meta(ge=0)] = 0
     ignore_eos: bool = False
-    logprobs: bool | int = False
 
 
-def _compute_logprobs(request: GenerationRequest, token_count: int) -> list[float] | None:
-    return None if request.parameters.get("logprobs", False) is False else [0.0] * token_count
+def _compute_logprobs(
+    options: LogprobOptions, token_ids: list[int]
+) -> tuple[list[float] | None, list[TopLogprobs]]:
+    logprobs = [0.0] * len(token_ids) if options.has_logprobs else None
+    return logprobs, [{token_id: 0.0} for token_id in token_ids] if options.top_count else []
+
+
+def _describe_prompt(prompt: str | Sequence[int]) -> PromptDetails:
+    return PromptDetails(list(prompt.encode() if isinstance(prompt, str) else prompt))
 
 
 def _encode_prompt(prompt: str | Sequence[int]) -> bytes:
@@ -121,9 +131,17 @@ def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
         token_ids = compute_tokens(
             weights, request.prompt, request.seed, request.max_tokens, step_read_bytes
         )
-        logprobs = _compute_logprobs(request, len(token_ids))
+        options = parse_logprob_options(request.parameters)
+        logprobs, top_logprobs = _compute_logprobs(options, token_ids)
         token_texts = [format_tokens([token_id]) for token_id in token_ids]
-        return Output(token_ids, token_texts, logprobs, "length")
+        return Output(
+            token_ids,
+            token_texts,
+            logprobs,
+            "length",
+            top_logprobs,
+            _describe_prompt(request.prompt),
+        )
 
     return recompute_output
 
@@ -132,6 +150,8 @@ class _Sequence:
     __slots__ = (
         "context",
         "due_seconds",
+        "logprob_options",
+        "needs_prompt_details",
         "prompt_token_count",
         "remaining_count",
         "request",
@@ -148,6 +168,8 @@ class _Sequence:
         self.weights: StandinWeights | _ReplicaModel | None = weights  # None once cancelled.
         self.request = request
         self.sink = sink
+        self.logprob_options = parse_logprob_options(request.parameters)
+        self.needs_prompt_details = request.needs_prompt_details
         self.context = compute_context(request.prompt, request.seed, request.token_ids)
         self.remaining_count = request.max_tokens - len(request.token_ids)
         prompt = request.prompt
@@ -191,6 +213,7 @@ class StandinEngine(ReplicaEngine):
         self._sequences: deque[_Sequence] = deque()
         self._scheduled_call: asyncio.Handle | None = None
         self._is_waiting_for_timer = False
+        self._prefilled_group_ids: deque[str] = deque(maxlen=_MAX_PREFILLED_GROUP_COUNT)
         # A replica steps all its sequences together, which costs one call per host and interval.
         self._next_batch_seconds = -math.inf
 
@@ -212,8 +235,7 @@ class StandinEngine(ReplicaEngine):
             self._scheduled_call.cancel()
 
     def add_sequence(self, sequence: _Sequence, is_resumed: bool) -> None:
-        token_count = sequence.prompt_token_count + len(sequence.request.token_ids)
-        prefill_seconds = token_count * self._prefill_seconds_per_token
+        prefill_seconds = self._count_prefill_tokens(sequence) * self._prefill_seconds_per_token
         # The previous step of a resumed sequence may have been just now.
         if prefill_seconds or (is_resumed and self._step_interval_seconds):
             sequence.due_seconds = self._read_step_clock() + self._step_interval_seconds
@@ -232,6 +254,14 @@ class StandinEngine(ReplicaEngine):
             if sequence.weights is not None and _emit_tokens(sequence, [token_id]):
                 insort(self._sequences, sequence, key=attrgetter("due_seconds"))
         self._schedule_steps()
+
+    def _count_prefill_tokens(self, sequence: _Sequence) -> int:
+        request = sequence.request
+        if not request.max_tokens or request.group_id in self._prefilled_group_ids:
+            return len(request.token_ids)
+        if request.group_id and self._prefill_seconds_per_token:
+            self._prefilled_group_ids.append(request.group_id)
+        return sequence.prompt_token_count + len(request.token_ids)
 
     def _read_step_clock(self) -> float:
         """Due times are on a clock that omits prefills, so a prefill delays every sequence."""
@@ -300,10 +330,13 @@ class StandinEngine(ReplicaEngine):
 
 def _emit_tokens(sequence: _Sequence, token_ids: list[int]) -> bool:
     """Return whether `sequence` needs more steps."""
+    if sequence.needs_prompt_details:
+        sequence.needs_prompt_details = False
+        sequence.sink.set_prompt_details(_describe_prompt(sequence.request.prompt))
     if token_ids:
         sequence.remaining_count -= len(token_ids)
-        logprobs = _compute_logprobs(sequence.request, len(token_ids))
-        sequence.sink.add_tokens(token_ids, format_tokens(token_ids), logprobs)
+        logprobs, top_logprobs = _compute_logprobs(sequence.logprob_options, token_ids)
+        sequence.sink.add_tokens(token_ids, format_tokens(token_ids), logprobs, top_logprobs)
     if sequence.remaining_count <= 0 and sequence.weights is not None:
         sequence.sink.finish("length", sequence.prompt_token_count)
     return sequence.remaining_count > 0

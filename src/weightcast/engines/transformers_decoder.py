@@ -5,8 +5,10 @@ prompt in one pass, then one token per pass, with a batch size of 1. A resumed r
 repeat those passes, which makes them bit-identical on the same kernels.
 """
 
+import copy
 import hashlib
 import inspect
+import math
 from collections.abc import Iterator
 from typing import Annotated, Any, NamedTuple
 
@@ -14,13 +16,15 @@ import msgspec
 import torch
 
 from weightcast.engines.fields import parse_options
-from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.interface import GenerationRequest, PromptDetails, TopLogprobs
+from weightcast.engines.logprobs import check_prompt_logprob_count, parse_logprob_options
 from weightcast.engines.transformers_loader import LoadedModel
 from weightcast.engines.transformers_text import Detokenizer, PromptOptions, tokenize_prompt
 from weightcast.errors import InvalidRequestError, InvalidWeightsError
 
 _MAX_STOP_COUNT = 16
 _MAX_CHARACTERS_PER_TOKEN = 256  # Rejects an oversized prompt before it is tokenized.
+_MAX_PROMPT_LOGIT_COUNT = 1 << 30  # One pass returns the logits of every position.
 # Architectures and releases of transformers differ in the name of the state between passes.
 _CACHE_NAMES = ("cache", "past_key_values", "cache_params", "state")
 
@@ -32,6 +36,7 @@ class Step(NamedTuple):
     text: str
     logprob: float | None  # Under the model's own distribution, before temperature and truncation.
     finish_reason: str | None
+    top_logprobs: TopLogprobs
 
 
 class _SamplingOptions(msgspec.Struct, frozen=True):
@@ -41,10 +46,11 @@ class _SamplingOptions(msgspec.Struct, frozen=True):
     stop: _StopText | Annotated[list[_StopText], msgspec.Meta(max_length=_MAX_STOP_COUNT)] = []
     stop_token_ids: list[int] = []
     ignore_eos: bool = False
-    logprobs: bool | int = False  # Like true, 0 asks for the sampled tokens' logprobs.
 
 
-APPLIED_FIELDS = frozenset(_SamplingOptions.__struct_fields__ + PromptOptions.__struct_fields__)
+APPLIED_FIELDS = frozenset(
+    ("prompt_logprobs", *_SamplingOptions.__struct_fields__, *PromptOptions.__struct_fields__)
+)
 
 
 def _sample_token(logits: torch.Tensor, options: _SamplingOptions, uniform: float) -> int:
@@ -80,6 +86,9 @@ class _SequenceState:
         self._cache: Any = None
         self._token_ids: list[int] = []
 
+    def copy(self) -> "_SequenceState":
+        return copy.deepcopy(self, {id(self._network): self._network})
+
     def compute_logits(self, new_token_ids: list[int]) -> torch.Tensor:
         self._token_ids += new_token_ids
         # Without a cache that this object holds, only a pass over the whole sequence is correct.
@@ -102,6 +111,55 @@ class _SequenceState:
         return logits
 
 
+class SharedPrefill:
+    """The pass over the prompt of a group of samples, each of which continues on a copy."""
+
+    def __init__(self) -> None:
+        self._result: tuple[_SequenceState, torch.Tensor] | None = None
+
+    def run_prefill(
+        self, network: Any, prompt_ids: list[int]
+    ) -> tuple[_SequenceState, torch.Tensor]:
+        state, logits = self._result = self._result or _run_prefill(network, prompt_ids)
+        return state.copy(), logits
+
+
+def _run_prefill(network: Any, prompt_ids: list[int]) -> tuple[_SequenceState, torch.Tensor]:
+    state = _SequenceState(network)
+    return state, state.compute_logits(prompt_ids)
+
+
+def _compute_logprobs(
+    logits: torch.Tensor, token_id: int, top_count: int
+) -> tuple[float, TopLogprobs]:
+    logprobs = torch.log_softmax(logits.float(), dim=-1)
+    top = logprobs.topk(min(top_count, len(logprobs)))
+    pairs = zip(top.indices.tolist(), top.values.tolist(), strict=True)
+    return float(logprobs[token_id]), {key: value for key, value in pairs if math.isfinite(value)}
+
+
+def describe_prompt(
+    model: LoadedModel, request: GenerationRequest, prompt_ids: list[int]
+) -> PromptDetails:
+    """The prompt's logprobs take a pass of their own, so asking for them changes no output."""
+    if (top_count := parse_logprob_options(request.parameters).prompt_top_count) is None:
+        return PromptDetails(prompt_ids)
+    check_prompt_logprob_count(len(prompt_ids), top_count)
+    max_count = _MAX_PROMPT_LOGIT_COUNT // model.network.get_input_embeddings().num_embeddings
+    if len(prompt_ids) > max_count:
+        raise InvalidRequestError(
+            f"prompt_logprobs needs a prompt of at most {max_count} tokens, not {len(prompt_ids)}"
+        )
+    with torch.inference_mode():
+        output = model.network(torch.tensor([prompt_ids]), use_cache=False, return_dict=True)
+        positions = [
+            _compute_logprobs(logits, token_id, top_count)
+            for logits, token_id in zip(output.logits[0, :-1], prompt_ids[1:], strict=True)
+        ]
+    top_logprobs = [top for _, top in positions] if top_count else []
+    return PromptDetails(prompt_ids, [logprob for logprob, _ in positions], top_logprobs)
+
+
 def encode_prompt(model: LoadedModel, request: GenerationRequest) -> list[int]:
     """Return the prompt's token IDs, after checking that the model can run `request`."""
     config = model.network.config.get_text_config()
@@ -121,7 +179,10 @@ def encode_prompt(model: LoadedModel, request: GenerationRequest) -> list[int]:
 
 
 def generate_steps(
-    model: LoadedModel, request: GenerationRequest, prompt_ids: list[int]
+    model: LoadedModel,
+    request: GenerationRequest,
+    prompt_ids: list[int],
+    shared_prefill: SharedPrefill | None = None,
 ) -> Iterator[Step]:
     """Yield every step from the first. Those in `request.token_ids` are replayed, not sampled."""
     options = parse_options(request.parameters, _SamplingOptions)
@@ -131,10 +192,12 @@ def generate_steps(
     end_ids = {model.tokenizer.eos_token_id, *(eos_ids if isinstance(eos_ids, list) else [eos_ids])}
     end_ids = {*options.stop_token_ids, *(() if options.ignore_eos else end_ids)}
     random_key = hashlib.sha256(f"{request.seed} {prompt_ids}".encode()).digest()
-    state, input_ids = _SequenceState(model.network), prompt_ids
+    has_logprobs, top_count, _ = parse_logprob_options(request.parameters)
+    with torch.inference_mode():
+        run_prefill = shared_prefill.run_prefill if shared_prefill else _run_prefill
+        state, logits = run_prefill(model.network, prompt_ids)
     for position in range(request.max_tokens):
         with torch.inference_mode():
-            logits = state.compute_logits(input_ids)
             if not logits.max().isfinite():
                 raise InvalidWeightsError(f"the logits at {position=} are not finite")
             if position < len(request.token_ids):
@@ -143,14 +206,15 @@ def generate_steps(
                 random_bytes = hashlib.sha256(random_key + position.to_bytes(8, "little")).digest()
                 uniform = (int.from_bytes(random_bytes[:8], "little") >> 11) / (1 << 53)
                 token_id = _sample_token(logits, options, uniform)
-            logprob = None
-            if options.logprobs is not False:
-                logprob = float(torch.log_softmax(logits, dim=-1)[token_id])
+            logprob, top_logprobs = (
+                _compute_logprobs(logits, token_id, top_count) if has_logprobs else (None, {})
+            )
         is_end = token_id in end_ids
         is_last = is_end or position + 1 == request.max_tokens
         text, has_stopped = detokenizer.add_token(token_id, is_last)
         finish_reason = "stop" if is_end or has_stopped else "length" if is_last else None
-        yield Step(token_id, text, logprob, finish_reason)
+        yield Step(token_id, text, logprob, finish_reason, top_logprobs)
         if finish_reason:
             return
-        input_ids = [token_id]
+        with torch.inference_mode():
+            logits = state.compute_logits([token_id])

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -21,8 +22,15 @@ from weightcast.engines.interface import (
     Recomputer,
 )
 from weightcast.engines.registry import EngineOptions
-from weightcast.engines.transformers_decoder import APPLIED_FIELDS, encode_prompt, generate_steps
+from weightcast.engines.transformers_decoder import (
+    APPLIED_FIELDS,
+    SharedPrefill,
+    describe_prompt,
+    encode_prompt,
+    generate_steps,
+)
 from weightcast.engines.transformers_loader import LoadedModel, ModelLoader
+from weightcast.engines.transformers_text import check_tool_support
 from weightcast.errors import ErrorCode, GenerationError, InvalidWeightsError
 from weightcast.versions.pin import VersionPin
 
@@ -88,6 +96,7 @@ class _TransformersModel(Model):
         self._engine = engine
         self._pin = pin
         self._loaded: LoadedModel | None = None
+        self._prefills = weakref.WeakValueDictionary[str, SharedPrefill]()  # By group ID.
 
     async def load(self) -> None:
         engine = self._engine
@@ -115,15 +124,27 @@ class _TransformersModel(Model):
         self, model: LoadedModel, request: GenerationRequest, sink: GenerationSink
     ) -> None:
         run_on_thread = self._engine.run_on_thread
+        prefill = None
+        if request.group_id:
+            prefill = self._prefills.setdefault(request.group_id, SharedPrefill())
         try:
+            prompt_ids = await run_on_thread(encode_prompt, model, request)
+            if "tools" in request.parameters:
+                await run_on_thread(check_tool_support, model.tokenizer, request)
+            if request.needs_prompt_details:
+                details = await run_on_thread(describe_prompt, model, request, prompt_ids)
+                sink.set_prompt_details(details)
+            if not request.max_tokens:
+                sink.finish("length", len(prompt_ids))
+                return
             async with self._engine.running_limit:
-                prompt_ids = await run_on_thread(encode_prompt, model, request)
-                steps = generate_steps(model, request, prompt_ids)
+                steps = generate_steps(model, request, prompt_ids, prefill)
                 for position in range(request.max_tokens):
                     step = await run_on_thread(next, steps)
                     if position >= len(request.token_ids):
                         logprobs = None if step.logprob is None else [step.logprob]
-                        sink.add_tokens([step.token_id], step.text, logprobs)
+                        top_logprobs = [step.top_logprobs] if step.top_logprobs else []
+                        sink.add_tokens([step.token_id], step.text, logprobs, top_logprobs)
                     if step.finish_reason:
                         sink.finish(step.finish_reason, len(prompt_ids))
                         return
@@ -149,12 +170,15 @@ def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
 
     def recompute_output(request: GenerationRequest) -> Output:
         request = msgspec.structs.replace(request, token_ids=())
-        steps = list(generate_steps(model, request, encode_prompt(model, request)))
+        prompt_ids = encode_prompt(model, request)
+        steps = list(generate_steps(model, request, prompt_ids))
         return Output(
             token_ids=[step.token_id for step in steps],
             token_texts=[step.text for step in steps],
             logprobs=[step.logprob for step in steps if step.logprob is not None] or None,
             finish_reason=steps[-1].finish_reason or "length",
+            top_logprobs=[step.top_logprobs for step in steps],
+            prompt_details=describe_prompt(model, request, prompt_ids),
         )
 
     return recompute_output

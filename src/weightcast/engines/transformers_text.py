@@ -13,6 +13,7 @@ import msgspec
 from weightcast.engines.chat import check_tools_rendered, decode_tool_arguments, normalize_messages
 from weightcast.engines.fields import parse_options, refuse_fields
 from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.tool_calls import check_tool_call_format, has_callable_tools
 from weightcast.errors import InvalidRequestError
 
 _CONTEXT_TOKEN_COUNT = 5
@@ -43,15 +44,28 @@ def tokenize_prompt(tokenizer: Any, request: GenerationRequest) -> list[int]:
     prompt, adds_special_tokens = request.prompt, True
     if (messages := request.parameters.get("messages")) is not None:
         created_time = datetime.fromtimestamp(request.created_unix_seconds, UTC)
-        prompt, adds_special_tokens = (
-            _render_chat(tokenizer, messages, options, created_time),
-            False,
-        )
+        prompt = _render_chat(tokenizer, messages, options, created_time)
+        adds_special_tokens = False
     if not isinstance(prompt, str):
         return list(prompt)
     if options.add_special_tokens is not None:
         adds_special_tokens = options.add_special_tokens
     return list(tokenizer.encode(prompt, add_special_tokens=adds_special_tokens))
+
+
+def check_tool_support(tokenizer: Any, request: GenerationRequest) -> None:
+    """Raise unless the chat template renders the request's tools, and their calls can be parsed."""
+    options = parse_options(request.parameters, PromptOptions)
+    if not options.tools:
+        return
+    messages, now = request.parameters["messages"], datetime.now(UTC)
+    prompt, plain_prompt = _render_chat(tokenizer, messages, options, now), None
+    with contextlib.suppress(InvalidRequestError):  # The template may require tools.
+        plain_options = msgspec.structs.replace(options, tools=None)
+        plain_prompt = _render_chat(tokenizer, messages, plain_options, now)
+    check_tools_rendered(prompt, plain_prompt)
+    if has_callable_tools(request.parameters):
+        check_tool_call_format(prompt)
 
 
 def _render_chat(
@@ -69,31 +83,21 @@ def _render_chat(
     if options.reasoning_effort is not None:
         variables["reasoning_effort"] = options.reasoning_effort
     conversation = [decode_tool_arguments(message) for message in normalize_messages(messages)]
-
-    def render_prompt(tools: list[dict[str, Any]] | None) -> str:
-        text: str = tokenizer.apply_chat_template(
-            conversation,
-            tools=tools,
-            add_generation_prompt=options.add_generation_prompt,
-            continue_final_message=options.continue_final_message,
-            tokenize=False,
-            **variables,
-        )
-        return text
-
     try:
         if "strftime_now" in (template := tokenizer.get_chat_template(tools=options.tools)):
             codes = _TIME_CODE_PATTERN.findall(template)
             variables["request_time_fields"] = {c: created_time.strftime(c) for c in codes}
             variables["chat_template"] = _REQUEST_TIME_MACRO + template
-        text = render_prompt(options.tools)
+        text: str = tokenizer.apply_chat_template(
+            conversation,
+            tools=options.tools,
+            add_generation_prompt=options.add_generation_prompt,
+            continue_final_message=options.continue_final_message,
+            tokenize=False,
+            **variables,
+        )
     except Exception as error:  # A template can raise any exception.
         raise InvalidRequestError(f"cannot apply the chat template: {error}") from error
-    if options.tools:
-        text_without_tools = None
-        with contextlib.suppress(Exception):  # The template may require tools.
-            text_without_tools = render_prompt(None)
-        check_tools_rendered(text, text_without_tools)
     return text
 
 

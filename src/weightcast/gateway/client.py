@@ -5,13 +5,24 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from typing import Any, Self
 
-from weightcast.api.requests import DEFAULT_COMPLETION_MAX_TOKENS, parse_completion_request
-from weightcast.api.responses import JsonObject, ResponseFormatter
-from weightcast.api.resume_token import derive_signing_key, verify_resume_token
-from weightcast.api.server import TARGET_EVENT_TOKEN_COUNT
-from weightcast.api.trajectory import TokenBatch, Trajectory
+from weightcast.api.requests import (
+    DEFAULT_COMPLETION_MAX_TOKENS,
+    CompletionRequest,
+    parse_completion_request,
+    parse_tokenize_request,
+)
+from weightcast.api.responses import JsonObject, format_tokenization
+from weightcast.api.resume_token import derive_signing_key
+from weightcast.api.sample_group import SampleGroup
+from weightcast.api.trajectory import TokenBatch
 from weightcast.config import TlsConfig, load_config
-from weightcast.errors import ConfigurationError, ErrorCode, GenerationError, RequestRefusedError
+from weightcast.errors import (
+    ConfigurationError,
+    ErrorCode,
+    GenerationError,
+    InvalidRequestError,
+    RequestRefusedError,
+)
 from weightcast.gateway.dispatcher import Dispatcher, open_dispatcher
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.system.tasks import cancel_tasks, create_logged_task
@@ -32,6 +43,8 @@ class Completion:
     seed: int  # Random unless the request has one.
     request: JsonObject = field(repr=False)  # The bodies that the HTTP API would have carried.
     response: JsonObject = field(repr=False)
+    index: int  # Among the `n` samples of the request.
+    worker_id: str
 
     @property
     def audit_record(self) -> JsonObject:
@@ -105,9 +118,27 @@ class Client:
     ) -> Completion:
         """`prompt` is text, token IDs or chat messages; `parameters` are other request fields."""
         body = _create_body(prompt, parameters | {"max_tokens": max_tokens, "seed": seed})
-        async with self._run_request(body, session) as (trajectory, formatter):
-            batch = await trajectory.read_all()
-            return _create_completion(batch, body, formatter.format_response(batch))
+        request = parse_completion_request(body)
+        if request.sample_count > 1:
+            raise InvalidRequestError(f"n={request.sample_count} needs generate_group or stream")
+        return (await self._read_completions(request, body, session))[0]
+
+    async def generate_group(
+        self, prompt: Prompt, n: int, *, session: Session | str | None = None, **parameters: Any
+    ) -> list[Completion]:
+        """Return `n` samples of one version. It takes the arguments of `generate`."""
+        fields = {"max_tokens": DEFAULT_COMPLETION_MAX_TOKENS, "n": n} | parameters
+        body = _create_body(prompt, fields)
+        return await self._read_completions(parse_completion_request(body), body, session)
+
+    async def tokenize(
+        self, prompt: Prompt, *, session: Session | str | None = None, **parameters: Any
+    ) -> list[int]:
+        """Return the token IDs that `generate` would give to the model."""
+        request = parse_tokenize_request(_create_body(prompt, parameters))
+        async with self._run_request(request, session) as group:
+            await group.trajectories[0].read_all()
+        return list(format_tokenization(group.trajectories[0])["tokens"])
 
     async def stream(
         self,
@@ -121,12 +152,10 @@ class Client:
         """Like `generate`, in batches of new tokens. Closing the iterator cancels the request."""
         fields = parameters | {"max_tokens": max_tokens, "seed": seed, "stream": True}
         body = _create_body(prompt, fields)
-        async with self._run_request(body, session) as (trajectory, formatter):
-            while True:
-                batch = await trajectory.read_batch(TARGET_EVENT_TOKEN_COUNT)
-                yield _create_completion(batch, body, formatter.format_event(batch))
-                if batch.finish_reason is not None:
-                    return
+        async with self._run_request(parse_completion_request(body), session) as group:
+            await group.wait_for_first_token()
+            async for batch, event in group.read_events():
+                yield _create_completion(batch, body, event)
 
     @asynccontextmanager
     async def open_session(self) -> AsyncIterator[Session]:
@@ -139,18 +168,27 @@ class Client:
             with suppress(GenerationError):  # It has expired, or will.
                 await dispatcher.delete_session(record.session_id)
 
+    async def _read_completions(
+        self, request: CompletionRequest, body: JsonObject, session: Session | str | None
+    ) -> list[Completion]:
+        async with self._run_request(request, session) as group:
+            outputs = await group.read_outputs()
+        return [_create_completion(batch, body, response) for batch, response in outputs]
+
     @asynccontextmanager
     async def _run_request(
-        self, body: JsonObject, session: Session | str | None
-    ) -> AsyncIterator[tuple[Trajectory, ResponseFormatter]]:
-        request = parse_completion_request(body)
-        trajectory = Trajectory(request, verify_resume_token(self._signing_key, request))
+        self, request: CompletionRequest, session: Session | str | None
+    ) -> AsyncIterator[SampleGroup]:
+        group, dispatcher = SampleGroup(request, self._signing_key), self._get_dispatcher()
         session_id = session.session_id if isinstance(session, Session) else session
-        cancel_generation = await self._get_dispatcher().start(trajectory, session_id)
         try:
-            yield trajectory, ResponseFormatter(trajectory, self._signing_key)
+            await group.start(
+                lambda trajectory: dispatcher.start(trajectory, session_id),
+                lambda trajectory: dispatcher.start(trajectory, None),
+            )
+            yield group
         finally:
-            cancel_generation()
+            group.cancel()
 
     async def _run_dispatcher(self, dispatcher: Dispatcher) -> None:
         """Without it the roster freezes and no hung worker is detected, so every request ends."""
@@ -178,6 +216,7 @@ def _create_body(prompt: Prompt, fields: JsonObject) -> JsonObject:
 
 
 def _create_completion(batch: TokenBatch, request: JsonObject, response: JsonObject) -> Completion:
+    (choice,) = response["choices"]
     return Completion(
         batch.token_ids,
         batch.text,
@@ -185,7 +224,9 @@ def _create_completion(batch: TokenBatch, request: JsonObject, response: JsonObj
         batch.finish_reason,
         response["weight_version"],
         response["weight_digest"],
-        response["seed"],
+        choice.get("seed", response["seed"]),
         request,
         response,
+        choice["index"],
+        batch.worker_id,
     )

@@ -25,6 +25,7 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.fleet.view import FleetView
+from weightcast.gateway.affinity import AffinityRouter, compute_affinity_keys
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.gateway.placement import PlacementQueries
 from weightcast.gateway.worker_link import LinkPool
@@ -66,6 +67,7 @@ class Dispatcher:
     ) -> None:
         self.view = FleetView(origins)
         self.table = WorkerTable()
+        self.affinity = AffinityRouter(self.table)
         self.links = LinkPool(config, self.table, limits.worker_timeout_seconds)
         self.resume_counts: Counter[str] = Counter(dict.fromkeys(ABORT_CODES, 0))  # By code.
         self.waiting_count = 0
@@ -93,7 +95,7 @@ class Dispatcher:
         if session_id is not None:
             await self._join_session(trajectory, session_id)
         self._check_admission()
-        task = asyncio.create_task(self._produce(trajectory))
+        task = asyncio.create_task(self._produce(trajectory, session_id))
         self._tasks[task] = trajectory
         task.add_done_callback(self._end_task)
         self.links.stream_interval_seconds = min(
@@ -165,7 +167,7 @@ class Dispatcher:
 
     async def _probe_admission(self) -> TrajectoryPin:
         probe = Trajectory(CompletionRequest(prompt="", max_tokens=1))
-        await self._run_attempts(probe, is_probe=True)
+        await self._run_attempts(probe, None, is_probe=True)
         return probe.get_pin()
 
     async def _join_session(self, trajectory: Trajectory, session_id: str) -> None:
@@ -181,9 +183,9 @@ class Dispatcher:
                 code="invalid_resume_token",
             )
 
-    async def _produce(self, trajectory: Trajectory) -> None:
+    async def _produce(self, trajectory: Trajectory, session_id: str | None) -> None:
         try:
-            await self._run_attempts(trajectory, is_probe=False)
+            await self._run_attempts(trajectory, session_id, is_probe=False)
         except GenerationError as error:
             trajectory.fail(error)
 
@@ -194,14 +196,17 @@ class Dispatcher:
         if not trajectory.is_done:
             trajectory.fail(RequestAbortedError("routing has stopped", code=ErrorCode.GATEWAY_LOST))
 
-    async def _run_attempts(self, trajectory: Trajectory, is_probe: bool) -> None:
+    async def _run_attempts(
+        self, trajectory: Trajectory, session_id: str | None, is_probe: bool
+    ) -> None:
+        affinity_keys = compute_affinity_keys(trajectory.request, session_id)
         search = _Search(get_boot_seconds())
         excluded: set[WorkerRecord] = set()
         while True:
             worker = None
             if len(excluded) < MAX_ATTEMPTS_PER_ROUND:
                 version = trajectory.pin.version if trajectory.pin else None
-                worker = self.table.choose_worker(version, excluded)
+                worker = self.affinity.choose_worker(affinity_keys, version, excluded)
             if worker is None:
                 await self._wait_for_next_round(trajectory, search)
                 excluded.clear()

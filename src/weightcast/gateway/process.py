@@ -118,6 +118,12 @@ class _GatewayRoutes:
         metrics = [
             Metric("requests_total", "HTTP requests.", self.server.outcome_counts, "outcome"),
             Metric("resumes_total", "Attempts cut short.", dispatcher.resume_counts, "code"),
+            Metric(
+                "affinity_total",
+                "Attempts with a session, group or long prompt.",
+                dispatcher.affinity.outcome_counts,
+                "outcome",
+            ),
             Metric("tokens_total", "Tokens received.", dispatcher.links.token_count),
             Metric("active_requests", "Requests in flight.", self.server.active_count),
             Metric("waiting_requests", "Requests without a worker.", dispatcher.waiting_count),

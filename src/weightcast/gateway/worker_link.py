@@ -182,13 +182,17 @@ class WorkerLink:
         except CONNECTION_ERRORS:
             return  # The receiver reports the closed connection.
 
-    def _handle_message(self, message: link.Admitted | link.Tokens | link.Failed) -> None:
+    def _handle_message(
+        self, message: link.Admitted | link.PromptDescribed | link.Tokens | link.Failed
+    ) -> None:
         if (attempt := self._attempts.get(message.attempt_id)) is None:
             return
         if isinstance(message, link.Tokens):
             self._handle_tokens(attempt, message)
         elif isinstance(message, link.Admitted):
             self._handle_admission(attempt, message)
+        elif isinstance(message, link.PromptDescribed):
+            attempt.trajectory.set_prompt_details(message.details)
         else:
             error: type[GenerationError] = RequestRefusedError
             if message.is_invalid:
@@ -200,7 +204,7 @@ class WorkerLink:
     def _handle_admission(self, attempt: _Attempt, message: link.Admitted) -> None:
         try:
             attempt.trajectory.set_source(
-                message.version, message.digest, message.engine_parameters
+                message.version, message.digest, message.engine_parameters, self._worker.address
             )
         except RequestRefusedError as error:
             self._end_attempt(message.attempt_id, error)
@@ -216,7 +220,9 @@ class WorkerLink:
             raise ProtocolError(f"tokens of attempt_id={message.attempt_id} precede its admission")
         if len(trajectory.token_ids) + len(message.token_ids) > trajectory.request.max_tokens:
             raise ProtocolError(f"attempt_id={message.attempt_id} exceeds its max_tokens")
-        trajectory.add_tokens(message.token_ids, message.text, message.logprobs)
+        trajectory.add_tokens(
+            message.token_ids, message.text, message.logprobs, message.top_logprobs
+        )
         self._pool.token_count += len(message.token_ids)
         if message.finish_reason is not None:
             self._end_attempt(message.attempt_id, None)

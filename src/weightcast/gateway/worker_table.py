@@ -1,9 +1,13 @@
 """Chooses a worker for a request in constant time, whatever the fleet size. No I/O."""
 
 import random
+import struct
+from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from hashlib import blake2b
+from operator import attrgetter
 from typing import Literal
 
 from weightcast.errors import ErrorCode
@@ -22,6 +26,13 @@ _ADMITTING: _IndexKey = ("admits", 0)
 # New requests would prolong the old version that these keep, so they get some only as a fallback.
 _ADMITTING_KEEPERS: _IndexKey = ("admits_as_keeper", 0)
 
+_HASHES = struct.Struct("<8Q")  # With eight probes, no worker gets much over 1.15 times its share.
+_get_ring_position = attrgetter("ring_position")
+
+
+def _compute_hashes(content: bytes) -> tuple[int, ...]:
+    return _HASHES.unpack(blake2b(content).digest())
+
 
 @dataclass(eq=False, slots=True)
 class WorkerRecord:
@@ -36,11 +47,20 @@ class WorkerRecord:
     is_reachable: bool = True
     is_registered: bool = True
     indexed_keys: frozenset[_IndexKey] = frozenset()  # Empty while it cannot be chosen.
+    ring_position: int = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.ring_position = _compute_hashes(self.address.encode())[0]
 
     @property
     def load(self) -> float:
         """The share of its capacity that it would use with one more request."""
         return (self.own_count + self.other_count + 1) / self.capacity
+
+    def can_serve(self, version: int | None) -> bool:
+        """Return whether it has capacity and holds `version`; with None, admits new requests."""
+        key = _ADMITTING if version is None else ("holds", version)
+        return key in self.indexed_keys and self.load <= 1
 
     def set_active_count(self, active_count: int) -> None:
         self.other_count = max(0, active_count - self.own_count)
@@ -71,15 +91,17 @@ class WorkerRecord:
 
 
 class _WorkerSet:
-    """A set with constant-time insertion, removal and random access."""
+    """A set with random access, and with multi-probe consistent hashing."""
 
     def __init__(self) -> None:
         self.workers: list[WorkerRecord] = []
         self._indexes: dict[WorkerRecord, int] = {}
+        self._ring: list[WorkerRecord] = []
 
     def add(self, worker: WorkerRecord) -> None:
         self._indexes[worker] = len(self.workers)
         self.workers.append(worker)
+        insort(self._ring, worker, key=_get_ring_position)
 
     def remove(self, worker: WorkerRecord) -> None:
         index = self._indexes.pop(worker)
@@ -87,6 +109,18 @@ class _WorkerSet:
         if last_worker is not worker:
             self.workers[index] = last_worker
             self._indexes[last_worker] = index
+        del self._ring[self._ring.index(worker, self._find_ring_index(worker.ring_position))]
+
+    def find_hashed_worker(self, key: int) -> WorkerRecord:
+        """Return the worker that most closely follows any of the hashes of `key` on the ring."""
+        workers_by_distance = {}
+        for position in _compute_hashes(key.to_bytes(8, "little")):
+            worker = self._ring[self._find_ring_index(position) % len(self._ring)]
+            workers_by_distance[(worker.ring_position - position) % (1 << 64)] = worker
+        return workers_by_distance[min(workers_by_distance)]
+
+    def _find_ring_index(self, position: int) -> int:
+        return bisect_left(self._ring, position, key=_get_ring_position)
 
 
 class WorkerTable:
@@ -155,6 +189,14 @@ class WorkerTable:
         if worker is None or worker.load > 1:
             return self._sample_worker(("holds", version), excluded)
         return worker
+
+    def find_hashed_worker(self, key: int, version: int | None) -> WorkerRecord | None:
+        """Return the worker for `key` on which all gateways agree. It may be overloaded."""
+        if version is None:
+            worker_set = self._sets.get(_ADMITTING)
+        else:
+            worker_set = self._sets.get(("retains", version)) or self._sets.get(("holds", version))
+        return worker_set.find_hashed_worker(key) if worker_set else None
 
     def _sample_worker(
         self, key: _IndexKey, excluded: Collection[WorkerRecord]

@@ -9,7 +9,7 @@ from typing import Any
 
 import msgspec
 
-from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.interface import GenerationRequest, PromptDetails, TopLogprobs
 
 LINK_PATH = "/internal/link"
 
@@ -42,6 +42,11 @@ class Admitted(_Message):
     engine_parameters: dict[str, Any]
 
 
+class PromptDescribed(_Message):
+    attempt_id: int
+    details: PromptDetails
+
+
 class Tokens(_Message):
     """`finish_reason` travels with the last tokens, so a stopped output is never resumed."""
 
@@ -51,6 +56,7 @@ class Tokens(_Message):
     logprobs: list[float] | None
     finish_reason: str | None
     prompt_token_count: int
+    top_logprobs: list[TopLogprobs] = []
 
 
 class Failed(_Message):
@@ -66,7 +72,7 @@ class Load(_Message):
 
 
 GatewayMessage = Start | Probe | Cancel
-WorkerMessage = Admitted | Tokens | Failed | Load
+WorkerMessage = Admitted | PromptDescribed | Tokens | Failed | Load
 
 gateway_frame_decoder = msgspec.msgpack.Decoder(list[GatewayMessage])
 worker_frame_decoder = msgspec.msgpack.Decoder(list[WorkerMessage])

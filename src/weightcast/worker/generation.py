@@ -5,7 +5,13 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from weightcast.engines.interface import GenerationRequest, GenerationSink, Model
+from weightcast.engines.interface import (
+    GenerationRequest,
+    GenerationSink,
+    Model,
+    PromptDetails,
+    TopLogprobs,
+)
 from weightcast.errors import ErrorCode
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.pin import VersionPin
@@ -98,13 +104,21 @@ class Generation:
             self._counters.handoff_count += 1
             sink.abort(code, message)
 
+    def set_prompt_details(self, details: PromptDetails) -> None:
+        if sink := self._get_sink_if_pinned():
+            sink.set_prompt_details(details)
+
     def add_tokens(
-        self, token_ids: Sequence[int], text: str, logprobs: Sequence[float] | None
+        self,
+        token_ids: Sequence[int],
+        text: str,
+        logprobs: Sequence[float] | None,
+        top_logprobs: Sequence[TopLogprobs] = (),
     ) -> None:
         if sink := self._get_sink_if_pinned():
             self._step_count += len(token_ids)
             self._counters.add_steps(self.version, len(token_ids))
-            sink.add_tokens(token_ids, text, logprobs)
+            sink.add_tokens(token_ids, text, logprobs, top_logprobs)
 
     def finish(self, finish_reason: str, prompt_token_count: int) -> None:
         if sink := self._get_sink_if_pinned():

@@ -9,7 +9,7 @@ from contextlib import suppress
 from aiohttp import web
 
 from weightcast.config import ClusterConfig
-from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.interface import GenerationRequest, PromptDetails, TopLogprobs
 from weightcast.errors import ConnectionFailedError, GenerationError, InvalidRequestError
 from weightcast.system.tasks import create_logged_task
 from weightcast.transport.websocket import LinkChannel, LinkCredentials, accept_link
@@ -37,9 +37,17 @@ class _Attempt:
         self._token_ids: list[int] = []
         self._texts: list[str] = []
         self._logprobs: list[float] = []
+        self._top_logprobs: list[TopLogprobs] = []
+
+    def set_prompt_details(self, details: PromptDetails) -> None:
+        self._session.send(link.PromptDescribed(self.attempt_id, details))
 
     def add_tokens(
-        self, token_ids: Sequence[int], text: str, logprobs: Sequence[float] | None
+        self,
+        token_ids: Sequence[int],
+        text: str,
+        logprobs: Sequence[float] | None,
+        top_logprobs: Sequence[TopLogprobs] = (),
     ) -> None:
         if not self._texts:
             self._batch.add(self, self._is_next_token_urgent)
@@ -48,6 +56,7 @@ class _Attempt:
         self._texts.append(text)
         if logprobs:
             self._logprobs += logprobs
+            self._top_logprobs += top_logprobs
 
     def finish(self, finish_reason: str, prompt_token_count: int) -> None:
         self._session.end_attempt(self, self.pop_tokens(finish_reason, prompt_token_count))
@@ -72,8 +81,9 @@ class _Attempt:
             self._logprobs or None,
             finish_reason,
             prompt_token_count,
+            self._top_logprobs,
         )
-        self._token_ids, self._texts, self._logprobs = [], [], []
+        self._token_ids, self._texts, self._logprobs, self._top_logprobs = [], [], [], []
         return message
 
 

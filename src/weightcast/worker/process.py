@@ -87,6 +87,7 @@ class _WorkerRoutes:
         self, config: ClusterConfig, executor: Executor, statistics: WorkerStatistics
     ) -> None:
         self._executor = executor
+        self._worker_id = executor.get_state().address
         self._statistics = statistics
         self._changed = asyncio.Event()
         self._is_stopping = False
@@ -113,7 +114,7 @@ class _WorkerRoutes:
             request = trajectory.create_generation_request(can_hand_off=False)
             generation = self._executor.start(request, trajectory)
             trajectory.set_source(
-                generation.version, generation.digest, generation.engine_parameters
+                generation.version, generation.digest, generation.engine_parameters, self._worker_id
             )
         except RequestRefusedError as error:
             if generation is not None:

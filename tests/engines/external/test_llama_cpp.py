@@ -179,11 +179,16 @@ async def test_tokens_that_the_stream_omits_are_recovered(tmp_path, host, execut
     reported = {item["id"]: item["logprob"] for item in reference["completion_probabilities"]}
     assert (reference["tokens"], len(reported)) == (expected_token_ids, 6)
     for fields in ({}, {"grammar": f'root ::= "{text}"+'}):
-        sink = await complete_request(executor, PROMPT, 22, **fields)
+        sink = await complete_request(executor, PROMPT, 22, top_logprobs=3, **fields)
+        assert [(len(top), max(top, key=top.get)) for top in sink.top_logprobs] == [
+            (3, token_id) for token_id in expected_token_ids
+        ]
         assert (sink.token_ids, sink.text, sink.outcome) == (expected_token_ids, 2 * text, "length")
         for token_id, logprob in zip(sink.token_ids, sink.logprobs, strict=True):
             assert -1 < logprob < 0
             assert logprob == pytest.approx(reported.get(token_id, logprob), abs=0.02)
+    with pytest.raises(InvalidRequestError, match="does not support 'prompt_logprobs'"):
+        start_request(executor, PROMPT, 1, prompt_logprobs=0)
     for token_count in range(1, 8):  # Some of these end inside a character.
         sink = await complete_request(executor, PROMPT, token_count)
         assert (sink.token_ids, sink.outcome) == (expected_token_ids[:token_count], "length")

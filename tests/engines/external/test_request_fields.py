@@ -2,15 +2,18 @@
 
 import pytest
 
+from tests.support.cluster import wait_until_async
 from tests.support.external_engine import complete_request, start_request, wait_for_engine_error
 from tests.support.host import RecordingSink, install_version, wait_for_serving_version
 from tests.support.mock_server import (
     GENERATION_CONFIG,
+    compute_output,
     create_weights,
     encode_files,
+    list_alternatives,
     tokenize_text,
 )
-from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.interface import GenerationRequest, PromptDetails
 from weightcast.errors import InvalidRequestError
 
 QUESTION = [{"role": "user", "content": "q"}]
@@ -48,8 +51,8 @@ async def test_server_that_reports_logprobs_after_temperature_is_refused(
 async def test_fields_that_the_server_would_ignore_are_refused(server, executor):
     unsupported = {
         "tool_choice": {"type": "function", "function": {"name": "search"}},
-        "prompt_logprobs": 1,
-        "top_logprobs": 2,
+        "prompt_logprobs": -1,
+        "top_logprobs": 21,
         "lora_path": "other",
         "temprature": 0.5,
         "add_special_tokens": True,
@@ -95,9 +98,49 @@ async def test_server_is_told_to_stop_at_a_stop_string_and_to_keep_it(server, ex
     assert (body["stop"], body[name]) == (["end"], True)
 
 
-async def test_tools_are_refused_if_the_chat_template_ignores_them(server, executor):
-    tools = [{"type": "function", "function": {"name": "search"}}]
-    for renders_tools, expected_outcome in [(True, "length"), (False, "invalid_request")]:
-        server.renders_tools = renders_tools
-        sink = await complete_request(executor, "", 1, messages=QUESTION, tools=tools)
+async def test_tools_need_a_chat_template_that_renders_them_in_a_known_format(server, executor):
+    fields = {"messages": QUESTION, "tools": [{"type": "function", "function": {"name": "search"}}]}
+    for instructions, tool_choice, expected_outcome in [
+        ("<tool_call>", "auto", "length"),
+        ("[CALL]", "auto", "invalid_request"),
+        ("[CALL]", "none", "length"),
+        ("", "none", "invalid_request"),
+    ]:
+        server.tool_instructions = instructions
+        sink = await complete_request(executor, "", 1, tool_choice=tool_choice, **fields)
         assert sink.outcome == expected_outcome
+
+
+@pytest.mark.parametrize(
+    ("server_type", "is_incremental"), [("vllm", False), ("sglang", False), ("sglang", True)]
+)
+async def test_alternatives_and_prompt_logprobs(host, server, open_executor, is_incremental):
+    server.settings["incremental_streaming_output"] = is_incremental
+    token_ids, logprobs = compute_output(create_weights(1), [1], 6)
+    tops = [list_alternatives(*item, 3) for item in zip(token_ids, logprobs, strict=True)]
+    await install_version(host, 1, encode_files(create_weights(1)))
+    async with open_executor() as executor:
+        await wait_for_serving_version(executor, 1)
+        prompt_ids = [1, *token_ids[:2]]
+        fields = {"top_logprobs": 3, "prompt_logprobs": 3, "needs_prompt_details": True}
+        sink = await complete_request(executor, prompt_ids, 4, **fields)
+    assert (sink.token_ids, sink.text) == (token_ids[2:], bytes(token_ids[2:]).decode())
+    assert (sink.logprobs, sink.top_logprobs) == (logprobs[2:], tops[2:])
+    assert sink.prompt_details == PromptDetails(prompt_ids, logprobs[:2], tops[:2])
+
+
+async def test_tokenization_generates_nothing(server, executor):
+    server.completion_bodies.clear()
+    sink = await complete_request(executor, "", 0, messages=QUESTION, needs_prompt_details=True)
+    assert sink.prompt_details.token_ids == tokenize_text("<user>q")
+    assert (sink.outcome, server.completion_bodies) == ("length", [])
+
+
+async def test_samples_of_a_group_wait_for_the_first_prefill(server, executor):
+    server.step_gate.clear()
+    sinks = [start_request(executor, [1] * 32, 2, group_id="a", seed=i)[1] for i in range(3)]
+    start_request(executor, [2], 2, group_id="b")
+    await wait_until_async(lambda: [2] in [body["prompt"] for body in server.completion_bodies])
+    assert len(server.running_requests) <= 2
+    server.step_gate.set()
+    assert [await sink.wait_for_outcome() for sink in sinks] == ["length"] * 3

@@ -23,6 +23,8 @@ from weightcast.engines.external.server_api import (
     create_stream_error,
 )
 from weightcast.engines.external.tensor_names import refuse_unused_weights
+from weightcast.engines.interface import TopLogprobs
+from weightcast.engines.logprobs import select_top_logprobs
 from weightcast.errors import InvalidRequestError
 
 # The command line and the model file can enable more samplers, and temperature is last by default.
@@ -42,8 +44,11 @@ class _Candidate(msgspec.Struct, gc=False):
     logprob: float
 
 
-class _Candidates(msgspec.Struct, gc=False):
-    top_logprobs: list[_Candidate]
+class _Position(_Candidate, gc=False):
+    top_logprobs: list[_Candidate] = []
+
+    def get_candidates(self) -> TopLogprobs:
+        return {candidate.id: candidate.logprob for candidate in self.top_logprobs}
 
 
 class _Event(msgspec.Struct, gc=False):
@@ -52,7 +57,7 @@ class _Event(msgspec.Struct, gc=False):
     content: str = ""
     tokens: list[int] = []
     tokens_predicted: int = 0
-    completion_probabilities: list[_Candidate] = []
+    completion_probabilities: list[_Position] = []
     stop: bool = False
     stop_type: str = ""
     error: Any = None
@@ -60,10 +65,6 @@ class _Event(msgspec.Struct, gc=False):
     @property
     def finish_reason(self) -> str:
         return "length" if self.stop_type == "limit" else "stop"
-
-
-class _CandidatesReply(msgspec.Struct):
-    completion_probabilities: list[_Candidates]
 
 
 class _Properties(msgspec.Struct):
@@ -92,7 +93,7 @@ def _create_body(completion: ServerRequest) -> dict[str, Any]:
         "prompt": completion.prompt_ids,
         "n_predict": completion.max_tokens,
         "seed": completion.seed,
-        "n_probs": int(completion.has_logprobs),
+        "n_probs": completion.top_logprob_count or int(completion.has_logprobs),
         "return_tokens": True,
     }
 
@@ -192,15 +193,17 @@ class LlamaCppApi(ServerApi):
         if reply.tokens[:start_index] != streamed.token_ids:
             raise ServerError("the server omitted a token and did not reproduce its output")
         text = reply.content[len(streamed.text) :]
-        delta = Delta(reply.tokens[start_index:], text, None, reply.finish_reason)
-        if completion.has_logprobs:
-            delta.logprobs = [
-                await self._read_logprob(completion.prompt_ids + reply.tokens[:index], token_id)
-                for index, token_id in enumerate(delta.token_ids, start_index)
-            ]
-        return delta
+        token_ids, logprobs, top_logprobs = reply.tokens[start_index:], [], []
+        for index, token_id in enumerate(token_ids if completion.has_logprobs else (), start_index):
+            context_ids = completion.prompt_ids + reply.tokens[:index]
+            candidates = await self._read_candidates(context_ids, token_id)
+            logprobs.append(candidates[token_id])
+            top_logprobs.append(
+                select_top_logprobs(candidates.items(), completion.top_logprob_count)
+            )
+        return Delta(token_ids, text, logprobs, reply.finish_reason, top_logprobs)
 
-    async def _read_logprob(self, prompt_ids: list[int], token_id: int) -> float:
+    async def _read_candidates(self, prompt_ids: list[int], token_id: int) -> TopLogprobs:
         """The grammar forces a token that the server reports, along with the alternatives."""
         for candidate_count in _CANDIDATE_COUNTS:
             body = {
@@ -209,11 +212,10 @@ class LlamaCppApi(ServerApi):
                 "n_probs": candidate_count,
                 "grammar": 'root ::= "a"',
             }
-            reply = await self.client.post("/completion", body, _CandidatesReply, has_timeout=False)
+            reply = await self.client.post("/completion", body, _Event, has_timeout=False)
             for position in reply.completion_probabilities:
-                for candidate in position.top_logprobs:
-                    if candidate.id == token_id:
-                        return candidate.logprob
+                if token_id in (candidates := position.get_candidates()):
+                    return candidates
         raise ServerError(f"the server reports no logprob for {token_id=}")
 
 
@@ -229,5 +231,6 @@ def _convert_events(events: list[_Event], streamed: Delta) -> tuple[list[Delta],
         streamed.text += event.content
         logprobs = [candidate.logprob for candidate in event.completion_probabilities] or None
         streamed.finish_reason = event.finish_reason if event.stop else None
-        deltas.append(Delta(event.tokens, event.content, logprobs))
+        top_logprobs = [position.get_candidates() for position in event.completion_probabilities]
+        deltas.append(Delta(event.tokens, event.content, logprobs, None, top_logprobs))
     return deltas, None

@@ -13,6 +13,7 @@ import logging
 import math
 import secrets
 import time
+import weakref
 from abc import abstractmethod
 from collections.abc import Callable
 from datetime import date
@@ -20,8 +21,10 @@ from datetime import date
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.output import OutputBuffer
 from weightcast.engines.external.request import ParsedRequest, derive_seed, parse_request
-from weightcast.engines.external.server_api import ServerApi, ServerRequest
-from weightcast.engines.interface import GenerationRequest, GenerationSink, Model
+from weightcast.engines.external.server_api import ReloadableServerApi, ServerApi, ServerRequest
+from weightcast.engines.interface import GenerationRequest, GenerationSink, Model, PromptDetails
+from weightcast.engines.logprobs import check_prompt_logprob_count
+from weightcast.engines.tool_calls import check_tool_call_format, has_callable_tools
 from weightcast.errors import ErrorCode, InvalidRequestError
 from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import cancel_tasks, start_task
@@ -52,6 +55,9 @@ class ExternalModel(Model):
         self.name = create_load_name(pin.version)
         self.model_name: str | None = self.name  # The `model` field of its requests.
         self._tasks: set[asyncio.Task[None]] = set()
+        self._tokenization_tasks: set[asyncio.Task[None]] = set()  # These expect no token.
+        # By group ID. Set once the prompt is in the server's prefix cache.
+        self._prefill_events = weakref.WeakValueDictionary[str, asyncio.Event]()
         self._progress_seconds = 0.0
         self._has_request_failed = asyncio.Event()
         self._identity_lock = asyncio.Lock()
@@ -73,7 +79,8 @@ class ExternalModel(Model):
         parsed = parse_request(request, self.api)
         if not self._tasks:
             self._progress_seconds = time.monotonic()
-        task = start_task(self._tasks, self._run_request(request, parsed, sink))
+        tasks = self._tasks if request.max_tokens else self._tokenization_tasks
+        task = start_task(tasks, self._run_request(request, parsed, sink))
 
         def cancel_request() -> None:
             task.cancel()  # Closes the connection, which makes the server abort the request.
@@ -94,7 +101,7 @@ class ExternalModel(Model):
                 raise ServerError(f"no request got a token within {timeout_seconds=}")
 
     async def close(self) -> None:
-        await cancel_tasks(self._tasks)
+        await cancel_tasks(self._tasks | self._tokenization_tasks)
 
     async def _confirm_identity(self) -> None:
         """Return after a check that began after this call. Concurrent calls share checks."""
@@ -141,12 +148,17 @@ class ExternalModel(Model):
             message = f"the server cannot continue an output that uses {parsed.stateful_fields}"
             sink.abort("not_resumable", message)
             return
+        is_prefilled = asyncio.Event()
         try:
+            if request.group_id:
+                group_event = self._prefill_events.setdefault(request.group_id, is_prefilled)
+                if group_event is not is_prefilled:
+                    await group_event.wait()
             if await self._has_prompt_changed(request, parsed):
                 message = "the chat template prints the date, which has changed during the output"
                 sink.abort("not_resumable", message)
             else:
-                await self._proxy_request(request, parsed, sink)
+                await self._proxy_request(request, parsed, sink, is_prefilled)
         except ServerError as error:
             is_invalid = error.status in _INVALID_REQUEST_STATUSES
             if not is_invalid:
@@ -159,6 +171,8 @@ class ExternalModel(Model):
         except Exception as error:
             logger.exception("proxying failed version=%d", self.pin.version)
             sink.abort(ErrorCode.INTERNAL_ERROR, f"version={self.pin.version} failed: {error}")
+        finally:
+            is_prefilled.set()
 
     async def _has_prompt_changed(self, request: GenerationRequest, parsed: ParsedRequest) -> bool:
         """A server renders a chat with its own clock, which a request cannot set."""
@@ -177,8 +191,30 @@ class ExternalModel(Model):
                 raise
             return True
 
+    async def _describe_prompt(
+        self, prompt_ids: list[int], top_count: int | None, cache_salt: str
+    ) -> PromptDetails:
+        if top_count is None:
+            await self._confirm_identity()
+            return PromptDetails(prompt_ids)
+        assert isinstance(self.api, ReloadableServerApi), "parse_request refuses prompt_logprobs"
+        check_prompt_logprob_count(len(prompt_ids), top_count)
+        completion = ServerRequest(
+            self.model_name, prompt_ids, 1, 0, True, cache_salt, {}, top_count
+        )
+        details = await self.api.score_prompt(completion)
+        await self._confirm_identity()
+        if len(details.logprobs or ()) != len(prompt_ids) - 1:
+            raise ServerError("the server did not report one logprob per prompt token")
+        self._progress_seconds = time.monotonic()
+        return details
+
     async def _proxy_request(
-        self, request: GenerationRequest, parsed: ParsedRequest, sink: GenerationSink
+        self,
+        request: GenerationRequest,
+        parsed: ParsedRequest,
+        sink: GenerationSink,
+        is_prefilled: asyncio.Event,
     ) -> None:
         if parsed.chat is not None:
             prompt_ids = await self.api.tokenize_chat(parsed.chat)
@@ -186,6 +222,12 @@ class ExternalModel(Model):
             prompt_ids = await self.api.tokenize_text(request.prompt, parsed.add_special_tokens)
         else:
             prompt_ids = request.prompt
+        if has_callable_tools(request.parameters):
+            check_tool_call_format(await self.api.detokenize_prompt(prompt_ids))
+        cache_salt = hashlib.sha256(f"{self.name} {parsed.cache_salt}".encode()).hexdigest()
+        if request.needs_prompt_details:
+            top_count = parsed.prompt_top_logprob_count
+            sink.set_prompt_details(await self._describe_prompt(prompt_ids, top_count, cache_salt))
         if not (max_tokens := request.max_tokens - len(request.token_ids)):
             sink.finish("length", len(prompt_ids))
             return
@@ -195,14 +237,16 @@ class ExternalModel(Model):
             max_tokens=max_tokens,
             seed=derive_seed(request.seed, len(request.token_ids)),
             has_logprobs=parsed.has_logprobs,
-            cache_salt=hashlib.sha256(f"{self.name} {parsed.cache_salt}".encode()).hexdigest(),
+            cache_salt=cache_salt,
             parameters=parsed.parameters,
+            top_logprob_count=parsed.top_logprob_count,
         )
         output = OutputBuffer(sink, parsed, max_tokens)
         stream = self.api.stream_completion(completion, self._confirm_identity)
         async with contextlib.aclosing(stream):
             async for deltas in stream:
                 self._progress_seconds = time.monotonic()
+                is_prefilled.set()
                 output.add_deltas(deltas)
                 if output.has_stop_text:
                     break

@@ -8,7 +8,8 @@ reason stop strings are matched here: a server would report a token and withhold
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.request import ParsedRequest
 from weightcast.engines.external.server_api import Delta
-from weightcast.engines.interface import GenerationSink
+from weightcast.engines.interface import GenerationSink, TopLogprobs
+from weightcast.engines.logprobs import select_top_logprobs
 
 # vLLM and SGLang also abort with status 200. Only repetition_detection gives "repetition".
 _FINISH_REASONS = {"length": "length", "repetition": "stop", "stop": "stop"}
@@ -28,6 +29,7 @@ class OutputBuffer:
         self._finish_reason: str | None = None
         self._token_ids: list[int] = []
         self._logprobs: list[float] = []
+        self._top_logprobs: list[TopLogprobs] = []
         self._text = ""
 
     def add_deltas(self, deltas: list[Delta]) -> None:
@@ -64,6 +66,12 @@ class OutputBuffer:
             self._logprobs += delta.logprobs or ()
             if len(self._logprobs) != len(self._token_ids):
                 raise ServerError("the server did not report one logprob per token")
+        if count := self._request.top_logprob_count:
+            self._top_logprobs += [
+                select_top_logprobs(t.items(), count) for t in delta.top_logprobs
+            ]
+            if len(self._top_logprobs) != len(self._token_ids):
+                raise ServerError("the server did not report top_logprobs for each token")
 
     def _apply_stop_texts(self, previous_length: int) -> bool:
         if self._remaining_count >= self._stoppable_count:
@@ -83,4 +91,6 @@ class OutputBuffer:
         token_ids, self._token_ids = self._token_ids[:token_count], self._token_ids[token_count:]
         logprobs, self._logprobs = self._logprobs[:token_count], self._logprobs[token_count:]
         text, self._text = self._text[:text_length], self._text[text_length:]
-        self._sink.add_tokens(token_ids, text, logprobs or None)
+        top_logprobs = self._top_logprobs[:token_count]
+        del self._top_logprobs[:token_count]
+        self._sink.add_tokens(token_ids, text, logprobs or None, top_logprobs)

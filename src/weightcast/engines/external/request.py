@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from weightcast.engines.chat import normalize_messages
-from weightcast.engines.external.server_api import ServerApi
+from weightcast.engines.external.server_api import ReloadableServerApi, ServerApi
 from weightcast.engines.fields import (
     CHAT_TEMPLATE_FIELDS,
     check_fields,
@@ -16,6 +16,7 @@ from weightcast.engines.fields import (
     select_active_fields,
 )
 from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.logprobs import parse_logprob_options
 from weightcast.errors import InvalidRequestError
 
 _MAX_STOP_COUNT = 16
@@ -30,7 +31,6 @@ class _Options(msgspec.Struct, frozen=True):
 
     stop: _StopText | Annotated[list[_StopText], Meta(max_length=_MAX_STOP_COUNT)] = []
     include_stop_str_in_output: bool = False
-    logprobs: bool | int = False  # Any integer asks for the sampled tokens' logprobs.
     cache_salt: str = ""
     add_special_tokens: bool = True
 
@@ -63,6 +63,8 @@ class ParsedRequest(NamedTuple):
     chat: dict[str, Any] | None  # The input of the chat template.
     parameters: dict[str, Any]  # For the server.
     stateful_fields: list[str]  # Those that prevent a resumption.
+    top_logprob_count: int = 0
+    prompt_top_logprob_count: int | None = None
 
 
 def derive_seed(seed: int, token_count: int) -> int:
@@ -90,11 +92,14 @@ def _create_chat(fields: dict[str, Any], api: ServerApi) -> dict[str, Any]:
 
 def parse_request(request: GenerationRequest, api: ServerApi) -> ParsedRequest:
     applied_fields = {*_Options.__struct_fields__, *CHAT_TEMPLATE_FIELDS, *api.passed_fields}
+    if isinstance(api, ReloadableServerApi):
+        applied_fields.add("prompt_logprobs")
     check_fields(request.parameters, applied_fields, api.server_name)
     fields = select_active_fields(request.parameters)
     options = parse_options(fields, _CheckedOptions)
     parameters = {name: value for name, value in fields.items() if name in api.passed_fields}
-    if has_logprobs := options.logprobs is not False:
+    has_logprobs, top_count, prompt_top_count = parse_logprob_options(fields)
+    if has_logprobs:
         names = sorted(api.logprob_changing_fields.intersection(parameters))
         refuse_fields(names, f"with logprobs, {api.server_name}")
     if len(names := sorted(api.grammar_fields.intersection(parameters))) > 1:
@@ -114,4 +119,6 @@ def parse_request(request: GenerationRequest, api: ServerApi) -> ParsedRequest:
         chat=_create_chat(fields, api) if "messages" in fields else None,
         parameters=parameters,
         stateful_fields=stateful_fields,
+        top_logprob_count=top_count,
+        prompt_top_logprob_count=prompt_top_count,
     )

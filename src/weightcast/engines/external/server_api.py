@@ -3,7 +3,7 @@
 import contextlib
 import re
 from abc import ABC, abstractmethod
-from collections.abc import AsyncGenerator, Awaitable, Callable, Collection
+from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Sequence
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -11,6 +11,7 @@ import msgspec
 
 from weightcast.engines.chat import check_tools_rendered
 from weightcast.engines.external.client import ServerClient, ServerError
+from weightcast.engines.interface import PromptDetails, TopLogprobs
 from weightcast.errors import ConfigurationError
 
 Checksums = dict[tuple[str, str], str]  # By rank and tensor name.
@@ -38,6 +39,7 @@ class ServerRequest(msgspec.Struct, frozen=True, gc=False):
     has_logprobs: bool
     cache_salt: str
     parameters: dict[str, Any]  # Of the server's own protocol.
+    top_logprob_count: int = 0
 
 
 class Delta(msgspec.Struct, gc=False):
@@ -47,6 +49,13 @@ class Delta(msgspec.Struct, gc=False):
     text: str
     logprobs: list[float] | None = None
     finish_reason: str | None = None
+    top_logprobs: Sequence[TopLogprobs] = ()  # At least the requested ones, in any order.
+
+
+class _DetokenizeReply(msgspec.Struct):
+    prompt: str = ""  # From vLLM.
+    text: str = ""  # From SGLang.
+    content: str = ""  # From llama.cpp.
 
 
 class TokenizeReply(msgspec.Struct):
@@ -63,6 +72,16 @@ class _ModelList(msgspec.Struct):
 
 class _Logprobs(msgspec.Struct, gc=False):
     token_logprobs: list[float]
+    top_logprobs: list[dict[str, float] | None] | None = None
+
+    def parse_top_logprobs(self) -> list[TopLogprobs]:
+        try:
+            return [
+                {int(token.partition("token_id:")[2]): value for token, value in position.items()}
+                for position in filter(None, self.top_logprobs or ())
+            ]
+        except ValueError as error:
+            raise ServerError("the server ignores return_tokens_as_token_ids") from error
 
 
 class _Choice(msgspec.Struct, gc=False):
@@ -118,6 +137,10 @@ class ServerApi:
     async def tokenize_text(self, text: str, add_special_tokens: bool) -> list[int]:
         body = {"prompt": text, "add_special_tokens": add_special_tokens}
         return (await self.client.post("/tokenize", body, TokenizeReply)).tokens
+
+    async def detokenize_prompt(self, prompt_ids: list[int]) -> str:
+        reply = await self.client.post("/detokenize", {"tokens": prompt_ids}, _DetokenizeReply)
+        return reply.prompt or reply.text or reply.content
 
     def adapt_chat(self, chat: dict[str, Any], ends_with_reply: bool) -> dict[str, Any]:
         """Return the body for `tokenize_chat`, or raise InvalidRequestError.
@@ -175,7 +198,9 @@ class ServerApi:
         if completion.model_name is not None:
             body["model"] = completion.model_name
         if completion.has_logprobs:
-            body["logprobs"] = 0
+            body["logprobs"] = completion.top_logprob_count
+        if completion.top_logprob_count:
+            body["return_tokens_as_token_ids"] = True
         stream = self.client.stream_events(
             "/v1/completions", body, _event_decoder, confirm_identity
         )
@@ -191,6 +216,8 @@ class ServerApi:
                         logprobs = choice.logprobs.token_logprobs if choice.logprobs else None
                         token_ids = choice.token_ids or []
                         deltas.append(Delta(token_ids, choice.text, logprobs, choice.finish_reason))
+                        if choice.logprobs and completion.top_logprob_count:
+                            deltas[-1].top_logprobs = choice.logprobs.parse_top_logprobs()
                 yield deltas
 
 
@@ -217,6 +244,10 @@ class ReloadableServerApi(ServerApi, ABC):
             raise ServerError(
                 f"{self.server_name} has {release=}; upgrade it to {minimum} or later"
             )
+
+    @abstractmethod
+    async def score_prompt(self, completion: ServerRequest) -> PromptDetails:
+        """Return the logprobs of the prompt of `completion`."""
 
     @abstractmethod
     async def read_initial_checkpoint(self) -> str:

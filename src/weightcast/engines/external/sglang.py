@@ -1,14 +1,29 @@
 """SGLang's routes. Each reports a failure with status 400."""
 
-from collections.abc import Collection
+import contextlib
+from collections.abc import AsyncGenerator, Awaitable, Callable, Collection
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from weightcast.engines.external.client import ServerError
-from weightcast.engines.external.server_api import Checksums, ReloadableServerApi, ServerApi
+from weightcast.engines.external.server_api import (
+    Checksums,
+    Delta,
+    ReloadableServerApi,
+    ServerApi,
+    ServerRequest,
+)
+from weightcast.engines.external.sglang_generate import (
+    GENERATE_PATH,
+    DeltaExtractor,
+    GenerateReply,
+    create_generate_body,
+    event_decoder,
+)
 from weightcast.engines.external.tensor_names import find_buffer_names
+from weightcast.engines.interface import PromptDetails
 
 
 class _ServerInfo(msgspec.Struct):
@@ -16,6 +31,7 @@ class _ServerInfo(msgspec.Struct):
     model_path: str
     allow_auto_truncate: bool = False
     enable_deterministic_inference: bool = False
+    incremental_streaming_output: bool = False
     lora_strict_loading: bool = False
     speculative_algorithm: str | None = None
     tokenizer_worker_num: int = 1
@@ -51,6 +67,29 @@ class SglangApi(ReloadableServerApi):
         "stop_token_ids",
     }
 
+    _is_output_incremental = False
+
+    async def stream_completion(
+        self, completion: ServerRequest, confirm_identity: Callable[[], Awaitable[None]]
+    ) -> AsyncGenerator[list[Delta], None]:
+        if not completion.top_logprob_count:
+            batches = super().stream_completion(completion, confirm_identity)
+            async with contextlib.aclosing(batches):
+                async for deltas in batches:
+                    yield deltas
+            return
+        body = create_generate_body(completion) | {"stream": True}
+        extractor = DeltaExtractor(self._is_output_incremental)
+        stream = self.client.stream_events(GENERATE_PATH, body, event_decoder, confirm_identity)
+        async with contextlib.aclosing(stream):
+            async for events in stream:
+                yield list(map(extractor.extract_delta, events))
+
+    async def score_prompt(self, completion: ServerRequest) -> PromptDetails:
+        body = create_generate_body(completion) | {"logprob_start_len": 0}
+        reply = await self.client.post(GENERATE_PATH, body, GenerateReply, has_timeout=False)
+        return reply.describe_prompt(completion.prompt_ids)
+
     def adapt_chat(self, chat: dict[str, Any], ends_with_reply: bool) -> dict[str, Any]:
         if "continue_final_message" in chat:
             chat.pop("add_generation_prompt", None)  # The server reopens the turn with it.
@@ -74,6 +113,7 @@ class SglangApi(ReloadableServerApi):
     async def check_settings(self, *, loads_adapters: bool = False) -> None:
         info = await self.client.get("/server_info", _ServerInfo)
         self.check_release(info.version)
+        self._is_output_incremental = info.incremental_streaming_output
         faults = {
             "--tokenizer-worker-num above 1 gives each process its own weight version": (
                 info.tokenizer_worker_num > 1

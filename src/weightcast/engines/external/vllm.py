@@ -8,7 +8,14 @@ from typing import Any
 import msgspec
 
 from weightcast.engines.external.client import ServerError
-from weightcast.engines.external.server_api import Checksums, ReloadableServerApi, ServerApi
+from weightcast.engines.external.server_api import (
+    Checksums,
+    ReloadableServerApi,
+    ServerApi,
+    ServerRequest,
+)
+from weightcast.engines.interface import PromptDetails
+from weightcast.engines.logprobs import select_top_logprobs
 
 
 class _Release(msgspec.Struct):
@@ -33,6 +40,18 @@ class _ResetReply(msgspec.Struct):
 
 class _ChecksumReply(msgspec.Struct):
     checksums: dict[str, str]
+
+
+class _Logprob(msgspec.Struct, gc=False):
+    logprob: float
+
+
+class _ScoredChoice(msgspec.Struct):
+    prompt_logprobs: list[dict[int, _Logprob] | None]
+
+
+class _ScoreReply(msgspec.Struct):
+    choices: tuple[_ScoredChoice]
 
 
 @contextlib.contextmanager
@@ -74,6 +93,26 @@ class VllmApi(ReloadableServerApi):
         if parameters.keys() & {"skip_special_tokens", "stop_token_ids"}:
             return {}  # The server would keep the text of a stop token as well.
         return {"stop": stop_texts, "include_stop_str_in_output": True}
+
+    async def score_prompt(self, completion: ServerRequest) -> PromptDetails:
+        body = {
+            "model": completion.model_name,
+            "prompt": completion.prompt_ids,
+            "max_tokens": 1,
+            "cache_salt": completion.cache_salt,
+            "prompt_logprobs": (top_count := completion.top_logprob_count),
+        }
+        reply = await self.client.post("/v1/completions", body, _ScoreReply, has_timeout=False)
+        positions = [
+            {token_id: item.logprob for token_id, item in (position or {}).items()}
+            for position in reply.choices[0].prompt_logprobs[1:]
+        ]
+        pairs = zip(positions, completion.prompt_ids[1:], strict=False)
+        return PromptDetails(
+            completion.prompt_ids,
+            [position[token_id] for position, token_id in pairs if token_id in position],
+            [select_top_logprobs(item.items(), top_count) for item in positions if top_count],
+        )
 
     async def check_settings(self, *, loads_adapters: bool = False) -> None:
         self.check_release((await self.client.get("/version", _Release)).version)

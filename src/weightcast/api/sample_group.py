@@ -1,0 +1,128 @@
+"""The `n` outputs of one request. Each is a trajectory of its own, and all have one version."""
+
+import secrets
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+from weightcast.api.requests import CompletionRequest
+from weightcast.api.responses import JsonObject, ResponseFormatter, format_usage
+from weightcast.api.resume_token import verify_resume_token
+from weightcast.api.token_format import create_token_error
+from weightcast.api.tool_call_buffer import ToolCallBuffer
+from weightcast.api.trajectory import ReaderSignal, TokenBatch, Trajectory
+from weightcast.engines.tool_calls import has_callable_tools
+from weightcast.errors import GenerationError
+
+TARGET_EVENT_TOKEN_COUNT = 512
+
+# Starts producing a trajectory, and returns the function that cancels it.
+StartTrajectory = Callable[[Trajectory], Awaitable[Callable[[], object]]]
+
+
+class _Sample:
+    def __init__(self, trajectory: Trajectory, signing_key: bytes, response_id: str) -> None:
+        self.trajectory = trajectory
+        self.formatter = ResponseFormatter(trajectory, signing_key, response_id)
+        parameters = trajectory.request.parameters
+        has_tools = has_callable_tools(parameters)
+        self._tool_calls = ToolCallBuffer(parameters["tools"]) if has_tools else None
+
+    def pop_batch(self, target_token_count: int) -> TokenBatch | None:
+        batch = self.trajectory.pop_batch(target_token_count)
+        return self._tool_calls.add_batch(batch) if self._tool_calls else batch
+
+
+class SampleGroup:
+    """An error of any output ends the whole group."""
+
+    def __init__(self, request: CompletionRequest, signing_key: bytes) -> None:
+        self.request = request
+        self._signal = ReaderSignal()
+        self.trajectories = [
+            Trajectory(item, verify_resume_token(signing_key, item), self._signal)
+            for item in request.split_samples()
+        ]
+        pins = [item.pin for item in self.trajectories if item.pin]
+        if len({(pin.version, pin.digest, pin.engine_fingerprint) for pin in pins}) > 1:
+            raise create_token_error("differs between the choices in its version or its engine")
+        response_id = secrets.token_hex(12)
+        self._samples = [_Sample(item, signing_key, response_id) for item in self.trajectories]
+        self._cancel_functions: list[Callable[[], object]] = []
+
+    async def start(self, start_first: StartTrajectory, start_other: StartTrajectory) -> None:
+        """The first output's admission pins the others. Call `cancel` even if this raises."""
+        first, *others = self.trajectories
+        self._cancel_functions.append(await start_first(first))
+        while others and not (first.engine_parameters or first.is_done):
+            await self._signal.wait()
+        for trajectory in others:
+            first.raise_if_failed()
+            trajectory.copy_source(first)
+            self._cancel_functions.append(await start_other(trajectory))
+
+    def cancel(self) -> None:
+        while self._cancel_functions:
+            self._cancel_functions.pop()()
+
+    def fail(self, error: GenerationError) -> None:
+        for trajectory in self.trajectories:
+            trajectory.fail(error)
+
+    async def read_outputs(self) -> list[tuple[TokenBatch, JsonObject]]:
+        """Wait for every output, and return each with a response that has only its choice."""
+        pending = self.trajectories
+        while True:
+            for trajectory in pending:
+                trajectory.raise_if_failed()
+            if not (pending := [item for item in pending if not item.is_done]):
+                break
+            await self._signal.wait()
+        self._share_prompt()
+        return [
+            (batch, sample.formatter.format_response(batch))
+            for sample in self._samples
+            if (batch := sample.pop_batch(self.request.max_tokens + 1))
+        ]
+
+    async def read_response(self) -> JsonObject:
+        response, *others = [response for _, response in await self.read_outputs()]
+        if others:
+            response["choices"] += [other["choices"][0] for other in others]
+            response["usage"] = format_usage(self.trajectories)
+        return response
+
+    async def wait_for_first_token(self) -> None:
+        """Call it before formatting or reading events."""
+        first = self.trajectories[0]
+        await first.wait_until_readable()
+        if not first.has_unread_tokens:
+            first.raise_if_failed()
+        self._share_prompt()
+
+    def format_opening_events(self) -> list[JsonObject]:
+        """Return the events that precede the tokens.
+
+        OpenAI's streaming helper joins each `delta`, but keeps the other fields of a choice's first
+        event, and needs those events in order. They also give every choice a resume token.
+        """
+        if not self.request.is_chat and self.request.sample_count == 1:
+            return []
+        return [sample.formatter.format_opening_event() for sample in self._samples]
+
+    async def read_events(self) -> AsyncIterator[tuple[TokenBatch, JsonObject]]:
+        """Yield each batch with its event, until all outputs have ended."""
+        pending = dict.fromkeys(self._samples)
+        while pending:
+            readable = [
+                s for s in pending if s.trajectory.has_unread_tokens or s.trajectory.is_done
+            ]
+            if not readable:
+                await self._signal.wait()
+            for sample in readable:
+                if batch := sample.pop_batch(TARGET_EVENT_TOKEN_COUNT):
+                    if batch.finish_reason is not None:
+                        del pending[sample]
+                    yield batch, sample.formatter.format_event(batch)
+
+    def _share_prompt(self) -> None:
+        for trajectory in self.trajectories:
+            trajectory.prompt_details = self.trajectories[0].prompt_details

@@ -1,0 +1,123 @@
+"""Extracts tool calls from generated text. It needs no tokenizer, so an audit can repeat it."""
+
+import contextlib
+import re
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import msgspec
+
+from weightcast.errors import InvalidRequestError
+
+OPENING_TAG = "<tool_call>"
+_CLOSING_TAG = "</tool_call>"
+_REASONING_END = "</think>"
+# How a chat template tells the model to call a tool: in tags, or as the bare JSON of Llama 3.
+_FORMAT_INSTRUCTIONS = (OPENING_TAG, '{"name": function name, "parameters": dictionary')
+_FUNCTION_ELEMENT = re.compile(r"<function=([^>\s]+)>(.*)</function>", re.DOTALL)
+_PARAMETER_START = re.compile(r"\s*<parameter=([^>\s]+)>\n?(.*?)\n?", re.DOTALL)
+_NAME_AND_PAIRS = re.compile(r"([\w.-]+)\s*(<arg_key>.*)?", re.DOTALL)
+_PAIR_START = re.compile(r"\s*<arg_key>([^<]*)</arg_key>\s*<arg_value>(.*)", re.DOTALL)
+_PYTHON_CONSTANTS = {"True": True, "False": False, "None": None}  # As a template prints them.
+
+
+class ToolCall(NamedTuple):
+    name: str
+    arguments: str  # A JSON object.
+
+
+class _JsonCall(msgspec.Struct):
+    name: str
+    arguments: dict[str, Any] | None = None
+    parameters: dict[str, Any] | None = None
+
+
+class _Schema(msgspec.Struct, frozen=True):
+    properties: dict[str, Any] = {}
+
+
+class _Function(msgspec.Struct, frozen=True):
+    name: str = ""
+    parameters: _Schema | None = None
+
+
+def has_callable_tools(parameters: Mapping[str, Any]) -> bool:
+    return bool(parameters.get("tools")) and parameters.get("tool_choice") != "none"
+
+
+def check_tool_call_format(prompt: str) -> None:
+    """Raise unless the rendered `prompt` asks for calls in a format that this module parses."""
+    if not any(instruction in prompt for instruction in _FORMAT_INSTRUCTIONS):
+        raise InvalidRequestError(
+            "tool_choice='auto' is not supported: the chat template asks for tool calls in an "
+            "unknown format. With tool_choice='none', they are returned as text"
+        )
+
+
+def extract_tool_calls(text: str, tools: Any, *, is_whole: bool) -> tuple[str, list[ToolCall]]:
+    """Return the content and the calls of a finished output, or of its last part.
+
+    If any call is malformed, all of `text` is content. Calls within reasoning are content too.
+    """
+    reasoning, separator, answer = text.rpartition(_REASONING_END)
+    content, *blocks = answer.split(OPENING_TAG)
+    try:
+        functions = _index_functions(tools)
+        if is_whole and not blocks and not separator:
+            call = _parse_json_call(text)
+            return ("", [call]) if call.name in functions else (text, [])
+        calls = []
+        for block in blocks:
+            body, _, following_text = block.partition(_CLOSING_TAG)  # It may be a stop string.
+            calls.append(_parse_call(body.strip(), functions))
+            content += following_text if following_text.strip() else ""
+    except (ValueError, RecursionError):
+        return text, []
+    return reasoning + separator + content, calls
+
+
+def _index_functions(tools: Any) -> dict[str, _Function]:
+    definitions = [
+        item.get("function", item) for item in msgspec.convert(tools, list[dict[str, Any]])
+    ]
+    return {item.name: item for item in msgspec.convert(definitions, list[_Function])}
+
+
+def _parse_json_call(body: str) -> ToolCall:
+    call = msgspec.json.decode(body, type=_JsonCall)
+    return _create_call(call.name, call.arguments or call.parameters or {})
+
+
+def _create_call(name: str, arguments: dict[str, Any]) -> ToolCall:
+    return ToolCall(name, msgspec.json.encode(arguments).decode())
+
+
+def _parse_call(body: str, functions: Mapping[str, _Function]) -> ToolCall:
+    if match := _FUNCTION_ELEMENT.fullmatch(body):
+        pattern, closing_tag = _PARAMETER_START, "</parameter>"
+    elif (match := _NAME_AND_PAIRS.fullmatch(body)) and (match[2] or match[1] in functions):
+        pattern, closing_tag = _PAIR_START, "</arg_value>"
+    else:
+        return _parse_json_call(body)
+    *elements, remainder = (match[2] or "").split(closing_tag)
+    pairs = [pair.groups() for pair in map(pattern.fullmatch, elements) if pair]
+    if remainder.strip() or len(pairs) != len(elements):
+        raise ValueError(f"an argument of function={match[1]!r} is malformed")
+    properties = (functions.get(match[1], _Function()).parameters or _Schema()).properties
+    arguments = {name: _convert_value(value, properties.get(name)) for name, value in pairs}
+    return _create_call(match[1], arguments)
+
+
+def _convert_value(text: str, schema: Any) -> Any:
+    """These formats do not quote strings, so only the tool's schema tells "7" from 7."""
+    if schema is None or _allows_string(schema):
+        return text
+    with contextlib.suppress(ValueError):
+        return msgspec.json.decode(text)
+    return _PYTHON_CONSTANTS.get(text, text)
+
+
+def _allows_string(schema: Any) -> bool:
+    if isinstance(schema, dict):
+        schema = [schema.get("type"), schema.get("anyOf"), schema.get("oneOf")]
+    return any(map(_allows_string, schema)) if isinstance(schema, list) else schema == "string"

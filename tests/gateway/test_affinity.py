@@ -1,0 +1,80 @@
+"""Which worker a session, a group or a long prompt gets."""
+
+from collections import Counter
+
+import pytest
+
+from weightcast.api.requests import CompletionRequest
+from weightcast.fleet.messages import HostReport
+from weightcast.gateway import affinity
+from weightcast.gateway.affinity import AffinityRouter, compute_affinity_keys
+from weightcast.gateway.worker_table import WorkerTable
+from weightcast.versions.state import HostState, ResidentVersion, WorkerState
+
+ADDRESSES = [f"worker{index}" for index in range(16)]
+LONG_PROMPT = "a" * 2000
+
+
+class Gateway:
+    def __init__(self, addresses=ADDRESSES):
+        self.table = WorkerTable(seed=0)
+        self.router = AffinityRouter(self.table)
+        for address in addresses:
+            self.report_worker(address)
+
+    def report_worker(self, address, version=1):
+        workers = (WorkerState(address, capacity=100, serving_version=version),)
+        state = HostState(version, True, "", versions=(ResidentVersion(version),), workers=workers)
+        self.table.update_host(address, HostReport(address, "", state))
+
+    def route_request(self, prompt="a", session_id=None, group_id="", is_running=False):
+        request = CompletionRequest(prompt=prompt, max_tokens=1, group_id=group_id)
+        keys = compute_affinity_keys(request, session_id)
+        worker = self.router.choose_worker(keys, 1 if session_id else None)
+        worker.own_count += is_running
+        return worker.address
+
+
+def test_gateways_agree_on_sessions_and_a_lost_worker_moves_only_its_own():
+    first, second = Gateway(), Gateway(ADDRESSES[:0:-1])
+    routes = {str(index): first.route_request(session_id=str(index)) for index in range(3200)}
+    assert max(Counter(routes.values()).values()) < 1.5 * 200
+    for session_id, address in routes.items():
+        assert (second.route_request(session_id=session_id) == address) == (address != "worker0")
+
+
+@pytest.mark.parametrize("fields", [{"prompt": LONG_PROMPT}, {"session_id": "a"}])
+def test_busy_key_spreads_over_the_fleet(fields):
+    gateway = Gateway()
+    loads = Counter(gateway.route_request(is_running=True, **fields) for _ in range(640))
+    assert max(loads.values()) <= 1.5 * 40
+
+
+def test_group_leaves_its_worker_only_at_its_capacity():
+    gateway = Gateway()
+    loads = Counter(gateway.route_request(group_id="a", is_running=True) for _ in range(120))
+    assert sorted(loads.values()) == [20, 100]
+
+
+def test_conversations_with_one_system_prompt_spread_and_each_returns():
+    gateway = Gateway()
+    prompts = [[0] * 300 + [index] * 1000 for index in range(1, 201)]
+    addresses = list(map(gateway.route_request, prompts))
+    assert len(set(addresses)) > 12
+    assert [gateway.route_request(prompt + [7] * 5000) for prompt in prompts] == addresses
+
+
+def test_new_request_does_not_follow_its_prefix_to_an_older_version():
+    gateway = Gateway()
+    old_address = gateway.route_request(LONG_PROMPT)
+    for address in sorted(set(ADDRESSES) - {old_address}):
+        gateway.report_worker(address, version=2)
+    assert gateway.route_request(LONG_PROMPT) != old_address
+
+
+def test_routes_are_bounded(monkeypatch):
+    monkeypatch.setattr(affinity, "MAX_ROUTE_COUNT", 50)
+    gateway = Gateway()
+    for index in range(100):
+        gateway.route_request(f"{index}{LONG_PROMPT}")
+    assert len(gateway.router._routes) == 50

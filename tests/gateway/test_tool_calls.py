@@ -1,0 +1,146 @@
+"""Tool calls, from the text formats to the stock client and the audit."""
+
+import json
+
+import openai
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+import weightcast
+from weightcast.api.tool_call_buffer import ToolCallBuffer
+from weightcast.api.trajectory import TokenBatch
+from weightcast.engines.tool_calls import extract_tool_calls
+
+SCHEMA = {"properties": {"query": {"type": "string"}, "limit": {"type": "integer"}}}
+TOOLS = [{"type": "function", "function": {"name": "search", "parameters": SCHEMA}}]
+ARGUMENTS = '{"query":"7","limit":7}'
+JSON_BODY = f'{{"name": "search", "arguments": {ARGUMENTS}}}'
+JSON_CALL = f"<tool_call>\n{JSON_BODY}\n</tool_call>"
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_content", "call_count"),
+    [
+        (f"Wait.{JSON_CALL}\n{JSON_CALL}\n", "Wait.", 2),
+        (f"<tool_call>{JSON_BODY}", "", 1),
+        (f"<think>{JSON_CALL}</think>{JSON_CALL} Done.", f"<think>{JSON_CALL}</think> Done.", 1),
+        (JSON_BODY.replace("arguments", "parameters"), "", 1),
+        (
+            "<tool_call>\n<function=search>\n<parameter=query>\n7\n</parameter>\n"
+            "<parameter=limit>\n7\n</parameter>\n</function>\n</tool_call>",
+            "",
+            1,
+        ),
+        (
+            "<tool_call>search\n<arg_key>query</arg_key>\n<arg_value>7</arg_value>\n"
+            "<arg_key>limit</arg_key>\n<arg_value>7</arg_value>\n</tool_call>",
+            "",
+            1,
+        ),
+    ],
+)
+def test_each_format_is_parsed(text, expected_content, call_count):
+    expected_calls = [("search", ARGUMENTS)] * call_count
+    assert extract_tool_calls(text, TOOLS, is_whole=True) == (expected_content, expected_calls)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        '{"name": "a person"}',
+        JSON_CALL + '<tool_call>{"name": 1}</tool_call>',
+        "<tool_call><function=search><parameter=query>7</function></tool_call>",
+        '<tool_call>{"name": "search", "arguments": {"query": ' + "[" * 5000,
+    ],
+    ids=range(4),
+)
+def test_text_with_a_malformed_call_stays_content(text):
+    assert extract_tool_calls(text, TOOLS, is_whole=True) == (text, [])
+
+
+@settings(derandomize=True, deadline=None, database=None, max_examples=200)
+@given(
+    st.lists(st.sampled_from([JSON_CALL, JSON_BODY, "a", " ", "<tool", "</think>"]), max_size=4),
+    st.integers(1, 20),
+)
+def test_any_batch_size_gives_the_message_of_the_whole_text(pieces, batch_size):
+    text, buffer = "".join(pieces), ToolCallBuffer(TOOLS)
+    batches = []
+    for start in range(0, len(text) + 1, batch_size):
+        part = text[start : start + batch_size]
+        finish_reason = "stop" if len(part) < batch_size else None
+        if batch := buffer.add_batch(
+            TokenBatch(start, [*part.encode()], part, None, finish_reason)
+        ):
+            batches.append(batch)
+    assert b"".join(bytes(batch.token_ids) for batch in batches) == text.encode()
+    message = "".join(batch.text for batch in batches), batches[-1].tool_calls
+    assert message == extract_tool_calls(text, TOOLS, is_whole=True)
+
+
+def write_tool_calling_model(directory):
+    """After token i it generates token i + 1. A prompt consists of token 0."""
+    import tokenizers
+    import torch
+    import transformers
+
+    tokens = ["<unk>", "Wait.", "<tool_call>", JSON_BODY, "</tool_call>", "<eos>"]
+    vocabulary = {token: index for index, token in enumerate(tokens)}
+    backend = tokenizers.Tokenizer(tokenizers.models.WordLevel(vocabulary, unk_token="<unk>"))
+    backend.pre_tokenizer = tokenizers.pre_tokenizers.Whitespace()
+    backend.decoder = tokenizers.decoders.Fuse()
+    template = "{% if tools %}Use <tool_call>{% endif %}{{ messages[0].content }}"
+    transformers.PreTrainedTokenizerFast(
+        tokenizer_object=backend, eos_token="<eos>", chat_template=template
+    ).save_pretrained(directory)
+    sizes = {"vocab_size": 6, "hidden_size": 6, "intermediate_size": 6, "num_hidden_layers": 1}
+    config = transformers.LlamaConfig(num_attention_heads=1, eos_token_id=5, **sizes)
+    model = transformers.LlamaForCausalLM(config)
+    model.model.embed_tokens.weight.data = torch.eye(6)
+    model.lm_head.weight.data = 20 * torch.eye(6).roll(1, 0)
+    model.save_pretrained(directory)
+    return directory
+
+
+def test_stock_client_gets_tool_calls_that_the_audit_verifies(start_cluster, tmp_path):
+    cluster = start_cluster(
+        origin_count=1,
+        agent_count=1,
+        worker_arguments=["--engine", "transformers"],
+        environment={"OMP_NUM_THREADS": "1"},
+    )
+    with weightcast.Publisher() as publisher:
+        publisher.publish(write_tool_calling_model(tmp_path / "model"))
+    cluster.wait_until_serving()
+    body = {"model": "m", "messages": [{"role": "user", "content": "a"}], "tools": TOOLS, "n": 2}
+    body |= {"logprobs": True, "top_logprobs": 2}
+    extra_body = {"prompt_logprobs": 1}
+    with openai.OpenAI(
+        base_url=f"{cluster.gateway_url}/v1", api_key=cluster.config.api_key
+    ) as client:
+        completion = client.chat.completions.create(**body, extra_body=extra_body)
+        with client.chat.completions.stream(**body, extra_body=extra_body) as helper:
+            events = [event.chunk.to_dict() for event in helper if event.type == "chunk"]
+            streamed = helper.get_final_completion()
+        next_turn = body | {"messages": [*body["messages"], streamed.choices[0].message]}
+        unparsed = client.chat.completions.create(**next_turn, tool_choice="none")
+    assert unparsed.choices[0].message.content == f"Wait.<tool_call>{JSON_BODY}</tool_call>"
+    for choice in completion.choices + streamed.choices:
+        (call,) = choice.message.tool_calls
+        assert (call.function.name, call.function.arguments) == ("search", ARGUMENTS)
+        assert (choice.message.content, choice.finish_reason) == ("Wait.", "tool_calls")
+
+    forgeries = [completion.to_dict() for _ in range(5)]
+    forgeries[0]["choices"][1]["message"]["tool_calls"][0]["function"]["arguments"] = "{}"
+    forgeries[1]["choices"][1]["logprobs"]["content"][0]["top_logprobs"][1]["logprob"] += 1
+    forgeries[2]["prompt_token_ids"][0] += 1
+    forgeries[3]["prompt_logprobs"][1]["0"]["logprob"] += 1
+    forgeries[4]["system_fingerprint"] = "default:2:0a1b"
+    lines = [
+        json.dumps({"request": body | extra_body, "response": response})
+        for response in (completion.model_dump(), events, *forgeries)
+    ]
+    (path := tmp_path / "records.jsonl").write_text("\n".join(lines))
+    report = json.loads(cluster.run_command("audit", path, "--json").stdout)
+    assert (report["verified_count"], report["mismatched_count"]) == (6, 8), report
