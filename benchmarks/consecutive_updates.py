@@ -31,10 +31,13 @@ def main() -> int:
         allow_abbrev=False,
     )
     parser.add_argument("--output", type=Path, required=True)
-    parser.add_argument("--count-per-kind", type=int, default=15)
+    parser.add_argument(
+        "--counts", type=int, nargs=4, default=[10, 10, 30, 10], help=", ".join(UpdateKind)
+    )
     parser.add_argument("--order-seed", type=int, default=0)
     arguments, bench_options = parser.parse_known_args()
-    updates = [f"--update={kind}" for kind in UpdateKind] * arguments.count_per_kind
+    counts = zip(UpdateKind, arguments.counts, strict=True)
+    updates = [f"--update={kind}" for kind, count in counts for _ in range(count)]
     random.Random(arguments.order_seed).shuffle(updates)
     options = [*BENCH_OPTIONS, *updates, f"--output={arguments.output}", *bench_options]
     subprocess.run([*WEIGHTCAST_COMMAND, "bench", *options], stdout=sys.stderr, check=True)
@@ -53,6 +56,7 @@ def main() -> int:
     failed_count = sum(s is not None and s < MIN_THROUGHPUT_SHARE for s in decided_shares)
     low_count = sum(version["worst_window_share"] < MIN_THROUGHPUT_SHARE for version in versions)
     slowest_seconds = max(version["activation_seconds"] for version in versions)
+    print(f"update_count={len(versions)}", end=" ")
     print(f"{failed_count=} undecided_count={low_count - failed_count} {slowest_seconds=:.1f}")
     print(f"baseline after the last update: {final_share:.1%}")
     return int(failed_count > 0 or slowest_seconds >= MAX_ACTIVATION_SECONDS)

@@ -100,6 +100,15 @@ async def test_drained_version_is_retired_unless_it_is_retained(start_controller
     await wait_until_async(lambda: list(host.pin_counts) == [3])
 
 
+async def test_drained_version_is_retired_early_to_save_an_allocation(
+    start_controller, monkeypatch
+):
+    monkeypatch.setattr("weightcast.agent.retention.IDLE_RETIREMENT_SECONDS", 3600)
+    host, _ = start_controller({1: 0, 2: 0}, RetentionPlan())
+    host.needs_allocation = True
+    await wait_until_async(lambda: list(host.pin_counts) == [2])
+
+
 async def test_reload_first_hands_off_a_released_version(start_controller):
     host, _ = start_controller({4: 3, 5: 3}, RetentionPlan(1, (1,), (4,), (1,)))
     await wait_until_async(lambda: sorted(host.pin_counts) == [1, 5])

@@ -23,6 +23,8 @@ class SimulatedHost:
         self._callbacks: list[Callable[[], object]] = []
         self._changed = asyncio.Event()
 
+    needs_allocation = False
+
     @property
     def has_free_slot(self) -> bool:
         return len(self.pin_counts) < self.max_resident_versions

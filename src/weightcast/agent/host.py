@@ -185,6 +185,10 @@ class Host:
         can_add_slot = self._pool.can_add_slot and not is_space_limited
         return self._pool.has_spare_slot or bool(self._releases) or can_add_slot
 
+    @property
+    def needs_allocation(self) -> bool:
+        return self._pool.needs_allocation
+
     def has_workers(self) -> bool:
         """Any process that uses `LocalVersions` counts."""
         return bool(self._get_reports())

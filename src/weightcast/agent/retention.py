@@ -26,6 +26,8 @@ logger = logging.getLogger(__name__)
 
 # An unpinned version whose slot is not needed stays this long, for hand-offs that are in transit.
 IDLE_RETIREMENT_SECONDS = 2.0
+# Or this long, if the next download would otherwise have to allocate pages.
+EARLY_RETIREMENT_SECONDS = 0.25
 RELOAD_HANDOFF_WINDOW_SECONDS = 0.5  # Requests are waiting for the reload.
 RELOAD_RETRY_SECONDS = 5.0
 RECHECK_INTERVAL_SECONDS = 0.5
@@ -34,6 +36,8 @@ RECHECK_INTERVAL_SECONDS = 0.5
 class EvictingHost(ReportedHost, Protocol):
     @property
     def has_free_slot(self) -> bool: ...
+    @property
+    def needs_allocation(self) -> bool: ...
     async def evict(self, version: int, window_seconds: float) -> None: ...
     async def skip_current_version(self) -> None: ...
 
@@ -132,8 +136,11 @@ class RetentionController:
             for cost, resident in rank_eviction_candidates(state, self._plan)
             if cost is EvictionCost.NONE and not resident.is_evicting
         }
+        retirement_seconds = (
+            EARLY_RETIREMENT_SECONDS if self._host.needs_allocation else IDLE_RETIREMENT_SECONDS
+        )
         for version, start_seconds in self._idle_start_times.items():
-            if now_seconds - start_seconds >= IDLE_RETIREMENT_SECONDS:
+            if now_seconds - start_seconds >= retirement_seconds:
                 versions.append(version)
         window_seconds = self._window.get_remaining_seconds(now_seconds)
         if awaits_reload:

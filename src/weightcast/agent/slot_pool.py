@@ -55,6 +55,11 @@ class SlotPool:
         return bool(self._spare_slots)
 
     @property
+    def needs_allocation(self) -> bool:
+        """There are spare slots, but all are still being allocated."""
+        return self.has_spare_slot and all(slot.pending_step_count for slot in self._spare_slots)
+
+    @property
     def can_add_slot(self) -> bool:
         return len(self._slots) < self._max_slot_count
 

@@ -56,6 +56,9 @@ def run_bench(
         float, create_option(UPDATES, "Of the elements, in a sparse update.", min=0, max=1)
     ] = 0.01,
     publish_interval_seconds: Annotated[float, create_option(UPDATES, "A minimum.", min=0)] = 3.0,
+    max_publishing_seconds: Annotated[
+        float | None, create_option(UPDATES, "Start no update after this time.", min=1)
+    ] = None,
     blocking_publish: Annotated[
         bool, create_option(UPDATES, "Call publish instead of publish_async.")
     ] = False,
@@ -225,6 +228,7 @@ def run_bench(
             baseline_seconds=baseline_seconds,
             activation_timeout_seconds=activation_timeout_seconds,
             is_publish_blocking=blocking_publish,
+            max_publishing_seconds=max_publishing_seconds,
             audit_stride=audit_stride,
         )
         result = uvloop.run(BenchDriver(target, workload, report_progress, faults, records).run())

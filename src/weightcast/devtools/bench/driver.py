@@ -102,8 +102,11 @@ class BenchDriver:
         await self._idle_until(time.monotonic() + workload.warmup_seconds)
         baseline_start_seconds = time.monotonic()
         await self._idle_until(baseline_start_seconds + workload.baseline_seconds)
+        deadline_seconds = time.monotonic() + (workload.max_publishing_seconds or math.inf)
         try:
             for index, update in enumerate(workload.updates):
+                if time.monotonic() > deadline_seconds:
+                    break
                 await self._publish_update(update, workload.updates[index + 1 : index + 2])
         except WeightcastError as error:
             if not self._versions:

@@ -58,6 +58,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     baseline_seconds: float = 5.0
     activation_timeout_seconds: float = 120.0
     is_publish_blocking: bool = False  # Call `publish` instead of `publish_async`.
+    max_publishing_seconds: float | None = None  # Later updates are omitted.
     audit_stride: int = 1  # The audit recomputes one record in this many.
 
 
