@@ -63,6 +63,7 @@ def record_history(options: argparse.Namespace) -> int:
         max_pin_seconds=options.max_pin_seconds,
         archive_limit_bytes=int(options.archive_limit_mib * MIB) or None,
         seed=options.seed,
+        is_in_place=options.in_place,
     )
     options.output_directory.mkdir(parents=True, exist_ok=True)
     profile = build_profile(options)
@@ -109,6 +110,8 @@ def run_campaign(options: argparse.Namespace) -> int:
         zone_count=options.zone_count,
         has_tls=options.tls,
         engine=options.engine,
+        is_in_place=options.in_place,
+        load_seconds=options.load_seconds,
         rank_count=options.rank_count,
         uses_publish_async=True,
         model_bytes=int(options.model_mib * MIB),
@@ -176,6 +179,7 @@ def parse_options() -> argparse.Namespace:
             choices=range(1, len(TENSOR_SHARES) + 1),
             help="this many consecutive hosts form a replica",
         )
+        subparser.add_argument("--in-place", action="store_true", help="engines hold one version")
         subparser.add_argument("--omit-seeds", action="store_true", help="in every second request")
     for flag in ("--origins", "--gateways", "--workers"):
         record.add_argument(flag, required=True, metavar="HOST:PORT,...")
@@ -194,7 +198,7 @@ def parse_options() -> argparse.Namespace:
     campaign.add_argument("--tls", action="store_true", help="use TLS on every connection")
     add_numbers(campaign, fault_count=200, output_count=100_000, version_count=6)
     add_numbers(campaign, python_client_count=1, zone_count=2, max_pin_seconds=120.0)
-    add_numbers(campaign, host_core_count=0, link_mbit=1000.0)
+    add_numbers(campaign, host_core_count=0, link_mbit=1000.0, load_seconds=0.2)
     add_numbers(campaign, lease_seconds=2.0, min_lease_seconds=2.0)
     add_numbers(campaign, origin_count=3, agent_count=8, workers_per_agent=1)
     add_numbers(campaign, rank_count=1, publish_interval_seconds=PUBLISH_INTERVAL_SECONDS)

@@ -26,6 +26,7 @@ MIN_STEADY_WINDOW_COUNT = 10
 # An abort is decided before its client receives it, from heartbeats that are up to 0.5 s old, and
 # a gateway reuses that decision for 1 s. So a pin that ended shortly before it still counts.
 PLANNING_DELAY_SECONDS = 1.0
+MIN_PINS_PER_KEEPER = 32  # A version gets a second keeper above this number.
 SLOT_SHORTAGE_CODES = {"version_unavailable", "worker_lost"}
 
 Pin = tuple[range, float, float]  # The versions that it may be on, its start and its end.
@@ -45,10 +46,21 @@ def check_activation(
     workers: dict[str, VersionObservations],
     timeline: FaultTimeline,
 ) -> Iterator[Violation]:
-    """P4: no worker is connected for 30 s after a publication without serving it."""
+    """P4: no worker is connected for 30 s after a publication without serving it.
+
+    An engine that holds one version may keep an old one for as long as clients pin old versions.
+    """
     history_end = max((c.start for c in history.get_records(Completion)), default=-math.inf)
+    pins = _list_pins(history, log) if history.setup.is_in_place and len(workers) > 1 else []
+    keeping_spans = [
+        (max(start, superseded_time), end)
+        for versions, start, end in pins
+        if (superseded_time := log.begun.find_first_time(versions.start + 1)) < end
+    ]
+    if pins:
+        yield from _check_keeper_count(pins, log, workers, timeline, history_end)
     for worker, observations in workers.items():
-        impairments = timeline.get_worker_faults(worker) + timeline.quorum_outages
+        impairments = timeline.get_worker_faults(worker) + timeline.quorum_outages + keeping_spans
         for version in sorted(filterfalse(log.is_unloadable, log.entries)):
             published_time = log.published.find_first_time(version)
             served_time = min(observations.find_first_time(version), history_end)
@@ -62,6 +74,34 @@ def check_activation(
                 )
                 yield Violation("P4", message)
                 break
+
+
+def _check_keeper_count(
+    pins: list[Pin],
+    log: ObservedLog,
+    workers: dict[str, VersionObservations],
+    timeline: FaultTimeline,
+    history_end: float,
+) -> Iterator[Violation]:
+    """No more healthy workers miss a version's deadline than the pins need, and never all."""
+    for version in sorted(filterfalse(log.is_unloadable, log.entries)):
+        start = log.published.find_first_time(version)
+        end = start + ACTIVATION_LIMIT_SECONDS
+        if end > history_end or overlaps(timeline.quorum_outages, start, end):
+            continue
+        late_count = sum(
+            observations.find_first_time(version) > end
+            and not overlaps(timeline.get_worker_faults(worker), start, end)
+            for worker, observations in workers.items()
+        )
+        if not late_count:
+            continue
+        head_version = log.begun.find_highest_before(end)[0]
+        keeper_count = _count_peak_versions(pins, start, end, head_version)
+        keeper_count += sum(pin[1] <= start <= pin[2] for pin in pins) // MIN_PINS_PER_KEEPER
+        if late_count > min(keeper_count, len(workers) - 1):
+            message = f"{late_count} healthy workers missed {version=}, over {keeper_count=}"
+            yield Violation("P4", message)
 
 
 def measure_activation_times(
@@ -151,12 +191,16 @@ def check_completion(
             continue
         head_version = log.begun.find_highest_before(end)[0]
         version = completion.find_pinned_version(session_versions)
-        if setup.engine == "reload" and (version or 1) < head_version:
+        version_count = _count_peak_versions(pins, end - PLANNING_DELAY_SECONDS, end, head_version)
+        if setup.is_in_place and (version or 1) < head_version:
+            keeper_count = timeline.count_healthy_hosts(start, end) - 1
             if evidence := _find_remaining_holder(history, completion, version, timeline):
                 message = f"aborted although {evidence.address} still ran {version=}"
                 yield Violation("P8", message, (completion, evidence))
+            elif max(version_count, 1) <= keeper_count:
+                message = f"aborted although {version_count} old versions fit {keeper_count=}"
+                yield Violation("P8", message, (completion,))
             continue
-        version_count = _count_peak_versions(pins, end - PLANNING_DELAY_SECONDS, end, head_version)
         slot_count = timeline.count_healthy_hosts(start, end) * (setup.max_resident_versions - 2)
         if max(version_count, 1) <= slot_count:
             message = f"aborted although {version_count} pinned old versions fit {slot_count} slots"
@@ -166,7 +210,7 @@ def check_completion(
 def _find_remaining_holder(
     history: History, abort: Completion, version: int | None, timeline: FaultTimeline
 ) -> Completion | None:
-    """A server that reloads in place has no slot for an old version, unless it still runs it."""
+    """Return a later request that proves that an engine with one version still had `version`."""
     for completion in history.get_records(Completion):
         if (
             completion.start > abort.end + PLANNING_DELAY_SECONDS

@@ -66,6 +66,8 @@ class Scenario:
     uses_publish_async: bool = False
     has_extra_file: bool = False
     engine: EngineName = "standin"
+    is_in_place: bool = False  # Each engine holds one version, as "reload" always does.
+    load_seconds: float = 0.2  # Of the stand-in engine, if `is_in_place`.
     rank_count: int = 1
     model_bytes: int = 4 * MIB  # Of the stand-in engine. The others have fixed models.
     lease_seconds: float = 2.0
@@ -291,6 +293,9 @@ def _build_spec(scenario: Scenario, log_directory: Path, tls_directory: Path) ->
         f"--step-interval-seconds={scenario.profile.step_interval_seconds}",
         f"--step-read-bytes={scenario.step_read_bytes}",
     ]
+    in_place_arguments = ["--max-loaded-versions=1", "--reload-drain-seconds=1"]
+    if scenario.is_in_place:
+        standin_arguments.append(f"--load-seconds={scenario.load_seconds}")
     return ClusterSpec(
         origin_count=scenario.origin_count,
         agent_count=scenario.agent_count,
@@ -304,7 +309,10 @@ def _build_spec(scenario: Scenario, log_directory: Path, tls_directory: Path) ->
         ],
         origin_arguments=[f"--archive-limit-bytes={limit_bytes}"] if limit_bytes else [],
         archive_url=scenario.archive_url,
-        worker_arguments=standin_arguments if scenario.engine == "standin" else [],
+        worker_arguments=[
+            *(standin_arguments if scenario.engine == "standin" else ()),
+            *(in_place_arguments if scenario.is_in_place else ()),
+        ],
         environment={"OMP_NUM_THREADS": "1"},
         tls=tls if scenario.has_tls else None,
         link_mbit=scenario.link_mbit,
@@ -353,6 +361,7 @@ def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harnes
             has_extra_file=scenario.has_extra_file,
             seed=scenario.seed,
             engine=scenario.engine,
+            is_in_place=scenario.is_in_place or scenario.engine == "reload",
             rank_count=scenario.rank_count,
         )
         setup.model_bytes = create_model(setup).byte_count

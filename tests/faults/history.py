@@ -42,6 +42,7 @@ class Setup(msgspec.Struct, tag=True, kw_only=True):
     has_extra_file: bool = False  # Of the stand-in model. It never changes.
     seed: int = 0
     engine: EngineName = "standin"
+    is_in_place: bool = False  # Each engine holds one version.
     rank_count: int = 1  # Above 1, a learner is that many ranks of a `DistributedPublisher`.
     partition_count: int = 1
     # Of a replica, `worker_hosts` has only the leader. Leader address -> the same for its members.

@@ -304,3 +304,23 @@ def test_fault_of_a_member_removes_the_slots_of_its_replica(target: str, expecte
     history = build_history(setup, [*publishes, create_output(3, 6.9, end=9.0), abort, fault])
     report = check_history(history)
     assert report.violated_promises == expected, report.format_violations()
+
+
+IDLE_SESSION = Session(session_id="idle", version=6, start=6.6, end=6.7)
+NEXT_VERSION = [create_publish(7), create_output(7, 40)]
+
+
+@pytest.mark.parametrize(
+    ("records", "expected_promises"),
+    [
+        ([*LAGGING_WORKER, IDLE_SESSION], set()),
+        (LAGGING_WORKER, {"P4"}),
+        ([*NEXT_VERSION, IDLE_SESSION], {"P4"}),
+        ([create_publish(7), replace(ABORT, start=6.9, first_token_time=7, end=12)], {"P8"}),
+    ],
+    ids=["keeper", "nothing_to_keep", "only_keepers", "abort_beside_a_free_worker"],
+)
+def test_engine_with_one_version_keeps_it_only_for_a_pin(records, expected_promises):
+    history = create_history(*records)
+    history.setup = replace(SETUP, is_in_place=True)
+    assert check_history(history).violated_promises == expected_promises

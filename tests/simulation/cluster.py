@@ -64,6 +64,7 @@ class ClusterShape:
     archive_limit_bytes: int | None = None
     step_interval_seconds: float = 0.25
     load_seconds: float = 0.0  # At most; above 0, new requests trail the host's current version.
+    is_in_place: bool = False  # Engines hold one version, and each load takes `load_seconds`.
     host_core_count: int = 2
     # Of an agent's cost per byte. At 4, a chunk of 256 KiB costs what a stream's largest read does.
     cpu_time_multiplier: float = 4.0
@@ -83,6 +84,16 @@ class SimulatedEngine(StandinEngine):
         model = super().open_model(pin)
         model.load = partial(asyncio.sleep, random.uniform(0, self._load_seconds))
         return model
+
+
+def create_engine(shape: ClusterShape, unloadable_versions: set[int]) -> StandinEngine:
+    if not shape.is_in_place:
+        return SimulatedEngine(shape, unloadable_versions)
+    engine = StandinEngine(
+        shape.step_interval_seconds, STEP_READ_BYTES, shape.load_seconds, max_loaded_versions=1
+    )
+    engine.handoff_window_seconds = DRAIN_TIMEOUT_SECONDS
+    return engine
 
 
 def add_machine(ip_address: str, *, has_clock_error: bool = True) -> Machine:
@@ -189,6 +200,7 @@ class Cluster:
                 max_resident_versions=shape.max_resident_versions,
                 max_pin_seconds=shape.max_pin_seconds,
                 seed=seed,
+                is_in_place=shape.is_in_place,
             )
         )
 
@@ -214,7 +226,7 @@ class Cluster:
         )
 
     async def _serve_worker(self, server: Server, stop: asyncio.Event) -> None:
-        engine = SimulatedEngine(self.shape, server.unloadable_versions)
+        engine = create_engine(self.shape, server.unloadable_versions)
         executor = Executor(server.data_directory, engine, server.address)
         await serve_worker(self.config, server.address, executor, DRAIN_TIMEOUT_SECONDS, stop)
 

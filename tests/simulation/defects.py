@@ -19,6 +19,8 @@ from weightcast.broadcast.link_set import LinkSet
 from weightcast.broadcast.state.pacing import compute_deadline, compute_spare_rate
 from weightcast.broadcast.state.schedule import Schedule
 from weightcast.broadcast.streams import ReceivingStream
+from weightcast.engines.standin import _StandinModel
+from weightcast.fleet.engine_planner import EnginePlanner
 from weightcast.fleet.eviction import HandoffWindow
 from weightcast.fleet.planner import RetentionPlanner, _PlanningRound
 from weightcast.fleet.replicas import fold_reports
@@ -42,6 +44,7 @@ from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
 from weightcast.worker.executor import Executor
 from weightcast.worker.generation import Generation
+from weightcast.worker.reload_schedule import ReloadSchedule
 from weightcast.worker.served_version import ServedVersion
 
 
@@ -348,6 +351,20 @@ SIMULATED_DEFECTS = {
                 "self._host.current_version or self._activate(entry)",
             ),
         ],
+    ),
+    # Engines that hold one version.
+    "keeper_reads_the_slot_that_it_gave_up": SimulatedDefect(
+        "lost_keeper", "P1", [Defect(_StandinModel.load, "self._engine.copies_weights", "False")]
+    ),
+    "idle_session_gets_no_keeper": SimulatedDefect(
+        "lost_keeper",
+        "retention",
+        [Defect(EnginePlanner.update_assignments, "if count}", "if False}")],
+    ),
+    "worker_reloads_only_with_a_permit": SimulatedDefect(
+        "stale_planner",
+        "P4",
+        [Defect(ReloadSchedule.is_reload_due, " or now >= self._start_boot_seconds", "")],
     ),
 }
 

@@ -21,6 +21,7 @@ from tests.faults.checker import check_history
 from tests.simulation.cluster import add_machine
 from tests.simulation.convergence import CONVERGENCE_SCENARIOS
 from tests.simulation.defects import inject_defect
+from tests.simulation.in_place import IN_PLACE_SCENARIOS
 from tests.simulation.invariants import wrap_function
 from tests.simulation.kernel import Process, kernel
 from tests.simulation.network import network
@@ -95,7 +96,9 @@ def _simulate(run: Run, is_verbose: bool) -> Result:
     random.seed(f"processes-{run.seed}")
     if run.defect is not None:
         inject_defect(run.defect, pytest.MonkeyPatch())
-    scenario = (SCENARIOS | CONVERGENCE_SCENARIOS | REPLICA_SCENARIOS)[run.scenario]
+    scenario = (SCENARIOS | CONVERGENCE_SCENARIOS | IN_PLACE_SCENARIOS | REPLICA_SCENARIOS)[
+        run.scenario
+    ]
     world = World(scenario.get_shape(run.seed), run.seed, scenario.timeout_seconds)
     counts = world.invariants.counts
     _count_payloads(counts)

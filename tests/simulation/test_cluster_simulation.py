@@ -16,6 +16,7 @@ COMMAND_TIMEOUT_SECONDS = 290
 SCHEDULES = sorted(
     {
         "outpaced_host_at_short_intervals",
+        "lost_keeper_replica",
         *(defect.scenario for defect in SIMULATED_DEFECTS.values()),
     }
 )

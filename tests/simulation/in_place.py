@@ -1,0 +1,99 @@
+"""Workers whose engines hold one version, under the random campaign and in schedules."""
+
+import random
+from dataclasses import replace
+from unittest.mock import patch
+
+from tests.faults.history import Completion
+from tests.simulation.campaign import Campaign, draw_shape
+from tests.simulation.cluster import ClusterShape, Server
+from tests.simulation.kernel import kernel
+from tests.simulation.replicas import draw_replica_shape
+from tests.simulation.scenarios import (
+    ACTIVATION_TIMEOUT_SECONDS,
+    HEARTBEAT_WAIT_SECONDS,
+    Scenario,
+    add_schedule,
+    create_session,
+    require_events,
+)
+from tests.simulation.world import World
+from weightcast.fleet.engine_planner import EnginePlanner
+
+SHAPE = {"is_in_place": True, "load_seconds": 0.3, "gateway_count": 1}
+
+
+def draw_in_place_shape(seed: int) -> ClusterShape:
+    """A session whose creation lost its response holds a keeper for `max_pin_seconds`."""
+    generator = random.Random(f"in-place-shape-{seed}")
+    shape = generator.choice([draw_shape, draw_shape, draw_replica_shape])(seed)
+    load_seconds = generator.choice([0.0, 0.2, 0.6])
+    return replace(shape, is_in_place=True, load_seconds=load_seconds, max_pin_seconds=12.0)
+
+
+IN_PLACE_SCENARIOS = {
+    "in_place_campaign": Scenario(
+        lambda world: Campaign(world).run(6), draw_in_place_shape, ACTIVATION_TIMEOUT_SECONDS
+    )
+}
+
+
+def advance_all_but_one(world: World, workers: list[Server]) -> Server:
+    """Publish a version, wait until all but one of `workers` admit it, and return that one."""
+    version, admitted_versions = (
+        world.publish_versions().version,
+        world.invariants.admitted_versions,
+    )
+
+    def list_others() -> list[Server]:
+        return [worker for worker in workers if admitted_versions[worker.name] < version]
+
+    world.wait_until(lambda: len(list_others()) <= 1, "P4", f"the workers admit {version=}")
+    kernel.sleep(1.0)
+    if not list_others():
+        kernel.fail("retention", f"no worker keeps the session's version at {version=}")
+    return list_others()[0]
+
+
+def delete_session(world: World, session_id: str) -> None:
+    address = world.cluster.gateways[0].address
+    world.run_coroutine(world.client.delete_session(address, session_id)).result()
+
+
+@add_schedule("lost_keeper", host_count=3, max_resident_versions=2, **SHAPE)
+@add_schedule("lost_keeper_replica", host_count=6, partition_count=2, **SHAPE)
+def kill_last_keeper(world: World) -> None:
+    """The keeper's hosts have reused the version's slot, so its successor reads the archive."""
+    cluster, (gateway,) = world.cluster, world.cluster.gateways
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    session_id, turns = create_session(world), list[Completion]()
+    for _ in range(4):
+        keeper = advance_all_but_one(world, cluster.leaders)
+        turns.append(world.start_request(gateway, 3.0, session_id))
+    if world.invariants.counts["reload"] or world.invariants.counts["revocation"]:
+        kernel.fail("retention", "a version was reloaded or revoked although no host failed")
+    if any((agent.data_directory / "versions/1").exists() for agent in cluster.agents):
+        kernel.fail("retention", "the kept version still occupies a slot")
+    with world.injector.kill(keeper):
+        world.wait_for_outcome(turns)
+        advance_all_but_one(world, [worker for worker in cluster.leaders if worker is not keeper])
+        world.wait_for_outcome([world.start_request(gateway, 0.5, session_id)])
+    require_events(world, "reload")
+    delete_session(world, session_id)
+
+
+@add_schedule("stale_planner", host_count=4, **SHAPE)
+def stop_planning(world: World) -> None:
+    """The assignments stay as they were during a rollout."""
+    versions = world.invariants.admitted_versions
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    world.publish_versions()
+    kernel.sleep(0.5)
+    with patch.object(EnginePlanner, "update_assignments", return_value={}):
+        version = world.publish_versions().version
+        world.wait_until(
+            lambda: min(versions.values()) >= version,
+            "P4",
+            "every worker admits the version",
+            ACTIVATION_TIMEOUT_SECONDS,
+        )
