@@ -85,8 +85,12 @@ def test_trajectories_that_span_eight_versions_survive_a_host_loss(start_scenari
     harness.assert_promises_kept()
 
 
-def test_version_is_reloaded_when_every_holder_is_lost(start_scenario: StartScenario):
-    harness = start_scenario(seed=7, profile=LoadProfile(max_token_count=20))
+@pytest.mark.parametrize("has_archive_url", [False, True])
+def test_version_is_reloaded_when_every_holder_is_lost(
+    start_scenario: StartScenario, tmp_path, has_archive_url
+):
+    url = (tmp_path / "storage").as_uri() if has_archive_url else None
+    harness = start_scenario(seed=7, archive_url=url, profile=LoadProfile(max_token_count=20))
     cluster = harness.cluster
     session = harness.create_session(harness.advance_fleet(2))
     harness.advance_fleet(4)

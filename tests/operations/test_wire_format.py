@@ -15,7 +15,7 @@ from weightcast.transport import framing
 from weightcast.transport.handshake import PROTOCOL_VERSION
 
 # By protocol version.
-FINGERPRINTS = {2: "de015e5023091be7", 3: "3a6633c5d96ebd89", 4: "15d5915405310d55"}
+FINGERPRINTS = {2: "de015e5023091be7", 3: "3a6633c5d96ebd89", 4: "60943b3700cad2ea"}
 OTHER_MODULES = (
     "format.manifest",
     "format.partition",

@@ -12,7 +12,7 @@ import torch
 
 from weightcast import InvalidWeightsError, RawTensor, SchemaChangeError, WeightcastError
 from weightcast.codec.base_ranges import create_range_reader
-from weightcast.format.safetensors import read_schema
+from weightcast.format.safetensors import build_schema, read_headers
 from weightcast.publisher.schema_check import check_schema
 from weightcast.publisher.snapshot_factory import SnapshotFactory
 from weightcast.tensors.file_selection import FilePatterns
@@ -32,7 +32,8 @@ def take_snapshot(weights, extra_files=None, after_opening=lambda: None, factory
         after_opening()
         snapshot.copy_all()
     assert (
-        read_schema(snapshot.data.manifest, create_range_reader(snapshot.data)) == snapshot.schema
+        build_schema(read_headers(snapshot.data.manifest, create_range_reader(snapshot.data)))
+        == snapshot.schema
     )
     specs, files = snapshot.data.manifest.files, snapshot.data.files
     contents = {spec.name: bytes(file.view) for spec, file in zip(specs, files, strict=True)}

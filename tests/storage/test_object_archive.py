@@ -8,7 +8,9 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
+import weightcast
 from tests.publisher.test_distributed import run_ranks
+from tests.support import s3
 from tests.support.cluster import wait_until
 from tests.support.operations import send_request
 from tests.support.weights import perturb_words
@@ -72,6 +74,22 @@ def test_the_last_acknowledged_version_is_read_without_a_cluster(start_archive, 
         (tmp_path / "records").write_text(json.dumps({"request": request, "response": response}))
         assert run_command("audit", tmp_path / "records").returncode == expected_status
         response["choices"][0]["token_ids"][0] ^= 1
+
+
+def test_no_origin_reads_a_payload_while_a_learner_seeds_the_hosts(start_archive, origin_proxy):
+    archive = start_archive(agent_count=2, workers_per_agent=0)
+    archive.publish_dense()
+    archive.wait_for_hosts(1)  # The hosts may have joined after the publish.
+    origin_proxy.fault = lambda request, forward: (
+        s3.SLOW_DOWN if request.method == "GET" and "/segments/" in request.path else forward()
+    )
+    for publish in (archive.publish_sparse, archive.publish_dense):
+        publish()
+        archive.wait_for_hosts(len(archive.weights))
+    with weightcast.Publisher() as archive.publisher:
+        archive.publish_sparse()
+        archive.wait_for_hosts(4)
+    assert archive.count_stored_bytes(4) < 0.1 * VERSION_SIZE
 
 
 def test_late_hosts_share_one_read_of_the_storage(start_archive, origin_proxy):

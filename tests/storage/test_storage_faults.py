@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,7 +12,7 @@ import pytest
 import weightcast
 from tests.support import s3
 from tests.support.cluster import wait_until
-from tests.support.weights import perturb_words
+from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast.archive.objects import packs
 from weightcast.archive.objects.bucket import Bucket, validate_archive_url
 from weightcast.archive.objects.log import ArchivedLog, LogRecord
@@ -19,6 +20,7 @@ from weightcast.config import MIB
 from weightcast.errors import (
     ChecksumMismatchError,
     ConfigurationError,
+    ConnectionFailedError,
     OperationTimeoutError,
     PublisherFencedError,
     PublishOutcomeUnknownError,
@@ -27,6 +29,7 @@ from weightcast.errors import (
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.log.entry import LogEntry
+from weightcast.publisher import segment_writer
 from weightcast.publisher.encoder_pool import EncoderPool
 
 
@@ -55,8 +58,7 @@ def test_throttling_cut_uploads_and_lost_replies_are_retried(start_archive, prox
     archive.assert_fetchable()
 
 
-@pytest.mark.parametrize("prefix", ["segments", "indexes"])
-def test_an_outage_in_mid_publish_delays_it_or_publishes_nothing(start_archive, proxy, prefix):
+def test_an_outage_in_mid_publish_delays_it_or_publishes_nothing(start_archive, proxy):
     archive = start_archive()
     archive.publish_dense()
     weights = {"w": perturb_words(archive.weights[1]["w"], 0.01)}
@@ -64,10 +66,12 @@ def test_an_outage_in_mid_publish_delays_it_or_publishes_nothing(start_archive, 
     proxy.fault = lambda request, forward: (
         failures.append(request.path) if prefix in request.path else forward()
     )
-    with pytest.raises(OperationTimeoutError, match=f"nothing was published.*{archive.url}"):
-        archive.publisher.publish(weights, timeout_seconds=3)
+    for prefix in ("indexes", "segments"):  # noqa: B007
+        with pytest.raises(OperationTimeoutError, match=f"nothing was published.*{archive.url}"):
+            archive.publisher.publish(weights, timeout_seconds=3)
+    earlier = set(failures)
     future = archive.publisher.publish_async(weights)
-    wait_until(lambda: sum(path != failures[0] for path in failures) > 12)  # Beyond the library's.
+    wait_until(lambda: sum(path not in earlier for path in failures) > 12)  # Beyond the library's.
     proxy.fault = s3.forward_request
     assert future.result().version == 2
     archive.weights[2] = weights
@@ -75,6 +79,43 @@ def test_an_outage_in_mid_publish_delays_it_or_publishes_nothing(start_archive, 
     assert archive.count_stored_bytes(2) < 0.1 * archive.count_stored_bytes(1)
     kept_bytes = archive.count_stored_bytes(1) + archive.count_stored_bytes(2)
     wait_until(lambda: archive.count_stored_bytes() == kept_bytes)
+
+
+def test_a_slow_storage_bounds_the_requests_and_gets_compressed_chunks(
+    start_archive, proxy, monkeypatch
+):
+    archive, active_paths, active_counts = start_archive(), set(), []
+
+    def delay_request(request, forward):
+        active_paths.add(request.path)
+        active_counts.append(len(active_paths))
+        time.sleep(0.5)
+        active_paths.remove(request.path)
+        return forward()
+
+    proxy.fault = delay_request
+    monkeypatch.setattr(segment_writer, "SEGMENT_SIZE", 1)  # One chunk each.
+    archive.publish({"w": generate_bf16_words(5 * MIB)})
+    assert max(active_counts) <= segment_writer.MAX_REQUEST_COUNT
+    assert archive.count_stored_bytes(1) < 0.9 * 10 * MIB
+    proxy.fault = s3.forward_request
+    archive.assert_fetchable()
+
+
+def test_an_outage_delays_a_late_host_and_is_not_reported_as_a_lost_version(
+    start_archive, origin_proxy
+):
+    archive = start_archive()
+    archive.publish_dense()
+    archive.publisher.close()
+    origin_proxy.fault = lambda request, forward: s3.SLOW_DOWN
+    archive.add_host()
+    with pytest.raises(ConnectionFailedError, match=f"{archive.url}.*SlowDown"):
+        archive.fetch(1)
+    wait_until(lambda: "SlowDown" in archive.cluster.run_command("status", "--json").stdout)
+    origin_proxy.fault = s3.forward_request
+    archive.wait_for_hosts(1)
+    archive.assert_fetchable()
 
 
 def test_a_version_is_not_acknowledged_until_its_entry_is_archived(start_archive, origin_proxy):

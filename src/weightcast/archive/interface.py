@@ -7,6 +7,7 @@ from weightcast.archive.reader import ProgressCallback
 from weightcast.broadcast.state.masks import ALL_CHUNKS
 from weightcast.format.chunk_table import ChunkTable, UploadDigests
 from weightcast.format.manifest import ChunkRange, Manifest
+from weightcast.format.safetensors import Schema
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
 from weightcast.store.interface import ChunkSink
@@ -27,6 +28,7 @@ class VersionReader(Protocol):
     async def read_manifest(self, update_id: str) -> Manifest: ...
     async def read_table(self, manifest: Manifest, digests: UploadDigests) -> ChunkTable: ...
     async def read_range(self, update_id: str, byte_range: ChunkRange) -> bytes: ...
+    async def read_schema(self, update_id: str, timeout_seconds: float) -> Schema: ...
     async def read_version(
         self,
         entry: LogEntry,

@@ -222,4 +222,5 @@ class ArchiveReader:
                 raise ConnectionFailedError(
                     f"no origin has sent a chunk of update_id={download.update_id} "
                     f"for {self._timeout_seconds:g} s"
+                    + (f": {download.transient_cause}" if download.transient_cause else "")
                 )

@@ -83,3 +83,4 @@ class RefuseChunk(LinkMessage, frozen=True):
 
     index: int
     cause: str
+    is_transient: bool = False  # The archive's storage is failing, and may still have the chunk.

@@ -202,11 +202,6 @@ def build_schema(headers: Mapping[str, Header]) -> Schema:
     return schema
 
 
-def read_schema(manifest: Manifest, read_range: RangeReader) -> Schema:
-    """Return the schema of a version, reading only its headers."""
-    return build_schema(read_headers(manifest, read_range))
-
-
 def read_headers(
     manifest: Manifest, read_range: RangeReader, file_indexes: list[int] | None = None
 ) -> dict[str, Header]:

@@ -9,7 +9,7 @@ import msgspec
 
 from weightcast.archive import messages
 from weightcast.archive.catalog import PackCatalog
-from weightcast.archive.rebuild import PackSource
+from weightcast.archive.rebuild import PackSource, read_pack_schema
 from weightcast.archive.repair import scrub_pack, write_full_copy
 from weightcast.archive.retention import is_compaction_due, is_full_copy_due
 from weightcast.archive.store import ArchiveStore
@@ -24,7 +24,6 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.format.manifest import Manifest
-from weightcast.format.safetensors import Schema, read_schema
 from weightcast.log.entry import LogEntry
 from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
@@ -261,20 +260,11 @@ class ContentService:
     async def _read_schema(
         self, connection: Connection, message: messages.ReadSchema
     ) -> messages.SchemaPage:
-        content = msgspec.msgpack.encode(await self._load_schema(message.update_id))
+        # Not on the store's threads: waiting for a rebuild permit must delay no fsync.
+        schema = await asyncio.to_thread(read_pack_schema, self._catalog, message.update_id)
+        content = msgspec.msgpack.encode(schema)
         end = message.offset + messages.MAX_PAGE_BYTES
         return messages.SchemaPage(content[message.offset : end], len(content))
-
-    async def _load_schema(self, update_id: str) -> Schema:
-        """A delta that does not rebuild must not block the publish that replaces it."""
-        source = PackSource.open_pack(self._catalog, update_id)
-        try:  # Not on the store's threads: waiting for a rebuild permit must delay no fsync.
-            return await asyncio.to_thread(read_schema, source.manifest, source.read_range)
-        except ChecksumMismatchError:
-            pack = self._catalog.find_invalid_pack(update_id)
-            if pack is None or pack.summary.base_update_id is None:
-                raise
-            return await self._load_schema(pack.summary.base_update_id)
 
     def _read_chain(
         self, connection: Connection, message: messages.ReadChain

@@ -5,7 +5,7 @@ import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from weightcast.archive.reader import ArchiveReader
+from weightcast.archive.interface import VersionReader
 from weightcast.errors import HeadChangedError, PublisherFencedError, RequestConflictError
 from weightcast.format.chunk_table import UploadDigests
 from weightcast.log.client import LogClient
@@ -32,9 +32,9 @@ def check_retry_digest(entry: LogEntry, digest: str) -> None:
 
 
 class LogWriter:
-    def __init__(self, origins: OriginConnections) -> None:
+    def __init__(self, origins: OriginConnections, archive: VersionReader) -> None:
         self._log = LogClient(origins)
-        self._schema_check = SchemaCheck(ArchiveReader(origins))
+        self._schema_check = SchemaCheck(archive)
         self._epoch = 0
         self._fenced_message: str | None = None
 

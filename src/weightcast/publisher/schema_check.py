@@ -4,8 +4,8 @@ import re
 from collections.abc import Container
 from typing import NamedTuple
 
-from weightcast.archive.reader import ArchiveReader
-from weightcast.errors import SchemaChangeError
+from weightcast.archive.interface import VersionReader
+from weightcast.errors import SchemaChangeError, VersionUnavailableError
 from weightcast.format.manifest import Manifest
 from weightcast.format.model_files import format_names
 from weightcast.format.safetensors import Schema
@@ -35,9 +35,9 @@ class _Head(NamedTuple):
 
 
 class SchemaCheck:
-    """Remembers the head's schema, so that only a new publisher reads it from the origins."""
+    """Remembers the head's schema, so that only a new publisher reads it from the archive."""
 
-    def __init__(self, archive: ArchiveReader) -> None:
+    def __init__(self, archive: VersionReader) -> None:
         self._archive = archive
         self._head: _Head | None = None
 
@@ -48,7 +48,13 @@ class SchemaCheck:
         self, snapshot: Snapshot, head: LogEntry, timeout_seconds: float
     ) -> None:
         if self._head is None or self._head.digest != head.digest:
-            schema = await self._archive.read_schema(head.update_id, timeout_seconds)
+            try:
+                schema = await self._archive.read_schema(head.update_id, timeout_seconds)
+            except VersionUnavailableError as error:
+                raise VersionUnavailableError(
+                    f"cannot compare the tensors with those of version {head.version}: {error}. "
+                    "To replace it, pass allow_schema_change=True or --allow-schema-change"
+                ) from error
             manifest = await self._archive.read_manifest(head.update_id)
             self._head = _Head(head.digest, schema, manifest)
         check_model_files(

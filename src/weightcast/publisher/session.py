@@ -117,9 +117,7 @@ class PublishSession:
 
     def _connect(self, config: ClusterConfig) -> None:
         self._origins = OriginConnections(config, Role.PUBLISH)
-        self._log = LogWriter(self._origins)
-        self._archive: VersionReader = ArchiveReader(self._origins)
-        self._proof = BaseProof(self._archive)
+        self._set_archive(ArchiveReader(self._origins))
         self._node = BroadcastNode(config, NodeKind.PUBLISHER)
         self._node.set_upload_addresses(config.origins)
         for origin in self._origins:
@@ -127,13 +125,17 @@ class PublishSession:
         self._seeder = Seeder(self._origins, self._node, self._group.rank)
         self._link_speed = LinkSpeed(self._node.list_sending_sockets)
 
+    def _set_archive(self, archive: VersionReader) -> None:
+        self._archive = archive
+        self._log = LogWriter(self._origins, archive)
+        self._proof = BaseProof(archive)
+
     async def _open_archive(self, request: PublishRequest) -> None:
         log = LogClient(self._origins)
         settings = await log.read_settings(timeout_seconds=request.read_timeout_seconds)
         if settings.archive_url:
             self._storage = ObjectStorage(settings.archive_url, self._origins)
-            self._archive = self._storage.reader
-            self._proof = BaseProof(self._archive)
+            self._set_archive(self._storage.reader)
             self._node.set_upload_addresses(())
 
     async def _prepare_publish(self, snapshot: Snapshot, request: PublishRequest) -> LogState:

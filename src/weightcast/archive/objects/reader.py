@@ -9,7 +9,7 @@ from weightcast.archive.objects.catalog import MAX_REBUILD_COUNT, ObjectCatalog
 from weightcast.archive.objects.log import ArchivedLog
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.reader import ProgressCallback
-from weightcast.archive.rebuild import PackSource
+from weightcast.archive.rebuild import PackSource, read_pack_schema
 from weightcast.broadcast.state.masks import ALL_CHUNKS
 from weightcast.errors import (
     ChecksumMismatchError,
@@ -20,6 +20,7 @@ from weightcast.format.chunk_table import ChunkTable, UploadDigests
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
+from weightcast.format.safetensors import Schema
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
 from weightcast.store.content import ContentStore
@@ -93,6 +94,14 @@ class ObjectReader:
         source, content = await self._open_pack(update_id), memoryview(bytearray(byte_range.length))
         await self._catalog.call_storage(source.read_range, byte_range, content)
         return bytes(content)
+
+    async def read_schema(self, update_id: str, timeout_seconds: float) -> Schema:
+        """Each request to the storage has its own timeout."""
+        await self._open_pack(update_id)
+        with _convert_corruption(update_id):
+            return await self._catalog.call_storage(
+                read_pack_schema, self._catalog, update_id, MAX_REBUILD_COUNT
+            )
 
     async def read_version(
         self,
