@@ -27,9 +27,14 @@ publishes.
 What cannot be reverted (a literal patch, a moved tensor) or fails is rebuilt by the archive, which also
 marks the pack. If a chunk stays unproved, the next upload has no base.
 
-A first draft read every evicted payload back. For a compressed dense upload that would repeat the
+Evicted sparse deltas are read back from the archive. For a compressed dense upload that would repeat the
 whole transfer over a link that is known to be slow, so long payloads are proved when they are evicted,
 and the result counts only if the committed row is the one that was proved.
+
+## Cost
+
+For 768 MiB with 1% changed, on 32 cores with a load average of 45 and 0.3% steal time, the proof took 0.16 to
+0.20 s (0.37 s the first time). The median of five publishes was 0.10 s after a pause of 1 s, and 0.21 s without one.
 
 ## Limits
 

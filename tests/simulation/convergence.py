@@ -2,12 +2,18 @@
 
 import random
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
 from math import inf
 from typing import NoReturn
 
-from tests.faults.convergence import ConvergenceCampaign, compute_archive_limit
+from tests.faults.convergence import (
+    PUBLISH_TIMEOUT_SECONDS,
+    ConvergenceCampaign,
+    compute_archive_limit,
+    list_packs,
+)
 from tests.faults.history import Fetch
 from tests.faults.learner import write_constant_file
 from tests.simulation import processor
@@ -124,6 +130,19 @@ def publish_after_damaged_payload(world: World) -> None:
     world.wait_until_admitted(world.training.head_version)
 
 
+def publish_after_power_cut(world: World) -> None:
+    """The publisher's idle upload links are half-open, and no keepalive is due yet."""
+    origins = world.cluster.origins
+    with world.injector.cut_power(*(origin.machine for origin in origins)):
+        kernel.sleep(0.1)
+    stored_packs = set().union(*map(list_packs, origins))
+    with ThreadPoolExecutor(1) as executor:  # The commit also waits for the hosts' leases.
+        executor.submit(world.training.attempt_publish, False, PUBLISH_TIMEOUT_SECONDS)
+        kernel.sleep(3.0)
+        if not all(list_packs(origin) - stored_packs for origin in origins):
+            kernel.fail("liveness", "an origin has not stored the upload 3 s after a power cut")
+
+
 CONVERGENCE_SCENARIOS = {
     name: Scenario(run, get_shape, ACTIVATION_TIMEOUT_SECONDS)
     for name, run, get_shape in (
@@ -131,6 +150,7 @@ CONVERGENCE_SCENARIOS = {
         ("host_recovery", recover_host, draw_shape),
         ("busy_host_recovery", recover_busy_host, draw_shape),
         ("documented_archive_limit", publish_at_documented_limit, draw_archive_shape),
+        ("half_open_upload_link", publish_after_power_cut, draw_shape),
         ("damaged_payload", publish_after_damaged_payload, draw_shape),
     )
 }
