@@ -6,6 +6,7 @@ import pytest
 
 from tests.support import log_defects
 from tests.support.log_defects import Defect
+from weightcast.agent.admission_writer import AdmissionWriter
 from weightcast.agent.host import Host
 from weightcast.agent.log_follower import LogFollower
 from weightcast.agent.slot import Slot
@@ -29,6 +30,7 @@ from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.content_service import ContentService
 from weightcast.origin.health import get_health
+from weightcast.origin.log_service import LogService
 from weightcast.origin.session_service import SessionService
 from weightcast.origin.upload_receiver import UploadReceiver
 from weightcast.publisher.log_writer import LogWriter
@@ -43,6 +45,7 @@ from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
 from weightcast.worker.executor import Executor
+from weightcast.worker.fallback_file import FallbackFile
 from weightcast.worker.generation import Generation
 from weightcast.worker.reload_schedule import ReloadSchedule
 from weightcast.worker.served_version import ServedVersion
@@ -119,7 +122,7 @@ SIMULATED_DEFECTS = {
     "origin_is_healthy_before_its_refill": SimulatedDefect(
         "replaced_origins",
         "P2",
-        [Defect(get_health, "content.get_state().missing_version_count", "0")],
+        [Defect(get_health, "content.describe_recovery()", "''")],
     ),
     "fenced_publisher_takes_another_epoch": SimulatedDefect(
         "two_learners",
@@ -138,7 +141,7 @@ SIMULATED_DEFECTS = {
     "outpaced_host_never_finishes": SimulatedDefect(
         "outpaced_host",
         "P4",
-        [Defect(Updater._wait_for_content_and_commit, "_count += 1", "_count += 0")],
+        [Defect(Updater._wait_for_content_and_commit, "< MAX_ABANDONED_DOWNLOAD_COUNT", ">= 0")],
     ),
     "staging_evicts_a_version": SimulatedDefect(
         "staging",
@@ -271,8 +274,8 @@ SIMULATED_DEFECTS = {
         [
             Defect(
                 RetentionPlanner.update_plans,
-                "RetentionPlan(sequence, retained, released, reloads)",
-                "RetentionPlan(sequence, reloads, tuple(host.pin_counts), reloads)",
+                "RetentionPlan(sequence, retained, released,",
+                "RetentionPlan(sequence, reloads, tuple(host.pin_counts),",
             )
         ],
     ),
@@ -334,6 +337,22 @@ SIMULATED_DEFECTS = {
     ),
     "origin_ignores_leases": SimulatedDefect(
         "paused_agent", "P5", [log_defects.DEFECTS["accept_ignores_leases"]]
+    ),
+    "clean_stop_saves_no_lease": SimulatedDefect(
+        "clean_restart", "P5", [log_defects.DEFECTS["clean_stop_saves_no_lease"]]
+    ),
+    "saved_leases_are_ignored": SimulatedDefect(
+        "clean_restart", "availability", [Defect(LogService.__init__, "=saved_leases", "=None")]
+    ),
+    "fallback_outlives_a_newer_admission": SimulatedDefect(
+        "unloadable_head",
+        "P3",
+        [Defect(FallbackFile.remove_fallback, "self._path.exists()", "False")],
+    ),
+    "host_retires_the_version_of_a_restarting_worker": SimulatedDefect(
+        "unloadable_head",
+        "availability",
+        [Defect(AdmissionWriter._update_fallback_versions, "if has_failed", "if False")],
     ),
     "worker_trusts_a_stored_admission_record": SimulatedDefect(
         "old_host_disk",

@@ -7,6 +7,7 @@ import sys
 from collections import Counter
 
 import msgspec
+import pytest
 
 from tests.faults.publishers import REPOSITORY_ROOT
 from tests.simulation.defects import SIMULATED_DEFECTS, UNIT_TESTED_DEFECTS
@@ -60,6 +61,20 @@ def test_random_faults_violate_nothing_and_the_seed_determines_the_trace():
 def test_forced_interleavings_violate_nothing():
     results = run_simulations(*SCHEDULES)
     assert len(results) == len(SCHEDULES)
+    assert get_violations(results) == {}
+
+
+@pytest.mark.parametrize(
+    ("seed", "scenarios"),
+    [
+        (0, ["busy_host_recovery", "documented_archive_limit", "damaged_payload"]),
+        (1, ["origin_recovery"]),
+        (7, ["origin_recovery", "host_recovery", "damaged_payload"]),
+    ],
+)
+def test_nodes_converge_while_publishing_continues(seed: int, scenarios: list[str]):
+    results = run_simulations(*scenarios, f"--seed={seed}")
+    assert len(results) == len(scenarios)
     assert get_violations(results) == {}
 
 
