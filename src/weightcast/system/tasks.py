@@ -98,7 +98,9 @@ async def run_all(coroutines: Iterable[Coroutine[Any, Any, None]]) -> None:
     """Run concurrently. On the first error, cancel the others, wait for them, and re-raise."""
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     try:
-        await asyncio.gather(*tasks)
+        # `gather` would drop a cancellation that arrives together with a task's error.
+        for next_result in asyncio.as_completed(tasks):
+            await next_result
     finally:
         for task in tasks:
             task.cancel()
