@@ -24,12 +24,14 @@ def publish_partitions(version, partition_count, partition_of):
         assert publisher.publish({str(i): part for i, part in enumerate(parts)}).version == version
 
 
-def send_request(cluster, server, path, body=None):
+def send_request(cluster, server, path, body=None, session_id=None):
     request = urllib.request.Request(
         f"http://{server.address}{path}",
-        body and json.dumps(body).encode(),
+        None if body is None else json.dumps(body).encode(),
         {"Authorization": f"Bearer {cluster.config.api_key}", "Content-Type": "application/json"},
     )
+    if session_id:
+        request.add_header("X-Weightcast-Session", session_id)
     try:
         with urllib.request.urlopen(request, timeout=60) as response:
             return response.status, json.load(response)
@@ -38,9 +40,9 @@ def send_request(cluster, server, path, body=None):
             return error.code, json.load(error)
 
 
-def request_completion(cluster, server, token_count=1):
+def request_completion(cluster, server, token_count=1, session_id=None):
     body = {"prompt": "hello", "seed": 7, "max_tokens": token_count}
-    return send_request(cluster, server, "/v1/completions", body)[1]
+    return send_request(cluster, server, "/v1/completions", body, session_id)[1]
 
 
 def read_replicas(cluster):
@@ -104,6 +106,33 @@ def test_status_names_missing_and_duplicate_partitions_and_a_duplicate_takes_ove
         cluster.workers[index].kill()
     choices = wait_until(lambda: request_completion(cluster, cluster.gateways[0], 9).get("choices"))
     assert choices[0]["token_ids"] == compute_tokens(1, "hello", 9, 7)
+
+
+def test_replicas_whose_engines_hold_one_version_keep_and_reload_an_old_one(start_cluster):
+    cluster = start_cluster(
+        origin_count=1,
+        agent_count=6,
+        partition_count=2,
+        worker_arguments=["--max-loaded-versions=1", "--load-seconds=0.2"],
+    )
+    gateway, leaders = cluster.gateways[0], cluster.workers[::2]
+
+    def list_loaded_versions():
+        return [send_request(cluster, w, "/v1/statistics")[1]["loaded_version"] for w in leaders]
+
+    def check_session_turn():
+        response = request_completion(cluster, gateway, 50, session_id)
+        assert response["choices"][0]["token_ids"] == compute_tokens(1, "hello", 50, 7), response
+
+    publish_partitions(1, 2, lambda index: index % 2)
+    cluster.wait_until_serving()
+    session_id = send_request(cluster, gateway, "/v1/sessions", {})[1]["session_id"]
+    for version in range(2, 6):  # The keeper's hosts reuse the slot of version 1.
+        publish_partitions(version, 2, lambda index: index % 2)
+        wait_until(lambda head=version: sorted(list_loaded_versions()) == [1, head, head])
+        check_session_turn()
+    cluster.workers[2 * list_loaded_versions().index(1) + 1].kill()
+    check_session_turn()
 
 
 def test_engine_that_needs_the_whole_version_refuses_a_partition(start_cluster):

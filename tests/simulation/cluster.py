@@ -81,7 +81,12 @@ class SimulatedEngine(StandinEngine):
     def open_model(self, pin: VersionPin) -> Model:
         if pin.version in self._unloadable_versions:
             raise WeightcastError(f"version={pin.version} is unloadable")
-        model = super().open_model(pin)
+        return self._add_load_delay(super().open_model(pin))
+
+    def open_partition(self, pin: VersionPin) -> Model:
+        return self._add_load_delay(super().open_partition(pin))
+
+    def _add_load_delay(self, model: Model) -> Model:
         model.load = partial(asyncio.sleep, random.uniform(0, self._load_seconds))
         return model
 

@@ -19,6 +19,7 @@ WEIGHT_MODEL = "default"
 RETRY_AFTER_SECONDS: dict[str, int] = {
     ErrorCode.LEASE_EXPIRED: 10,
     ErrorCode.NOT_READY: 10,
+    ErrorCode.NOT_REPLICA_LEADER: 1,
     ErrorCode.OVERLOADED: 1,
     ErrorCode.VERSION_LAG_EXCEEDED: 10,
 }

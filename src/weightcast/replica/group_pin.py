@@ -83,8 +83,7 @@ class GroupPin(VersionPin):
         while True:
             self.has_changed.clear()
             self._check_known_state()
-            if self._failure_cause:
-                raise WeightcastError(self._failure_cause)
+            self._check_engines()
             if phase is not None and self._phase >= phase:
                 return
             await self.has_changed.wait()
@@ -92,7 +91,7 @@ class GroupPin(VersionPin):
     async def call_members(self, payloads: Mapping[int, bytes]) -> dict[int, bytes]:
         """Pass a payload to the engine of each partition index, and return the replies.
 
-        A member replies only if its pin is still valid afterward. Raises PinRevokedError.
+        A member replies only if its pin is still valid afterward. Raises as `wait_for_phase` does.
         """
         self._check_known_state()
         assert self.is_complete, f"the pin on version={self.version} is not complete"
@@ -103,6 +102,7 @@ class GroupPin(VersionPin):
         replies = {}
         for index, call in calls.items():
             if (reply := await call) is None:
+                self._check_engines()
                 self._revoke(ErrorCode.VERSION_EVICTED, f"partition {index} has lost its pin")
                 raise self._create_revocation_error()
             replies[index] = reply
@@ -170,6 +170,10 @@ class GroupPin(VersionPin):
             self._is_revoked = True
             self.has_changed.set()
             self._leader.versions.announce_changes()
+
+    def _check_engines(self) -> None:
+        if self._failure_cause:
+            raise WeightcastError(self._failure_cause)
 
     def _check_known_state(self) -> None:
         if self._is_revoked:
