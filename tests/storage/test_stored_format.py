@@ -1,0 +1,32 @@
+"""An archive of format 1 must open in every later release. Never regenerate the fixture."""
+
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from weightcast.archive.fetch import fetch_version
+
+FIXTURE_PATH = Path(__file__).parent / "fixtures/archive-format-1.tar.xz"
+
+
+def create_weights(version):
+    words = np.arange(4096, dtype=np.uint16)
+    words[:version] += 1
+    return {"w": words}
+
+
+@pytest.mark.parametrize("version", [1, 32, 33, 34])
+async def test_uploads_deltas_and_a_full_copy_are_read(tmp_path, version):
+    with tarfile.open(FIXTURE_PATH) as fixture:
+        fixture.extractall(directory := tmp_path / "storage", filter="data")
+    if version >= 33:  # These need only the full copy.
+        min(directory.glob("*/indexes/*")).unlink()
+    entry, _ = await fetch_version(
+        None, version, tmp_path / "files", archive_url=directory.as_uri()
+    )
+    assert entry.metadata == {"step": version}
+    actual = safetensors.numpy.load_file(tmp_path / "files/model.safetensors")
+    np.testing.assert_equal(actual, create_weights(version))
