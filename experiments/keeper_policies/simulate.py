@@ -85,7 +85,7 @@ class Fleet:
         )
         for worker, engine in zip(self.workers, engines, strict=True):
             worker.assignment = engine.assignment
-            if worker.assignment.action is EngineAction.RELOAD:
+            if worker.assignment.action in (EngineAction.RELOAD, EngineAction.DRAIN):
                 worker.reload_seconds = engine.state.reload_seconds
             elif worker.assignment.is_permit and not worker.reload_seconds:
                 worker.reload_seconds = (1 + RELEASE_SHARE_OF_LOAD) * LOAD_SECONDS

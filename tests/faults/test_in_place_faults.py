@@ -11,16 +11,21 @@ from weightcast.devtools.cluster.process import ServerProcess
 
 
 def wait_for_only_keeper(harness: Harness, version: int) -> ServerProcess:
-    """Wait until one worker or replica keeps `version`, and no host has its files."""
+    """Wait until one worker or replica keeps `version`, and its hosts lack the files."""
     worker_count = harness.history.setup.partition_count
 
     def find_keeper() -> ServerProcess | None:
         status = json.loads(harness.recorder.run_command("status", "--json")[0])
         (row,) = [row for row in status["versions"] if row["version"] == version]
-        if (row["keeping_worker_count"], row["resident_host_count"]) != (worker_count, 0):
+        addresses = {
+            worker["address"]
+            for host in status["hosts"]
+            for worker in host["workers"]
+            if worker["kept_version"] == version
+            and all(resident["version"] != version for resident in host["versions"])
+        }
+        if not row["keeping_worker_count"] == len(addresses) == worker_count:
             return None
-        workers = [worker for host in status["hosts"] for worker in host["workers"]]
-        addresses = {worker["address"] for worker in workers if worker["kept_version"] == version}
         return [worker for worker in harness.cluster.workers if worker.address in addresses][-1]
 
     return wait_until(find_keeper, f"one worker kept {version=} without a slot")

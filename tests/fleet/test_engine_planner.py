@@ -30,6 +30,7 @@ class Fleet:
                 serving_version=version,
                 loaded_version=version,
                 is_single_version=True,
+                copies_weights=True,
                 reload_seconds=RELOAD_SECONDS,
             )
             for index, (version, active_count) in enumerate(loads)
@@ -99,7 +100,7 @@ class Fleet:
             self.failed_versions[address] = (assignment.version,)
         elif assignment.action == "fetch":
             self.resident_versions[address].add(assignment.version)
-        elif assignment.action in ("reload", "release", "load"):
+        elif assignment.is_permit or assignment.action == "load":
             keepers = self.list_keepers(worker.loaded_version)
             for _ in range(worker.active_count if keepers else 0):
                 keeper = min((self.workers[a] for a in keepers), key=lambda w: w.active_count)
@@ -203,3 +204,31 @@ def test_overloaded_keeper_gets_a_second():
     fleet = Fleet((8, 16), *[(HEAD_VERSION, 1)] * 4, capacity=16)
     fleet.run(20.0)
     assert (fleet.count_versions()[8], len(fleet.start_times)) == (2, 1)
+
+
+def test_idle_sessions_get_only_the_workers_that_no_request_needs():
+    fleet = Fleet(*[(version, 0) for version in range(1, 7)], *[(HEAD_VERSION, 80)] * 2)
+    session_counts = dict.fromkeys(range(1, 7), 1)
+    fleet.update_worker("w000:1", active_count=1)
+    fleet.run(1.0, session_counts=session_counts)
+    fleet.update_worker("w000:1", active_count=0)
+    fleet.run(20.0, session_counts=session_counts)
+    assert fleet.count_versions() == {1: 1, 4: 1, 5: 1, 6: 1, HEAD_VERSION: 4}
+    assert len(fleet.start_times) == 2
+
+
+def test_one_other_host_retains_the_files_of_each_kept_version():
+    fleet = Fleet((7, 1), (8, 1), (HEAD_VERSION, 1), (HEAD_VERSION, 1))
+    for versions in fleet.resident_versions.values():
+        versions |= {7, 8}
+    fleet.run(1.0)
+    assert [plan.standby_versions for plan in fleet.plans.values()] == [(8,), (7,), (), ()]
+
+
+def test_worker_drains_if_no_other_can_keep_its_version():
+    fleet = Fleet((7, 1), (8, 1))
+    fleet.plan()
+    assert [plan.engine_assignments[a].action for a, plan in fleet.plans.items()] == [
+        "keep",
+        "drain",
+    ]

@@ -15,7 +15,6 @@ from tests.simulation.scenarios import (
     Scenario,
     add_schedule,
     create_session,
-    require_events,
 )
 from tests.simulation.world import World
 from weightcast.fleet.engine_planner import EnginePlanner
@@ -61,9 +60,13 @@ def delete_session(world: World, session_id: str) -> None:
 
 
 @add_schedule("lost_keeper", host_count=3, max_resident_versions=2, **SHAPE)
-@add_schedule("lost_keeper_replica", host_count=6, partition_count=2, **SHAPE)
+@add_schedule(
+    "lost_keeper_replica", host_count=6, partition_count=2, max_resident_versions=2, **SHAPE
+)
+@add_schedule("lost_keeper_with_standby", host_count=3, **SHAPE)
 def kill_last_keeper(world: World) -> None:
-    """The keeper's hosts have reused the version's slot, so its successor reads the archive."""
+    """The keeper's hosts have reused the slot. Without a spare one, its successor downloads."""
+    has_spare_slot = world.cluster.shape.max_resident_versions > 2
     cluster, (gateway,) = world.cluster, world.cluster.gateways
     kernel.sleep(HEARTBEAT_WAIT_SECONDS)
     session_id, turns = create_session(world), list[Completion]()
@@ -72,13 +75,14 @@ def kill_last_keeper(world: World) -> None:
         turns.append(world.start_request(gateway, 3.0, session_id))
     if world.invariants.counts["reload"] or world.invariants.counts["revocation"]:
         kernel.fail("retention", "a version was reloaded or revoked although no host failed")
-    if any((agent.data_directory / "versions/1").exists() for agent in cluster.agents):
+    if (keeper.data_directory / "versions/1").exists():
         kernel.fail("retention", "the kept version still occupies a slot")
     with world.injector.kill(keeper):
         world.wait_for_outcome(turns)
         advance_all_but_one(world, [worker for worker in cluster.leaders if worker is not keeper])
         world.wait_for_outcome([world.start_request(gateway, 0.5, session_id)])
-    require_events(world, "reload")
+    if bool(reload_count := world.invariants.counts["reload"]) == has_spare_slot:
+        kernel.fail("retention", f"{reload_count=} from the archive with {has_spare_slot=}")
     delete_session(world, session_id)
 
 

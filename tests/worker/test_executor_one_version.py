@@ -121,6 +121,19 @@ async def test_worker_meets_its_deadline_with_a_stale_assignment(tmp_path, host,
         await wait_for_serving_version(executor, 2)
 
 
+@pytest.mark.parametrize(
+    ("action", "expected"), [("drain", "length"), ("reload", "version_evicted")]
+)
+async def test_request_without_a_keeper_gets_the_drain_time(host, executor, action, expected):
+    executor.engine.handoff_window_seconds = 600.0
+    await assign_engine(host, executor, "wait")
+    await install_version(host, 2)
+    sink = start_request(executor, 200 if action == "drain" else 1 << 20, can_hand_off=True)
+    await assign_engine(host, executor, action, 1)
+    await wait_for_serving_version(executor, 2)
+    assert sink.outcome == expected
+
+
 async def test_idle_keeper_moves_on_after_max_pin_seconds(tmp_path):
     async with (
         open_host(tmp_path, max_pin_seconds=0.5) as host,

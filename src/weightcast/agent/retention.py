@@ -67,7 +67,7 @@ class RetentionController:
         engine_loads = plan.list_engine_loads()
         self._plan = replace(
             plan,
-            retained_versions=plan.retained_versions + engine_loads,
+            retained_versions=plan.retained_versions + plan.standby_versions + engine_loads,
             reload_versions=plan.reload_versions + engine_loads,
         )
         self._has_changed.set()

@@ -25,6 +25,7 @@ class EnginePlanner:
     def __init__(self) -> None:
         self.next_planning_seconds = math.inf  # When to plan again even if no report changes.
         self._recent_counts: deque[tuple[float, Counter[int]]] = deque()
+        self._use_times: dict[int, float] = {}  # By version with sessions: its last request.
         self._reloads = _PermitQueue(EngineAction.RELOAD)
         self._releases = _PermitQueue(EngineAction.RELEASE)
 
@@ -45,17 +46,27 @@ class EnginePlanner:
         """
         request_counts = self._count_requests(engines, now_seconds, report_delay_seconds)
         request_counts |= Counter(dict.fromkeys(awaited_versions, 1))
-        idle_versions = {version for version, count in session_counts.items() if count}
+        versions = {version for version, count in session_counts.items() if count}
         if not is_roster_complete:  # Their requests may be on hosts that have not connected yet.
-            idle_versions |= {engine.assignment.kept_version for engine in engines} - {0}
-        selection = KeeperSelection(engines, request_counts, idle_versions)
+            versions |= {engine.assignment.kept_version for engine in engines} - {0}
+        self._use_times = times = {
+            v: now_seconds if request_counts[v] else self._use_times.get(v, now_seconds)
+            for v in versions
+        }
+        session_versions = sorted(versions, key=lambda v: (times[v], v), reverse=True)
+        selection = KeeperSelection(engines, request_counts, session_versions)
         selection.assign_keepers(retained_versions if is_roster_complete else selection.versions)
         self._grant_permits(engines, selection, now_seconds)
-        has_keeper = any(engine.assignment.kept_version for engine in engines)
+        kept_versions = {engine.assignment.kept_version for engine in engines} - {0}
+        for engine in engines:
+            action, version = engine.assignment.action, engine.assignment.version
+            has_holder = version in kept_versions or version in retained_versions
+            if engine.is_follower and action is EngineAction.RELOAD and not has_holder:
+                engine.assignment = EngineAssignment(EngineAction.DRAIN, version)
         self.next_planning_seconds = min(
             self._reloads.wakeup_seconds,
             self._releases.wakeup_seconds,
-            now_seconds + report_delay_seconds / 4 if has_keeper else math.inf,
+            now_seconds + report_delay_seconds / 4 if kept_versions else math.inf,
         )
         return {v: cause for v, cause in selection.causes.items() if v in awaited_versions}
 

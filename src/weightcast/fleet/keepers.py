@@ -1,11 +1,13 @@
 """Chooses the keepers: workers whose engines hold one version, and stay on an old one. No I/O.
 
 1. Each old version with requests or sessions gets as few keepers as its requests fit on. At least
-   one worker keeps nothing, so new versions are always served.
+   one worker keeps nothing, so new versions are always served. Idle sessions get only workers
+   that no request needs.
 2. A hand-off costs a prefill, so a surplus keeper stays while it is busier than the average worker.
 3. If no worker has a needed version, or its keepers are overloaded, another worker loads it.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
@@ -22,6 +24,8 @@ OVERLOAD_RATIO = 2.0  # Of that limit; a version whose keepers all reach it gets
 RELEASE_LOAD_RATIO = 1.0
 RELEASE_LIMIT_SHARE = 0.125
 FULL_LOAD_SHARE = 0.9
+# A version with only idle sessions is loaded again if this multiple of the load leaves a worker.
+IDLE_LOAD_MARGIN = 1.25
 MAX_FAILED_RELOAD_COUNT = 3  # Hosts that may fail on a version before it is given up.
 
 _WAIT = EngineAssignment()
@@ -89,11 +93,13 @@ class PlannedEngine:
 
 
 class KeeperSelection:
+    """`session_versions` are in the order of their last request, the most recent first."""
+
     def __init__(
         self,
         engines: Sequence[PlannedEngine],
         request_counts: Counter[int],
-        idle_versions: Collection[int],
+        session_versions: Sequence[int],
     ) -> None:
         self.causes: dict[int, str] = {}  # By version that no engine has or can load.
         self.released_keepers: list[PlannedEngine] = []  # They keep on until they get a permit.
@@ -115,15 +121,20 @@ class KeeperSelection:
             max(engine.state.loaded_version, engine.state.serving_version) for engine in engines
         )
         newest_version = max(engine.host.state.current_version for engine in engines)
-        # When workers run out, requests outrank idle sessions, whose version can be loaded later.
-        self.versions = sorted(
-            {
-                version
-                for version in (*request_counts, *idle_versions)
-                if 0 < version < newest_version
-            },
-            key=lambda v: (not request_counts[v], not self._holders[v], v),
-        )
+        active_versions = [version for version in request_counts if 0 < version < newest_version]
+        idle_versions = [
+            v for v in session_versions if v < newest_version and not request_counts[v]
+        ]
+        held_versions = [v for v in idle_versions if self._holders[v]][
+            : self._count_spare_workers(1.0)
+        ]
+        lost_count = max(self._count_spare_workers(IDLE_LOAD_MARGIN) - len(held_versions), 0)
+        # In the order of their claim on a worker.
+        self.versions = [
+            *sorted(active_versions, key=lambda version: (not self._holders[version], version)),
+            *held_versions,
+            *[version for version in idle_versions if not self._holders[version]][:lost_count],
+        ]
 
     def assign_keepers(self, excluded_versions: Collection[int]) -> None:
         """Every version gets one keeper before any gets a second.
@@ -160,8 +171,13 @@ class KeeperSelection:
         limit = FULL_LOAD_SHARE * sum(map(self._get_load_limit, others))
         return sum(engine.state.active_count for engine in others) >= limit
 
+    def _count_spare_workers(self, load_ratio: float) -> int:
+        mean_limit = sum(map(self._get_load_limit, self._engines)) / len(self._engines)
+        counts = (load_ratio * count / mean_limit for count in self._request_counts.values())
+        return max(len(self._engines) - sum(map(math.ceil, counts)), 0)
+
     def _get_load_limit(self, engine: PlannedEngine) -> float:
-        return min(engine.state.capacity, self._keeper_load)
+        return min(max(engine.state.capacity, 1), self._keeper_load)
 
     def _add_keeper(self, engine: PlannedEngine, version: int) -> None:
         if len(self._keepers) < len(self._engines) - 1:
@@ -206,8 +222,8 @@ class KeeperSelection:
         return (
             is_needed,
             bool(state.engine_error),
-            bool(engine.assignment.kept_version),
             not engine.has_files(version),
+            bool(engine.assignment.kept_version),
             state.active_count,
             state.address,
         )

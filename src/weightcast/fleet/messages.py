@@ -17,6 +17,8 @@ class RetentionPlan(msgspec.Struct, frozen=True, array_like=True):
     # plan that retains it is in transit, and must then not reload what other hosts hold.
     reload_versions: tuple[int, ...] = ()
     engine_assignments: dict[str, EngineAssignment] = {}  # By worker address.
+    # Kept in spare slots, so that a worker here can replace a keeper without a download.
+    standby_versions: tuple[int, ...] = ()
 
     def list_engine_loads(self) -> tuple[int, ...]:
         """Return the old versions whose files a worker needs until it has loaded them."""

@@ -132,6 +132,7 @@ class RetentionPlanner:
             )
             next_planning_seconds = self._engine_planner.next_planning_seconds
             unplaceable_versions = {v: causes[v] for v in unplaceable_versions if v in causes}
+        standby_versions = _assign_standby_versions([h for h in self._hosts.values() if h.engines])
         confirmed_versions = {v for v, count in planning_round.confirmed_counts.items() if count}
         changed_addresses = []
         for address, host in self._hosts.items():
@@ -144,11 +145,38 @@ class RetentionPlanner:
             )
             reloads = tuple([v for v in retained if v not in host.pin_counts])
             sequence = plan.sequence + (retained != plan.retained_versions)
+            standby = tuple(standby_versions.get(host, ()))
             assignments = {engine.state.address: engine.assignment for engine in host.engines}
-            host.plan = RetentionPlan(sequence, retained, released, reloads, assignments)
+            host.plan = RetentionPlan(sequence, retained, released, reloads, assignments, standby)
             if host.plan != plan:
                 changed_addresses.append(address)
         return PlanningResult(changed_addresses, unplaceable_versions, next_planning_seconds)
+
+
+def _assign_standby_versions(hosts: list[_Host]) -> dict[_Host, list[int]]:
+    """Leave each kept version's files on one host that has them, but not its only keeper's."""
+    kept = {host: {engine.assignment.kept_version for engine in host.engines} for host in hosts}
+    host_counts = Counter(version for versions in kept.values() for version in versions)
+    unassigned_versions = set(host_counts)
+    copies = [
+        (host, resident.version)
+        for host in hosts
+        for resident in host.report.state.versions
+        if host_counts[resident.version] > (resident.version in kept[host])
+        and not resident.is_evicting
+    ]
+    copies.sort(key=lambda copy: copy[1] not in copy[0].plan.standby_versions)
+    assigned: defaultdict[_Host, list[int]] = defaultdict(list)
+    for host, version in copies:
+        slot_count = host.report.state.max_resident_versions - RESERVED_SLOT_COUNT - host.slot_count
+        if (
+            version in unassigned_versions
+            and len(assigned[host]) < slot_count
+            and all(e.state.copies_weights and not e.assignment.needs_files for e in host.engines)
+        ):
+            assigned[host].append(version)
+            unassigned_versions.remove(version)
+    return assigned
 
 
 class _PlanningRound:

@@ -30,6 +30,7 @@ class EngineAction(StrEnum):
     WAIT = "wait"  # For a permit, once the host has a newer version.
     RELOAD = "reload"  # The permit to replace `version`.
     RELEASE = "release"  # The same for a keeper, which has no deadline and so hands off slowly.
+    DRAIN = "drain"  # The same if no worker keeps `version`, so its requests should finish here.
     RECEIVE = "receive"  # Keep `version`, on which other workers still admit new requests.
     KEEP = "keep"  # Keep `version`. Gateways send new requests only if no other worker admits.
     FETCH = "fetch"  # The host downloads the old `version`, which the worker loads next.
@@ -44,7 +45,7 @@ class EngineAssignment(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def is_permit(self) -> bool:
-        return self.action in (EngineAction.RELOAD, EngineAction.RELEASE)
+        return self.action in (EngineAction.RELOAD, EngineAction.RELEASE, EngineAction.DRAIN)
 
     @property
     def kept_version(self) -> int:

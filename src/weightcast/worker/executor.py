@@ -419,13 +419,18 @@ class Executor:
         return True
 
     def _unload_version(self, victim: ServedVersion) -> None:
-        now = get_boot_seconds()
+        if victim.has_abort_deadline:
+            return
+        now, schedule = get_boot_seconds(), self._schedule
+        start = now
         handoff_deadline = abort_deadline = now + self._engine.handoff_window_seconds
         if self._is_single_version:
-            abort_deadline = min(abort_deadline, self._schedule.drain_deadline_boot_seconds)
-            handoff_deadline = min(abort_deadline, now + self._schedule.handoff_seconds)
+            abort_deadline = min(abort_deadline, schedule.drain_deadline_boot_seconds)
+            handoff_deadline = min(abort_deadline, now + schedule.handoff_seconds)
+            if not schedule.has_keeper:
+                start = handoff_deadline = abort_deadline
         message = f"the engine is replacing version={victim.version}"
-        victim.retire(ErrorCode.VERSION_EVICTED, message, handoff_deadline, abort_deadline)
+        victim.retire(ErrorCode.VERSION_EVICTED, message, handoff_deadline, abort_deadline, start)
 
     def _should_unload(self, serving: ServedVersion, current_version: int) -> bool:
         failure = self._failures.get_failure(current_version)

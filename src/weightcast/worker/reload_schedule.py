@@ -52,6 +52,11 @@ class ReloadSchedule:
         return (RELEASE_SHARE_OF_LOAD if is_released else HANDOFF_SHARE_OF_LOAD) * self.load_seconds
 
     @property
+    def has_keeper(self) -> bool:
+        """Whether another worker is expected to take the requests that are handed off."""
+        return self._assignment is not None and not self._has_action(EngineAction.DRAIN)
+
+    @property
     def reload_seconds(self) -> float:
         return max((1 + HANDOFF_SHARE_OF_LOAD) * self.load_seconds, _MIN_RELOAD_SECONDS)
 

@@ -50,6 +50,10 @@ class ServedVersion:
     def is_retiring(self) -> bool:
         return self._handoff_deadline < math.inf
 
+    @property
+    def has_abort_deadline(self) -> bool:
+        return self._abort_deadline < math.inf
+
     def start_generation(
         self, request: GenerationRequest, sink: GenerationSink, counters: GenerationCounters
     ) -> Generation:
@@ -71,12 +75,17 @@ class ServedVersion:
             self._load_timeout.reschedule(0)
 
     def retire(
-        self, code: str, message: str, handoff_boot_seconds: float, abort_boot_seconds: float
+        self,
+        code: str,
+        message: str,
+        handoff_boot_seconds: float,
+        abort_boot_seconds: float,
+        start_boot_seconds: float = 0.0,
     ) -> None:
         """Take no more requests, and close after the last. A later call can only be sooner.
 
-        Requests that can move are handed off evenly until the first deadline; the others are
-        aborted at the second.
+        Requests that can move are handed off evenly until the first deadline, but not before
+        `start_boot_seconds`; the others are aborted at the second.
         """
         now = get_boot_seconds()
         if handoff_boot_seconds < self._handoff_deadline:
@@ -91,6 +100,7 @@ class ServedVersion:
             for index, generation in enumerate(movable):
                 fraction = (index + random.random()) / len(movable)
                 start = now + fraction * (handoff_boot_seconds - now)
+                start = max(start, start_boot_seconds)
                 generation.schedule_handoff(start, handoff_boot_seconds, code, message)
         if abort_boot_seconds < self._abort_deadline:
             self._abort_deadline = abort_boot_seconds
