@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 import torch
 from torch import distributed
-from torch._C._distributed_c10d import AllgatherOptions  # Older releases have no `timeout=`.
+from torch._C._distributed_c10d import AllToAllOptions  # Older releases have no `timeout=`.
 
 from weightcast import errors
 from weightcast.errors import ConfigurationError, RankFailedError, WeightcastError
@@ -118,12 +118,14 @@ class GlooGroup(RankGroup):
         return outcomes
 
     def _gather_tensors(self, tensor: Any, request: PublishRequest) -> list[Any]:
-        outputs = [torch.empty_like(tensor) for _ in range(self.size)]
-        options = AllgatherOptions()
+        """Gloo's allgather is a ring, each hop of which would queue behind a rank's payloads."""
+        inputs = tensor.repeat(self.size, 1)
+        outputs = torch.empty_like(inputs)
+        options = AllToAllOptions()
         options.timeout = _get_timeout(request)
         with self._convert_errors():
-            self._group.allgather([outputs], [tensor], options).wait()
-        return outputs
+            self._group.alltoall_base(outputs, inputs, [], [], options).wait()
+        return list(outputs)
 
     @contextlib.contextmanager
     def _convert_errors(self) -> Iterator[None]:
