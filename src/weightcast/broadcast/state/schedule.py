@@ -41,6 +41,13 @@ MAX_ORIGIN_TIMEOUT_SECONDS = 5.0
 ORIGIN_LEAD_CHUNK_COUNT = 6
 # A seeder divides its link among many hosts, and pauses with its encoders and the archive.
 SEEDER_TIMEOUT_SECONDS = 5.0
+# A duplicate on a seeder's link delays the commit and other hosts. So a seeder replaces a
+# relay only if it lacks this many more chunks per seeder than this host: they arrive in bursts.
+LEAD_COUNT_PER_SEEDER = 2
+# Or the relays are too slow once the seeders have sent this host's own stripes: after a delay of
+# this share of that time, they deliver less than this share of the rate in it.
+TAIL_DELAY_SHARE = 0.1
+MIN_TAIL_RATE_SHARE = 0.7
 
 
 class SubscriptionChange(NamedTuple):
@@ -62,6 +69,7 @@ class _Sample(NamedTuple):
 @dataclass(slots=True)
 class _Source:
     activity_seconds: float  # When it last sent a byte, or was given moved chunks.
+    reading_seconds: float = -math.inf  # When a long payload from it was last in progress.
     assigned: int = 0  # It is the parent of these.
     moved: int = 0  # Taken from their parents and requested from this source.
     subscribed: int = 0  # As the source was last told.
@@ -81,6 +89,9 @@ class _Source:
     retry_seconds: float = 0.0  # Until then, no chunk moves to it.
     longest_wait_seconds: float = 0.0  # For a chunk. It is measured only for origins.
 
+    def is_active_since(self, start_seconds: float) -> bool:
+        return max(self.activity_seconds, self.reading_seconds) >= start_seconds
+
     @property
     def is_faulty(self) -> bool:
         if self.seeded_mask:
@@ -98,6 +109,10 @@ class Schedule(Generic[SourceT]):
         self._sources: dict[SourceT, _Source] = {}
         self._origins: dict[SourceT, _Source] = {}
         self._raw_required = 0
+        self._seeded_mask = 0  # The chunks that working seeders can send.
+        self._start_seconds = now_seconds
+        # The duration and the chunk count of the download until the seeders' assignments arrived.
+        self._seeding_progress = TICK_SECONDS, 1
         self._activity_seconds = self._resubscription_seconds = self._tick_seconds = now_seconds
         self._samples = deque([_Sample(now_seconds, typical_share=1.0, available_mask=0)])
 
@@ -158,9 +173,17 @@ class Schedule(Generic[SourceT]):
         )
 
     def plan_subscriptions(
-        self, now_seconds: float, received: int, active_keys: Collection[SourceT], is_paced: bool
+        self,
+        now_seconds: float,
+        received: int,
+        active_keys: Collection[SourceT],
+        is_paced: bool,
+        reading_keys: Collection[SourceT] = (),
     ) -> dict[SourceT, SubscriptionChange]:
-        """Call it on each tick. `active_keys` have sent bytes since the previous call."""
+        """Call it on each tick. `active_keys` have sent bytes since the previous call.
+
+        `reading_keys` are within a long payload, whose next part is not overdue.
+        """
         elapsed_seconds, self._tick_seconds = now_seconds - self._tick_seconds, now_seconds
         self._missing = self._required_mask & ~received
         late_start_seconds = now_seconds - (PACED_LATE_SECONDS if is_paced else LATE_SECONDS)
@@ -170,6 +193,8 @@ class Schedule(Generic[SourceT]):
             if key in active_keys:
                 self._activity_seconds = source.activity_seconds = now_seconds
                 source.silent_tick_count = 0
+            elif key in reading_keys:
+                self._activity_seconds = source.reading_seconds = now_seconds
             elif source.subscribed & source.offered & self._missing:
                 source.silent_tick_count += 1
             is_silent = key not in active_keys and source.subscribed & self._missing
@@ -185,7 +210,14 @@ class Schedule(Generic[SourceT]):
             late_start_seconds, origin_start_seconds
         )
         late_groups = self._find_late_chunks(now_seconds, late_start_seconds, unmoved)
-        awaited = self._find_awaited_chunks(origin_start_seconds) if late_groups else 0
+        if any(item.seeded_mask & item.assigned & self._missing for item in self._origins.values()):
+            duration_seconds = now_seconds + TICK_SECONDS - self._start_seconds
+            self._seeding_progress = duration_seconds, received.bit_count() + 1
+        awaited = 0
+        if late_groups:
+            self._seeded_mask = self._compute_seeded_mask()
+            awaited = self._find_awaited_chunks(origin_start_seconds) & ~self._seeded_mask
+            awaited |= self._find_relayed_chunks(late_start_seconds) & self._seeded_mask
         unoffered = 0
         for mask, count in late_groups:
             unoffered |= mask
@@ -236,9 +268,34 @@ class Schedule(Generic[SourceT]):
         for source in self._sources.values():
             mask = self._get_accepted_chunks(source) & self._missing
             is_far_behind = mask.bit_count() > origin_count + ORIGIN_LEAD_CHUNK_COUNT
-            if source.activity_seconds >= origin_start_seconds and not is_far_behind:
+            if source.is_active_since(origin_start_seconds) and not is_far_behind:
                 awaited |= mask & (source.sent | ~source.offered)
         return awaited
+
+    def _compute_seeded_mask(self) -> int:
+        seeded_mask = 0
+        for source in self._origins.values():
+            if not source.is_faulty and not source.is_assignment_declined:
+                seeded_mask |= source.seeded_mask & ~source.refused
+        return seeded_mask
+
+    def _find_relayed_chunks(self, late_start_seconds: float) -> int:
+        """Return the chunks of the relays that keep up with this host's seeders."""
+        seeders = [source for source in self._origins.values() if source.seeded_mask]
+        seeded_count = sum((source.assigned & self._missing).bit_count() for source in seeders)
+        received_count = (self._required_mask ^ self._missing).bit_count()
+        seeding_seconds, seeding_count = self._seeding_progress
+        tail_seconds = late_start_seconds - self._start_seconds - seeding_seconds
+        due_share = MIN_TAIL_RATE_SHARE * (tail_seconds / seeding_seconds - TAIL_DELAY_SHARE)
+        if not seeded_count and received_count < seeding_count * (1 + due_share):
+            return 0
+        max_count = seeded_count + ORIGIN_LEAD_CHUNK_COUNT + LEAD_COUNT_PER_SEEDER * len(seeders)
+        relayed_mask = 0
+        for key, source in self._sources.items():
+            mask = self._get_accepted_chunks(source) & self._missing
+            if key not in self._origins and (mask & ~source.offered).bit_count() <= max_count:
+                relayed_mask |= mask
+        return relayed_mask
 
     def _update_moved_chunks(self, late_start_seconds: float, origin_start_seconds: float) -> int:
         """Take chunks back from silent sources, and return those that remain moved."""
@@ -248,8 +305,8 @@ class Schedule(Generic[SourceT]):
             if source.moved and not source.moved & self._missing:
                 source.window = min(2 * source.window, self._required_mask.bit_count())
             source.moved &= self._missing
-            activity_seconds = max(source.activity_seconds, source.congestion_seconds)
-            if source.moved and activity_seconds < start_seconds:
+            is_congested = source.congestion_seconds >= start_seconds
+            if source.moved and not is_congested and not source.is_active_since(start_seconds):
                 source.failed |= source.moved
                 source.moved, source.window = 0, 1
             moved |= source.moved
@@ -277,7 +334,7 @@ class Schedule(Generic[SourceT]):
             if overdue_mask := mask & samples[0].available_mask & ~source.offered:
                 groups.append((overdue_mask, overdue_mask.bit_count()))
                 mask &= ~overdue_mask
-            if late_count > 0 and source.activity_seconds >= late_start_seconds:
+            if late_count > 0 and source.is_active_since(late_start_seconds):
                 mask &= ~source.sent  # Of the others, it sends the lowest first.
                 mask = take_highest(mask, mask.bit_count() - IN_TRANSIT_CHUNK_COUNT)
             if mask and late_count > 0:
@@ -311,10 +368,6 @@ class Schedule(Generic[SourceT]):
         """
         sources = list(self._sources.items())
         self._generator.shuffle(sources)
-        seeded_mask = 0
-        for source in self._origins.values():
-            if not source.is_faulty and not source.is_assignment_declined:
-                seeded_mask |= source.seeded_mask & ~source.refused
         moved = 0
         for rank in (*SourceRank, None):  # Last come the sources that have failed on a chunk.
             offered_by_rank = 0
@@ -323,10 +376,13 @@ class Schedule(Generic[SourceT]):
                     continue
                 offered = mask & ~moved & source.offered & ~source.refused
                 if key in self._origins:
-                    offered &= ~awaited & (source.seeded_mask or ~seeded_mask)
+                    offered &= ~awaited & (source.seeded_mask or ~self._seeded_mask)
                 if rank is not None:
                     offered &= ~source.failed if source.rank is rank and not source.is_faulty else 0
-                offered_by_rank |= offered
+                # A parent's own offer keeps a chunk from the origins, but not from a seeder.
+                offered_by_rank |= offered & ~(
+                    self._get_accepted_chunks(source) & self._seeded_mask
+                )
                 free_count = min(
                     source.window - source.moved.bit_count(), count - moved.bit_count()
                 )
