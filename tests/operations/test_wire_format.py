@@ -15,7 +15,7 @@ from weightcast.transport import framing
 from weightcast.transport.handshake import PROTOCOL_VERSION
 
 # By protocol version.
-FINGERPRINTS = {2: "de015e5023091be7", 3: "3a6633c5d96ebd89", 4: "e99f3acb80e9e928"}
+FINGERPRINTS = {2: "de015e5023091be7", 3: "3a6633c5d96ebd89", 4: "f97bd028817e18e7"}
 OTHER_MODULES = (
     "format.manifest",
     "format.partition",

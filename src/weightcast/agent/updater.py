@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 import time
+from typing import NamedTuple
 
 from weightcast.agent.host import Host
 from weightcast.agent.relay import Relay
@@ -33,13 +34,19 @@ RETRY_SECONDS = 1.0
 ORIGIN_TIMEOUT_SECONDS = 10.0
 # The notice of the next upload can overtake the commit notice of the one being staged.
 SUPERSEDED_GRACE_SECONDS = 0.3
-STAGED_IDLE_SECONDS = 30.0  # Then a staged version that neither progresses nor commits is dropped.
+# A staged version that neither progresses nor commits is dropped after this plus its duration.
+STAGED_IDLE_SECONDS = 30.0
 OUTDATED_IDLE_SECONDS = 1.0  # Then a stalled download yields to a newer version.
 FALLBACK_IDLE_SECONDS = 2.0  # Then a download with chunks that no relay has asks the origins.
 # After this many downloads in a row have yielded, the next does not: the origins keep its version
 # however fast others are published.
 MAX_ABANDONED_DOWNLOAD_COUNT = 2
 REMEMBERED_ENTRY_COUNT = 64
+
+
+class _NextDownload(NamedTuple):
+    data: VersionData
+    download: Download
 
 
 class Updater:
@@ -60,6 +67,7 @@ class Updater:
         self._abandoned_download_count = 0
         self._is_outpaced = False  # A newer version was committed during the last download.
         self._downloaded_version = 0  # The last that was started.
+        self._next: _NextDownload | None = None  # Started while the previous one is in progress.
         host.add_change_callback(self._changed.set)
 
     def set_head(self, entry: LogEntry) -> None:
@@ -72,6 +80,13 @@ class Updater:
         self._changed.set()
 
     async def run(self, stored_versions: list[tuple[LogEntry, VersionData]]) -> None:
+        try:
+            await self._update_forever(stored_versions)
+        finally:
+            if self._next is not None:
+                await self._host.discard_download(self._next.data)
+
+    async def _update_forever(self, stored_versions: list[tuple[LogEntry, VersionData]]) -> None:
         previous_error = ""
         async with asyncio.TaskGroup() as self._background_tasks:
             while True:
@@ -117,7 +132,10 @@ class Updater:
     async def _run_next_step(self) -> None:
         self._changed.clear()
         head, staged = self._head, self._staged.expected
-        if head is not None and head.version > self._host.current_version:
+        if (started := self._next) is not None:
+            self._next = None
+            await self._download_version(*started)
+        elif head is not None and head.version > self._host.current_version:
             if self._host.get_data(head.version) is None:
                 entry = self._find_target_entry() or head
                 self._downloaded_version = entry.version
@@ -126,10 +144,7 @@ class Updater:
                 await self._host.evict(head.version, 0.0)
             else:
                 self._activate(head)
-        elif staged is not None and (
-            self._is_committed(staged.update_id)
-            or self._host.partition.count not in (1, staged.partition_count)
-        ):
+        elif staged is not None and not self._can_stage(staged):
             self._staged.dismiss(staged.update_id)
         elif staged is not None and (data := await self._acquire_staging_slot(staged)) is not None:
             await self._download_version(data)
@@ -148,9 +163,34 @@ class Updater:
         residents = self._host.get_state().versions
         return any(item.version == version and item.is_evicting for item in residents)
 
-    def _is_committed(self, update_id: str) -> bool:
+    def _can_stage(self, manifest: Manifest) -> bool:
         """A lagging origin may announce a version that this agent adopted and never saw as head."""
-        return update_id in self._recent_entries or self._node.has_version(update_id)
+        update_id = manifest.update_id
+        is_committed = update_id in self._recent_entries or self._node.has_version(update_id)
+        return not is_committed and self._host.partition.count in (1, manifest.partition_count)
+
+    async def _start_next_download(self) -> None:
+        """A host without a version downloads a dense upload beside the head.
+
+        The head's download continues, because the upload may be slow or never commit.
+        """
+        staged = self._staged.expected
+        if self._next or self._host.current_version or staged is None or staged.is_sparse:
+            return
+        if self._can_stage(staged) and (data := await self._acquire_staging_slot(staged)):
+            self._next = _NextDownload(data, self._start_download(data))
+
+    def _is_overtaken(self, download: Download) -> bool:
+        return (
+            self._next is not None
+            and self._next.data.update_id in self._recent_entries
+            and self._next.download.verified_share > download.verified_share
+        )
+
+    def _start_download(self, data: VersionData) -> Download:
+        download = self._relay.start_download(data, self._select_base(data.manifest))
+        download.on_end = self._changed.set
+        return download
 
     async def _acquire_staging_slot(self, manifest: Manifest) -> VersionData | None:
         """Staging takes only a free slot, so an upload that never commits aborts nothing."""
@@ -170,12 +210,11 @@ class Updater:
                 return data
             await asyncio.sleep(POLL_SECONDS)  # A reload took the slot first.
 
-    async def _download_version(self, data: VersionData) -> None:
+    async def _download_version(self, data: VersionData, download: Download | None = None) -> None:
         """Fill `data` and activate it if it turns out to be a committed version."""
         rejected_chunk_count = self._node.rejected_chunk_count
         try:
-            download = self._relay.start_download(data, self._select_base(data.manifest))
-            download.on_end = self._changed.set
+            download = download or self._start_download(data)
             if not self._host.current_version:  # No inference competes yet.
                 self._prepare_slots(data.manifest)
             for attempt in ("unchecked table", "trusted table"):
@@ -221,10 +260,14 @@ class Updater:
                     expected_seconds = now_seconds
                 if now_seconds - expected_seconds > SUPERSEDED_GRACE_SECONDS:
                     return None
-                if now_seconds - download.progress_seconds > STAGED_IDLE_SECONDS:
+                active_seconds = download.progress_seconds - download.start_seconds
+                if now_seconds - download.progress_seconds > STAGED_IDLE_SECONDS + active_seconds:
                     self._staged.dismiss(update_id)
                     return None
+            elif self._is_overtaken(download):
+                return None
             else:
+                await self._start_next_download()
                 commit_seconds = commit_seconds or now_seconds
                 idle_seconds = now_seconds - max(download.progress_seconds, commit_seconds)
                 may_yield = self._abandoned_download_count < MAX_ABANDONED_DOWNLOAD_COUNT

@@ -55,6 +55,7 @@ class Manifest(msgspec.Struct, frozen=True):
     base_extents: tuple[Extent, ...] | None = None
     format_version: int = MANIFEST_FORMAT_VERSION
     partition_count: int = 1
+    is_sparse: bool = False  # A sample suggests that the deltas are far smaller than the content.
 
     @property
     def total_size(self) -> int:

@@ -81,7 +81,8 @@ def plan_delta_upload(
     if not is_sparse_update(version, manifest, read_base):
         return UploadPlan(manifest)
     chunk_size = get_sparse_chunk_size(manifest)
-    return UploadPlan(msgspec.structs.replace(manifest, chunk_size=chunk_size), is_sparse=True)
+    manifest = msgspec.structs.replace(manifest, chunk_size=chunk_size, is_sparse=True)
+    return UploadPlan(manifest, is_sparse=True)
 
 
 def is_sparse_update(
