@@ -1,6 +1,7 @@
 """Each fault of a real S3 server gives a clear error or a retry, and loses nothing."""
 
 import itertools
+import re
 import threading
 import time
 from collections import Counter
@@ -53,7 +54,7 @@ def test_throttling_cut_uploads_and_lost_replies_are_retried(start_archive, prox
     archive.publish({"w": np.random.default_rng(0).integers(0, 1 << 16, 20 * MIB, np.uint16)})
     archive.publish_sparse()
     proxy.fault = origin_proxy.fault = s3.forward_request
-    assert len(archive.list_objects("segments", 1)) == 2
+    assert len(archive.list_objects("segments", 1)) == 3
     assert not [path for _, path in attempt_counts if "uploads" in path], "a multipart upload began"
     archive.assert_fetchable()
 
@@ -94,11 +95,28 @@ def test_a_slow_storage_bounds_the_requests_and_gets_compressed_chunks(
         return forward()
 
     proxy.fault = delay_request
-    monkeypatch.setattr(segment_writer, "SEGMENT_SIZE", 1)  # One chunk each.
-    archive.publish({"w": generate_bf16_words(5 * MIB)})
+    monkeypatch.setattr(segment_writer, "DENSE_SEGMENT_SIZE", 1)  # One chunk each.
+    archive.publish({"w": generate_bf16_words(20 * MIB)})  # The first 16 MiB precede any request.
     assert max(active_counts) <= segment_writer.MAX_REQUEST_COUNT
-    assert archive.count_stored_bytes(1) < 0.9 * 10 * MIB
+    assert archive.count_stored_bytes(1) < 0.9 * 40 * MIB
     proxy.fault = s3.forward_request
+    archive.assert_fetchable()
+
+
+def test_a_stalled_last_request_is_sent_again(start_archive, proxy, monkeypatch, caplog):
+    archive, is_resumed, request_indexes = start_archive(), threading.Event(), itertools.count()
+
+    def stall_first_request(request, forward):
+        if next(request_indexes) == 0:
+            is_resumed.wait(120)
+        return forward()
+
+    proxy.fault = stall_first_request
+    monkeypatch.setattr(segment_writer, "DENSE_SEGMENT_SIZE", 1)
+    caplog.set_level("INFO", "weightcast.publisher")
+    archive.publish_dense()
+    is_resumed.set()
+    assert re.search(r"published: version=1 .* flush_seconds=.* hedged_count=[1-9]", caplog.text)
     archive.assert_fetchable()
 
 

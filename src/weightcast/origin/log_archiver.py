@@ -41,10 +41,11 @@ class LogArchiver:
                 f"so this cluster (cluster_id={self._cluster_id}) can publish nothing more"
             )
 
-    async def synchronize_log(self) -> None:
+    async def synchronize_log(self, last_version: int = 0) -> None:
         """Return once both logs are equal, and no other cluster had a claim after this call began.
 
         Archived entries that the origins have lost, for instance in a restore, return to their log.
+        With `last_version`, it returns as soon as that one is archived.
         """
         if not self._log.is_active:
             raise NotReadyError(self._log.inactive_reason)
@@ -55,6 +56,8 @@ class LogArchiver:
             )
             while True:
                 await self._import_entries(last.head_version)
+                if 0 < last_version <= last.head_version:
+                    return
                 number, version = last.number + 1, last.head_version + 1
                 if version <= get_version(self._log.head):
                     entry = await self._log.read_entry(version)

@@ -130,7 +130,7 @@ class ObjectArchive:
         return messages.UploadStored(FullCopyNeed.AFTER_COMMIT if is_due else FullCopyNeed.NONE)
 
     async def archive_entries(self, version: int) -> None:
-        await self._archiver.synchronize_log()
+        await self._archiver.synchronize_log(version)
         if self._archiver.archived_version < version:
             raise NotReadyError(f"the origin has not learned version {version} yet")
         if self.catalog.is_loading and not version:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import partial
 
 from weightcast.archive.client import ArchiveClient
-from weightcast.archive.messages import ArchiveEntries, FullCopyNeed
+from weightcast.archive.messages import ArchiveEntries
 from weightcast.archive.objects.bucket import Bucket, retry_until
 from weightcast.archive.objects.full_copy import write_own_files
 from weightcast.archive.objects.packs import PackName
@@ -17,7 +17,6 @@ from weightcast.archive.objects.reader import ObjectReader
 from weightcast.errors import PublishOutcomeUnknownError, WeightcastError
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.base import Base
-from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.transport.connection import Empty
@@ -39,7 +38,6 @@ class ObjectStorage:
         self.reader = ObjectReader(self.bucket)
         self._client = ArchiveClient(origins)
         self._name = PackName(0, 0, "")  # Of the latest upload.
-        self._is_full_copy_due = False
         self._copied_upload_index = -1
         self._copy_thread: threading.Thread | None = None
         self._is_copy_awaited = threading.Event()
@@ -48,28 +46,17 @@ class ObjectStorage:
         self._name = PackName(epoch, self._name.upload_index + 1, update_id)
         return self._name
 
-    def plan_full_copy(
-        self, need: FullCopyNeed, snapshot: Snapshot, group: RankGroup, request: PublishRequest
-    ) -> None:
-        """Write one now if the leader's `need` requires it for the commit."""
-        need = group.run_on_leader(lambda: need, FullCopyNeed, request)
-        # The origins may not know of the copy that the previous upload started.
-        is_repeated = self._name.upload_index == self._copied_upload_index + 1
-        self._is_full_copy_due = need is FullCopyNeed.AFTER_COMMIT and not is_repeated
-        if need is FullCopyNeed.BEFORE_COMMIT:
-            logger.warning(
-                "storing a full copy, because the archive's earlier versions are damaged"
-            )
-            name = self._name._replace(is_full_copy=True)
-            run_request = partial(retry_until, is_expired=lambda: not request.remaining_seconds)
-            write = partial(
-                write_own_files, self.bucket, name, snapshot.data, run_request, snapshot.unmap_range
-            )
-            group.run_on_all(write, None, request)
+    def write_required_full_copy(self, snapshot: Snapshot, request: PublishRequest) -> None:
+        """Write this rank's part of the full copy that the commit of the latest upload needs."""
+        logger.warning("storing a full copy, because the archive's earlier versions are damaged")
+        name = self._name._replace(is_full_copy=True)
+        run_request = partial(retry_until, is_expired=lambda: not request.remaining_seconds)
+        write_own_files(self.bucket, name, snapshot.data, run_request, snapshot.unmap_range)
 
-    def start_due_full_copy(self, base: Base) -> None:
+    def start_full_copy(self, base: Base) -> None:
         """`base` is the committed upload, and must not change until `wait_for_full_copy`."""
-        if self._is_full_copy_due:
+        # The origins may not know of the copy that the previous upload started.
+        if self._name.upload_index != self._copied_upload_index + 1:
             self._copied_upload_index = self._name.upload_index
             self._is_copy_awaited.clear()
             write = partial(self._write_full_copy, self._name._replace(is_full_copy=True), base)

@@ -21,7 +21,7 @@ from weightcast.archive.retention import MAX_KEPT_DELTAS_SHARE
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.codec.base_ranges import copy_bytes
 from weightcast.errors import ChecksumMismatchError, StorageUnavailableError
-from weightcast.format.chunk_table import ChunkTable
+from weightcast.format.chunk_table import ChunkTable, UploadDigests
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import MIN_CHUNK_SIZE, ChunkRange
@@ -33,12 +33,14 @@ from weightcast.publisher.segment_writer import SegmentWriter
 from weightcast.publisher.upload_buffer import UploadBuffer
 from weightcast.publisher.window_encoder import ChunkResult
 from weightcast.store.interface import FileRange, PayloadHeader
+from weightcast.system.loop_thread import LoopThread
 from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 
 logger = logging.getLogger(__name__)
 
 FAILURE_CHECK_SECONDS = 0.2
+FLUSH_CHECK_SECONDS = 0.05
 
 
 class ObjectUpload(OriginUpload):
@@ -58,6 +60,7 @@ class ObjectUpload(OriginUpload):
     ) -> None:
         super().__init__(origins, node, buffer)
         self.full_copy_need = FullCopyNeed.NONE  # Only the leader learns it.
+        self.records: dict[int, ChunkRecord] = {}  # Of all ranks. The session gathers them.
         self._group = group
         self._bucket = bucket
         self._name = name
@@ -70,8 +73,6 @@ class ObjectUpload(OriginUpload):
     def begin(self, epoch: int, request: PublishRequest) -> None:
         if self._group.rank == 0:
             super().begin(epoch, request)
-        else:
-            self._is_decided.set()
 
     def order_windows(self, windows: list[ChunkRange]) -> list[ChunkRange]:
         return interleave_partitions(self._manifest, windows)
@@ -94,25 +95,34 @@ class ObjectUpload(OriginUpload):
         if self._segments.error is not None:
             raise self._segments.error
 
-    def complete_pack(self, table: ChunkTable) -> None:
-        """Write the index once every rank's segments are durable."""
+    def flush_records(self) -> dict[int, ChunkRecord]:
+        """Return where this rank's payloads are, once they are durable."""
+        while not self._segments.flush_segments(FLUSH_CHECK_SECONDS):
+            self.raise_if_failed(self._request)
+        self._request.end_phase("flush")
+        return self._segments.records
 
-        def flush_segments() -> dict[int, ChunkRecord]:
-            while not self._segments.flush_segments(FAILURE_CHECK_SECONDS):
-                self.raise_if_failed(self._request)
-            return self._segments.records
+    def describe_requests(self) -> str:
+        return self._segments.describe_requests()
 
-        def write_leader_index() -> bool:
-            records = [record for _, record in sorted(i for part in parts for i in part.items())]
-            write = partial(write_index, self._bucket, self._name, self._manifest, records, table)
+    def complete_pack(self, table: ChunkTable, digests: UploadDigests, loop: LoopThread) -> None:
+        """On the leader: write the index, and wait until a majority of the origins has found it."""
+        records = [self.records[index] for index in range(len(self.records))]
+        write = partial(write_index, self._bucket, self._name, self._manifest, records, table)
+        request = self._request
+        try:
             try:
                 retry_until(write, self._is_expired)
             except StorageUnavailableError as error:
-                raise self._request.create_timeout_error(str(error)) from error
-            return True
-
-        parts = self._group.run_on_all(flush_segments, dict[int, ChunkRecord], self._request)
-        self._group.run_on_leader(write_leader_index, bool, self._request)
+                raise request.create_timeout_error(str(error)) from error
+            request.end_phase("index")
+            loop.call_soon(self.set_digests, digests)
+            while not loop.run(self.wait_until_durable(request, request.remaining_seconds)):
+                pass
+        except BaseException:
+            loop.call_soon(self.abort)
+            raise
+        request.end_phase("origins")
 
     async def close(self) -> None:
         self._segments.close()

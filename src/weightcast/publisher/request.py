@@ -52,6 +52,7 @@ class PublishRequest:
         self.may_be_retry = request_id is not None
         self.request_id = uuid.uuid4().hex if request_id is None else request_id
         self._start_time = time.monotonic()
+        self._phase_seconds: dict[str, float] = {}
         self._has_default_timeout = timeout_seconds is None
         self.timeout_seconds = min(timeout_seconds or DEFAULT_TIMEOUT_SECONDS, 1e9)
 
@@ -65,6 +66,15 @@ class PublishRequest:
         if self._has_default_timeout:
             return min(self.remaining_seconds, DEFAULT_READ_TIMEOUT_SECONDS)
         return self.remaining_seconds
+
+    def end_phase(self, name: str) -> None:
+        """Attribute the time since the previous phase ended to `name`."""
+        phases = self._phase_seconds
+        seconds = time.monotonic() - self._start_time - sum(phases.values())
+        phases[name] = phases.get(name, 0.0) + seconds
+
+    def describe_phases(self) -> str:
+        return " ".join(f"{name}_seconds={s:.3f}" for name, s in self._phase_seconds.items())
 
     def validate_arguments(self) -> None:
         """Raise unless the log can store them. Afterward `metadata` is a private copy."""

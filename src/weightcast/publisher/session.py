@@ -1,12 +1,16 @@
 """The steps of a publish, from a snapshot to a committed entry. One publish runs at a time."""
 
 import dataclasses
+import logging
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
 from weightcast.archive.interface import VersionReader
+from weightcast.archive.messages import FullCopyNeed
+from weightcast.archive.pack import ChunkRecord
 from weightcast.archive.reader import ArchiveReader
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
@@ -37,7 +41,19 @@ from weightcast.transport.bulk import enable_tls_proxy
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
+logger = logging.getLogger(__name__)
+
 RANK_CHECK_SECONDS = 0.5  # How soon the ranks notice that one has died with chunks unsent.
+
+
+class _RankChunks(NamedTuple):
+    table_parts: list[tuple[int, bytes]]  # Offsets and rows.
+    records: dict[int, ChunkRecord]  # By chunk index.
+
+
+class _CommitResult(NamedTuple):
+    entry: LogEntry | None  # None until a required full copy is stored.
+    full_copy_need: FullCopyNeed
 
 
 class PublishSession:
@@ -74,6 +90,7 @@ class PublishSession:
 
     def publish(self, snapshot: Snapshot, request: PublishRequest) -> LogEntry:
         """Takes ownership of `snapshot`: it becomes the base, or its files are released."""
+        request.end_phase("snapshot")
         if self._headers_and_schema and self._headers_and_schema[0] == snapshot.headers:
             snapshot.schema = self._headers_and_schema[1]  # Saves building it and comparing it.
         try:
@@ -89,15 +106,17 @@ class PublishSession:
                     request,
                 )
                 self._close_upload()
+                request.end_phase("prepare")
                 if state.existing_entry is not None:
                     self._check_retry(snapshot, request, state.existing_entry, state.head)
                     return state.existing_entry
                 digests = self._upload_snapshot(snapshot, request, state)
-                entry = self._commit_snapshot(snapshot, request, state, digests)
+                entry, full_copy_need = self._commit_snapshot(snapshot, request, state, digests)
+            self._log_phases(entry, request)
             self._headers_and_schema = snapshot.headers, snapshot.schema
             self._adopt_committed_base(snapshot.convert_to_base(entry.digest), entry)
-            if self._storage and self._base:
-                self._storage.start_due_full_copy(self._base)
+            if self._storage and self._base and full_copy_need is FullCopyNeed.AFTER_COMMIT:
+                self._storage.start_full_copy(self._base)
             return entry
         except BaseException:
             self._record_uncommitted_deltas(snapshot)
@@ -165,7 +184,7 @@ class PublishSession:
     def _upload_snapshot(
         self, snapshot: Snapshot, request: PublishRequest, state: LogState
     ) -> UploadDigests:
-        """Return the digests once a majority of the origins has stored the bytes."""
+        """Return the digests once the storage, or a majority of the origins, has the payloads."""
         may_use_head = partial(self._may_be_base, state.head, request)
         head = state.head if all(self._group.run_on_all(may_use_head, bool, request)) else None
         plan = self._group.run_on_all(
@@ -175,6 +194,7 @@ class PublishSession:
         base = self._base if plan.manifest.base_update_id else None
         snapshot.allocate_files(base if plan.manifest.base_extents is None else None)
         upload = self._loop.call(lambda: self._begin_upload(snapshot, request, state.epoch, plan))
+        request.end_phase("plan")
         try:
             chunk_count = max(1, len(snapshot.list_ranges(plan.manifest.chunk_size)))
             self._get_progress = lambda: upload.buffer.sent_count / chunk_count
@@ -182,18 +202,16 @@ class PublishSession:
                 snapshot, base, upload, self.encoders, request, is_sparse=plan.is_sparse
             )
             digests = self._compute_digests(snapshot, pipeline.add_all_chunks, request)
-            if isinstance(upload, ObjectUpload):
-                upload.complete_pack(snapshot.data.table)
-            self._loop.call_soon(upload.set_digests, digests)
             self.encoded_bytes += upload.buffer.encoded_bytes
 
             def wait_until_durable() -> bool:
                 return self._loop.run(upload.wait_until_durable(request, RANK_CHECK_SECONDS))
 
-            while not all(self._group.run_on_all(wait_until_durable, bool, request)):
-                pass
-            if self._storage and isinstance(upload, ObjectUpload):
-                self._storage.plan_full_copy(upload.full_copy_need, snapshot, self._group, request)
+            if self._storage is None:
+                self._loop.call_soon(upload.set_digests, digests)
+                while not all(self._group.run_on_all(wait_until_durable, bool, request)):
+                    pass
+                request.end_phase("origins")
         except BaseException:
             if self._group.rank == 0:  # Only the leader knows that it will not commit.
                 self._loop.call_soon(upload.abort)
@@ -202,36 +220,71 @@ class PublishSession:
 
     def _commit_snapshot(
         self, snapshot: Snapshot, request: PublishRequest, state: LogState, digests: UploadDigests
-    ) -> LogEntry:
-        committed_entries: list[LogEntry] = []
+    ) -> tuple[LogEntry, FullCopyNeed]:
+        """On storage, the leader also completes the pack, so that no rank waits in between."""
+        storage, upload = self._storage, self._upload
+        results: list[_CommitResult] = []  # The leader's.
 
-        def commit() -> LogEntry:
-            operation = self._log.commit(request, snapshot, state.head, digests)
-            entry = self._loop.run(operation)
-            if self._storage:
-                self._loop.run(self._storage.archive_entry(entry, request))
-            committed_entries.append(entry)
-            return entry
+        def commit() -> _CommitResult:
+            need = FullCopyNeed.NONE
+            if isinstance(upload, ObjectUpload) and not results:
+                upload.complete_pack(snapshot.data.table, digests, self._loop)
+                need = upload.full_copy_need
+            entry = None
+            if need is not FullCopyNeed.BEFORE_COMMIT:
+                entry = self._loop.run(self._log.commit(request, snapshot, state.head, digests))
+                request.end_phase("commit")
+                if storage:
+                    self._loop.run(storage.archive_entry(entry, request))
+                    request.end_phase("archive_entry")
+            results.append(_CommitResult(entry, need))
+            return results[-1]
 
-        try:
-            return self._group.run_on_leader(commit, LogEntry, request)
-        except RankFailedError as error:
-            if committed_entries:
-                return committed_entries[0]
-            raise PublishOutcomeUnknownError(f"rank 0 may have committed: {error}") from error
+        while True:
+            try:
+                result = self._group.run_on_leader(commit, _CommitResult, request)
+            except RankFailedError as error:
+                if not (results and results[-1].entry):
+                    raise PublishOutcomeUnknownError(
+                        f"rank 0 may have committed: {error}"
+                    ) from error
+                result = results[-1]
+            if result.entry is not None:
+                return result.entry, result.full_copy_need
+            assert storage is not None, f"{result=} has no entry"
+            write_copy = partial(storage.write_required_full_copy, snapshot, request)
+            self._group.run_on_all(write_copy, None, request)
+            request.end_phase("full_copy")
 
     def _compute_digests(
         self, snapshot: Snapshot, load_chunks: Callable[[], None], request: PublishRequest
     ) -> UploadDigests:
-        def hash_own_chunks() -> list[tuple[int, bytes]]:
+        """The same exchange gathers the records of the payloads that the ranks have stored."""
+        upload = self._upload if isinstance(self._upload, ObjectUpload) else None
+
+        def hash_own_chunks() -> _RankChunks:
             load_chunks()
             snapshot.detach_source()
-            return snapshot.get_table_rows()
+            request.end_phase("encode")
+            return _RankChunks(snapshot.get_table_rows(), upload.flush_records() if upload else {})
 
-        for parts in self._group.run_on_all(hash_own_chunks, list[tuple[int, bytes]], request):
+        for parts, records in self._group.run_on_all(hash_own_chunks, _RankChunks, request):
             for offset, rows in parts:
                 snapshot.data.table.rows[offset : offset + len(rows)] = rows
+            if upload:
+                upload.records.update(records)
+        request.end_phase("gather")
         return snapshot.data.table.compute_digests()
+
+    def _log_phases(self, entry: LogEntry, request: PublishRequest) -> None:
+        request.end_phase("result")
+        fields = request.describe_phases()
+        if isinstance(self._upload, ObjectUpload):
+            fields += f" {self._upload.describe_requests()}"
+        level = logging.INFO if self._storage else logging.DEBUG
+        logger.log(
+            level, "published: version=%d rank=%d %s", entry.version, self._group.rank, fields
+        )
 
     def _may_be_base(self, head: LogEntry | None, request: PublishRequest) -> bool:
         """Return False if this rank holds the head, and cannot prove that it rebuilds."""

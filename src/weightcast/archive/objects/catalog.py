@@ -1,5 +1,6 @@
 """The packs under an archive URL, as one process knows them. Other processes change them too."""
 
+import asyncio
 import logging
 from collections.abc import Callable, Collection, Iterable
 from functools import lru_cache, partial
@@ -11,8 +12,8 @@ from weightcast.archive.objects.packs import (
     INDEX_PREFIX,
     SEGMENT_STRIDE,
     PackName,
-    compute_segment_sizes,
     find_missing_segment,
+    list_segments,
     parse_pack_names,
 )
 from weightcast.archive.pack import PackIndex
@@ -87,7 +88,7 @@ class ObjectCatalog(PackCatalog):
         def check_objects(name: PackName, pack: StoredPack) -> None:
             if not self.bucket.read_range(name.index_name, self._read_index(name).size - 1, 1):
                 raise ChecksumMismatchError(f"{name.index_name} is missing or truncated")
-            self._check_segments(name, pack)
+            self._check_segments(name, pack, list_segments(self.bucket, name))
 
         if (pack := self.packs.get(update_id)) is not None:
             try:
@@ -137,7 +138,7 @@ class ObjectCatalog(PackCatalog):
 
     async def _load_pack(self, name: PackName) -> None:
         try:
-            pack = await self.call_storage(self._read_pack, name)
+            pack = await self._read_pack(name)
         except ChecksumMismatchError as error:
             if name not in self._unreadable_names:
                 logger.error("corrupt pack: update_id=%s cause=%r", name.update_id, str(error))
@@ -159,19 +160,23 @@ class ObjectCatalog(PackCatalog):
         elif self.packs.pop(name.update_id, None):
             del self.names[name.update_id]
 
-    def _read_pack(self, name: PackName) -> StoredPack:
-        index = self._read_index(name)
+    async def _read_pack(self, name: PackName) -> StoredPack:
+        """Both requests run at once, because a commit waits for them. The index must exist."""
+        index, sizes = await asyncio.gather(
+            self.call_storage(self._read_index, name),
+            self.call_storage(list_segments, self.bucket, name),
+        )
         summary = index.read_summary()
         pack = StoredPack(summary, summary.payload_bytes + index.size)
         try:
-            self._check_segments(name, pack)
+            await self.call_storage(self._check_segments, name, pack, sizes)
         except ChecksumMismatchError as error:
             self.mark_corrupt(pack, str(error))
         return pack
 
-    def _check_segments(self, name: PackName, pack: StoredPack) -> None:
+    def _check_segments(self, name: PackName, pack: StoredPack, sizes: dict[int, int]) -> None:
         records = map(self._read_index(name).read_record, range(pack.chunk_count))
-        if segment_name := find_missing_segment(self.bucket, name, compute_segment_sizes(records)):
+        if segment_name := find_missing_segment(name, records, sizes):
             raise ChecksumMismatchError(f"{segment_name} is missing or truncated")
 
     def _download_index(self, name: PackName) -> PackIndex:

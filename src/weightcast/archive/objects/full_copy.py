@@ -13,8 +13,8 @@ from weightcast.archive.objects.packs import (
     SEGMENT_SIZE,
     SEGMENT_STRIDE,
     PackName,
-    compute_segment_sizes,
     find_missing_segment,
+    list_segments,
     write_index,
 )
 from weightcast.archive.pack import ChunkRecord
@@ -55,7 +55,7 @@ def write_own_files(
 
     def write_index_if_complete() -> None:
         records = [record for segment in segments for record in _list_records(data, segment)]
-        if find_missing_segment(bucket, name, compute_segment_sizes(records)) is None:
+        if find_missing_segment(name, records, list_segments(bucket, name)) is None:
             write_index(bucket, name, data.manifest, records, data.table)
 
     own_segments = [segment for segment in segments if data.files[segment.file_index].size]

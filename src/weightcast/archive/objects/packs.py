@@ -67,7 +67,7 @@ def list_segments(bucket: Bucket, name: PackName) -> dict[int, int]:
     return {int(text): size for text, size in sizes.items() if _SEGMENT_NAME.fullmatch(text)}
 
 
-def compute_segment_sizes(records: Iterable[ChunkRecord]) -> dict[int, int]:
+def _compute_segment_sizes(records: Iterable[ChunkRecord]) -> dict[int, int]:
     sizes: dict[int, int] = {}
     for record in records:
         number = record.offset // SEGMENT_STRIDE
@@ -75,9 +75,11 @@ def compute_segment_sizes(records: Iterable[ChunkRecord]) -> dict[int, int]:
     return sizes
 
 
-def find_missing_segment(bucket: Bucket, name: PackName, sizes: dict[int, int]) -> str | None:
-    """Return the name of a segment of `sizes` that is absent or has another size."""
-    missing = sizes.items() - list_segments(bucket, name).items()
+def find_missing_segment(
+    name: PackName, records: Iterable[ChunkRecord], listed_sizes: dict[int, int]
+) -> str | None:
+    """Return the name of a segment of `records` that is absent or has another size."""
+    missing = _compute_segment_sizes(records).items() - listed_sizes.items()
     return name.get_segment_name(min(missing)[0]) if missing else None
 
 
