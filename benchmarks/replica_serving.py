@@ -24,6 +24,8 @@ from weightcast.system.tasks import cancel_tasks
 TOKEN_COUNT = 200
 STEADY_SECONDS = 10.0
 PUBLISH_GAP_SECONDS = 1.0
+MEAN_PAUSE_GAP_SECONDS = 0.2
+TENSORS_PER_PARTITION = 2
 
 
 def read_cpu_seconds(process_id: int) -> float:
@@ -43,8 +45,10 @@ async def measure_replica(cluster: LocalCluster, options: argparse.Namespace, st
     )
     generator = np.random.default_rng(0)
     tensors = {
-        f"{index:03}": generator.integers(0, 256, options.partition_mib * MIB // 32, np.uint8)
-        for index in range(32 * options.partition_count)
+        f"{index:03}": generator.integers(
+            0, 256, options.partition_mib * MIB // TENSORS_PER_PARTITION, np.uint8
+        )
+        for index in range(TENSORS_PER_PARTITION * options.partition_count)
     }
     activation_times: dict[int, float] = {}  # The latest, by version.
     for agent in cluster.agents:
@@ -70,6 +74,14 @@ async def measure_replica(cluster: LocalCluster, options: argparse.Namespace, st
             while True:
                 await request_tokens(TOKEN_COUNT)
 
+        async def pause_members() -> None:
+            while options.pause_seconds:
+                member = cluster.workers[generator.integers(1, options.partition_count)]
+                member.pause()
+                await asyncio.sleep(options.pause_seconds)
+                member.resume()
+                await asyncio.sleep(generator.exponential(MEAN_PAUSE_GAP_SECONDS))
+
         async def read_statistics() -> dict:
             async with session.get("/v1/statistics") as response:
                 return await response.json()
@@ -80,6 +92,7 @@ async def measure_replica(cluster: LocalCluster, options: argparse.Namespace, st
             return np.array([time.monotonic(), step_count, *cpu_seconds])
 
         clients = [asyncio.create_task(request_forever()) for _ in range(options.request_count)]
+        clients.append(asyncio.create_task(pause_members()))
         await asyncio.sleep(1.0)
         first_counters = await read_counters()
         await asyncio.sleep(STEADY_SECONDS)
@@ -113,6 +126,7 @@ def main() -> None:
     parser.add_argument("--request-count", type=int, default=300)
     parser.add_argument("--step-interval-seconds", type=float, default=0.05)
     parser.add_argument("--version-count", type=int, default=10)
+    parser.add_argument("--pause-seconds", type=float, default=0, help="of a random member")
     options = parser.parse_args()
     spec = ClusterSpec(
         origin_count=1,

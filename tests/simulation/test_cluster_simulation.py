@@ -17,6 +17,8 @@ COMMAND_TIMEOUT_SECONDS = 290
 SCHEDULES = sorted(
     {
         "outpaced_host_at_short_intervals",
+        "replica_campaign",
+        "replica_with_restarted_leader",
         "lost_keeper_replica",
         *(defect.scenario for defect in SIMULATED_DEFECTS.values()),
     }

@@ -47,7 +47,6 @@ _TIMER_RESOLUTION_SECONDS = 0.001
 _MAX_PREFILLED_GROUP_COUNT = 256
 _MAX_DURATION_SECONDS = 3600
 _MAX_REPLICA_BATCH_BYTES = 16 * MIB  # Of windows, which may all have to cross the network.
-_CONCURRENT_REPLICA_BATCH_COUNT = 4
 
 
 class _SamplingOptions(msgspec.Struct, frozen=True):
@@ -318,7 +317,7 @@ class StandinEngine(ReplicaEngine):
         token_ids = []
         for _ in range(min(max_step_count, sequence.remaining_count)):
             if isinstance(weights, _ReplicaModel):
-                weights.due_sequences.put_nowait(sequence)
+                weights.queue_step(sequence)
                 return
             token_id, sequence.context = weights.compute_step(
                 sequence.context, self.step_read_bytes
@@ -378,7 +377,11 @@ class _StandinModel(Model, PartitionModel):
 class _ReplicaModel(_StandinModel):
     def __init__(self, engine: StandinEngine, pin: GroupPin) -> None:
         super().__init__(engine, StandinWeights.from_directory(pin.directory, is_partition=True))
-        self.due_sequences: asyncio.Queue[_Sequence] = asyncio.Queue()  # Each at most once.
+        # By partition index, so that a slow host delays only the steps that read from it. The key
+        # None is for windows in several partitions. A sequence is queued at most once.
+        self._queues: dict[int | None, asyncio.Queue[_Sequence]] = {
+            index: asyncio.Queue() for index in (*range(pin.partition.count), None)
+        }
         self._pin = pin
         self._replica_weights = ReplicaWeights(pin, self)
 
@@ -388,14 +391,17 @@ class _ReplicaModel(_StandinModel):
         await self._replica_weights.load_index()
 
     async def wait_for_failure(self) -> None:
-        runners = [self._run_batches() for _ in range(_CONCURRENT_REPLICA_BATCH_COUNT)]
+        runners = map(self._run_batches, self._queues.values())
         await run_all([self._pin.wait_for_phase(None), *runners])
+
+    def queue_step(self, sequence: _Sequence) -> None:
+        index = self._replica_weights.find_partition(sequence.context, self._engine.step_read_bytes)
+        self._queues[index].put_nowait(sequence)
 
     def _get_step_weights(self) -> Self:
         return self
 
-    async def _run_batches(self) -> None:
-        queue = self.due_sequences
+    async def _run_batches(self, queue: asyncio.Queue[_Sequence]) -> None:
         max_count = _MAX_REPLICA_BATCH_BYTES // self._engine.step_read_bytes
         while True:
             sequences = [await queue.get()]

@@ -90,13 +90,17 @@ class ReplicaWeights:
         self._segments = _merge_tensor_lists(tuple(replies[index] for index in indexes))
         self._index = SegmentIndex([segment.length for segment in self._segments])
 
+    def find_partition(self, context: bytes, step_read_bytes: int) -> int | None:
+        """Return the index of the partition that has the next window in one part, if any has."""
+        parts = self._split_window(context, step_read_bytes)
+        return self._segments[parts[0][0]].partition_index if len(parts) == 1 else None
+
     async def compute_tokens(self, contexts: Sequence[bytes], step_read_bytes: int) -> list[bytes]:
         """Return the next token of each context, with at most one call to each host."""
         reads: defaultdict[int, list[_Read]] = defaultdict(list)  # By partition index.
         windows = []  # The partition index of each part of each window.
         for context in contexts:
-            offset = compute_window_offset(context, self._index.size)
-            parts = self._index.split_range(offset, step_read_bytes)
+            parts = self._split_window(context, step_read_bytes)
             windows.append([self._segments[index].partition_index for index, _, _ in parts])
             for index, start, end in parts:
                 segment = self._segments[index]
@@ -110,6 +114,9 @@ class ReplicaWeights:
             items = [next(results[index]) for index in partition_indexes]
             tokens.append(items[0] if len(items) == 1 else hash_window(context, items))
         return tokens
+
+    def _split_window(self, context: bytes, length: int) -> list[tuple[int, int, int]]:
+        return self._index.split_range(compute_window_offset(context, self._index.size), length)
 
     async def _call_partitions(self, payloads: dict[int, bytes]) -> dict[int, bytes]:
         own_payload = payloads.pop(0, None)
