@@ -4,19 +4,22 @@ import asyncio
 import random
 import threading
 import uuid
+from unittest.mock import MagicMock
 
 import pytest
 
 from tests.support.cluster import wait_until_async
 from tests.support.forgery import ForgedSource
-from tests.support.swarm import CHUNK_SIZE, Swarm, encode_upload, wait_for_end
+from tests.support.swarm import CHUNK_SIZE, Swarm, assert_downloaded, encode_upload, wait_for_end
 from weightcast.broadcast.messages import LinkPurpose
 from weightcast.broadcast.node import NodeKind
 from weightcast.broadcast.state import schedule
-from weightcast.broadcast.state.topology import Topology
-from weightcast.format.manifest import FileSpec, Manifest
+from weightcast.broadcast.state.topology import ORIGINS, Topology
+from weightcast.fleet.messages import TreeRoots
+from weightcast.format.manifest import ChunkRange, FileSpec, Manifest
 from weightcast.format.partition import Partition
 from weightcast.format.version_data import VersionData
+from weightcast.publisher.seeder import Seeder, interleave_partitions
 from weightcast.system.mapped_file import get_empty_file
 
 RANK_COUNT = 3
@@ -179,3 +182,34 @@ async def test_link_of_a_fenced_publisher_does_not_hide_the_new_rank(fleet):
     fleet.start_downloads()
     await fleet.assert_downloaded()
     assert fleet.origin_bytes == 0
+
+
+async def test_host_with_an_older_base_gets_a_chain_of_deltas_instead_of_the_ranks_content():
+    async with Swarm(origin_count=1) as swarm:
+        first = swarm.create_upload(1)
+        second = swarm.create_upload(2, first)
+        third = swarm.create_upload(3, second)
+        source, rank = await swarm.add_peer(), await swarm.add_peer(NodeKind.PUBLISHER)
+        origin, host = await swarm.add_peer(NodeKind.ORIGIN, [source]), await swarm.add_peer()
+        for upload, base in ((second, first), (third, second)):
+            source.serve_upload(upload)
+            await wait_for_end(origin.start_download(upload, base.data))
+        seeder = Seeder(MagicMock(config=swarm.config), rank.node, 0)
+        for upload in (second, third):
+            rank.serve_upload(upload)
+            seeder.seed_upload(upload.manifest, is_sparse=True)
+        seeder._handle_roots(MagicMock(), TreeRoots({host.address: Partition(0, 1)}))
+        host.node.set_parents([ORIGINS])
+        await wait_until_async(lambda: host.source_count == 2)
+        await assert_downloaded(third, host.start_download(third, first.data))
+        assert rank.node.uploaded_bytes == 0
+        assert host.node.downloaded_bytes < third.data.size / 4
+
+
+def test_rank_encodes_its_partitions_in_proportion_to_their_sizes():
+    manifest = Manifest("0" * 32, (FileSpec("a", 4, 0), FileSpec("b", 2, 1)), CHUNK_SIZE)
+    windows = [
+        ChunkRange(i, j, 1) for i, file in enumerate(manifest.files) for j in range(file.size)
+    ]
+    file_indexes = [window.file_index for window in interleave_partitions(manifest, windows)]
+    assert file_indexes == [0, 1, 0, 0, 1, 0]
