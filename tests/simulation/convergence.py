@@ -27,6 +27,7 @@ from tests.simulation.world import World
 from weightcast.config import KIB
 from weightcast.format.manifest import MIN_CHUNK_SIZE
 from weightcast.publisher import planning
+from weightcast.store import deltas
 
 ARCHIVE_INTERVAL_SECONDS = 0.5
 MAX_REBUILD_SHARE = 0.5  # Of a publish interval. A slower host could not carry the deltas.
@@ -109,6 +110,17 @@ def recover_host(world: World) -> None:
     SimulatedCampaign(world).run_host_recovery("link", disk)
 
 
+def draw_relay_shape(seed: int) -> ClusterShape:
+    """With odd seeds, most hosts have no link to the origins."""
+    return replace(draw_shape(seed), host_count=18 if seed % 2 else 4, model_bytes=4400 * KIB)
+
+
+def recover_host_behind_relays(world: World) -> None:
+    """As with a large model, a version has many chunks, and relays keep about 18 updates."""
+    planning.SPARSE_CHUNK_SIZE, deltas.MIN_CACHE_BYTES = MIN_CHUNK_SIZE, 0
+    recover_host(world)
+
+
 def recover_busy_host(world: World) -> None:
     disk = world.generator.choice(["intact", "empty"])
     SimulatedCampaign(world).run_host_recovery("processor", disk)
@@ -148,6 +160,7 @@ CONVERGENCE_SCENARIOS = {
     for name, run, get_shape in (
         ("origin_recovery", recover_origin, draw_shape),
         ("host_recovery", recover_host, draw_shape),
+        ("relayed_host_recovery", recover_host_behind_relays, draw_relay_shape),
         ("busy_host_recovery", recover_busy_host, draw_shape),
         ("documented_archive_limit", publish_at_documented_limit, draw_archive_shape),
         ("half_open_upload_link", publish_after_power_cut, draw_shape),

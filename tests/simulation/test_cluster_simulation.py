@@ -72,6 +72,8 @@ def test_forced_interleavings_violate_nothing():
         (0, ["busy_host_recovery", "documented_archive_limit", "damaged_payload"]),
         (1, ["origin_recovery"]),
         (7, ["origin_recovery", "host_recovery", "damaged_payload"]),
+        (13, ["host_recovery"]),
+        (34, ["relayed_host_recovery"]),
     ],
 )
 def test_nodes_converge_while_publishing_continues(seed: int, scenarios: list[str]):

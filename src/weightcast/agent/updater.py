@@ -23,7 +23,8 @@ from weightcast.errors import (
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
-from weightcast.log.entry import LogEntry
+from weightcast.log.entry import LogEntry, get_version
+from weightcast.log.lease_table import exceeds_lag
 from weightcast.system.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
@@ -190,6 +191,8 @@ class Updater:
     def _start_download(self, data: VersionData) -> Download:
         download = self._relay.start_download(data, self._select_base(data.manifest))
         download.on_end = self._changed.set
+        newest_version = max(self._host.get_versions(), default=0)
+        download.is_past_lag_limit = exceeds_lag(newest_version, get_version(self._head))
         return download
 
     async def _acquire_staging_slot(self, manifest: Manifest) -> VersionData | None:

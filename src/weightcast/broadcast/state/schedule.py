@@ -109,6 +109,7 @@ class Schedule(Generic[SourceT]):
         self._sources: dict[SourceT, _Source] = {}
         self._origins: dict[SourceT, _Source] = {}
         self._raw_required = 0
+        self._ever_moved_mask = 0
         self._seeded_mask = 0  # The chunks that working seeders can send.
         self._start_seconds = now_seconds
         # The duration and the chunk count of the download until the seeders' assignments arrived.
@@ -329,6 +330,8 @@ class Schedule(Generic[SourceT]):
         for accepted, source in parents.items():
             orphans &= ~accepted
             mask = accepted & unmoved
+            if source.congestion_seconds >= late_start_seconds:
+                mask &= ~self._ever_moved_mask  # A third copy would only share the full link.
             late_count = mask.bit_count() - math.ceil(allowed_share * accepted.bit_count())
             # If every tree has a slow root, no parent is behind the typical one.
             if overdue_mask := mask & samples[0].available_mask & ~source.offered:
@@ -391,6 +394,7 @@ class Schedule(Generic[SourceT]):
                         source.activity_seconds = now_seconds
                     if source.damaged_count >= MAX_DAMAGED_COUNT:
                         source.retry_seconds = now_seconds + DAMAGED_RETRY_SECONDS
+                    self._ever_moved_mask |= chunks
                     source.moved |= chunks
                     moved |= chunks
             mask &= ~offered_by_rank

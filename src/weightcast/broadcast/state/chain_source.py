@@ -1,0 +1,36 @@
+"""Decides whether a host that skips versions takes its chain of deltas from the origins. No I/O."""
+
+from dataclasses import dataclass, field
+
+MIN_ORIGIN_CHUNK_COUNT = 8  # A sparse update can have some dense chunks.
+
+
+@dataclass(slots=True)
+class PayloadTotals:
+    chunk_count: int = 0
+    payload_bytes: int = 0
+    content_bytes: int = 0
+
+    @property
+    def is_mostly_full(self) -> bool:
+        return 2 * self.payload_bytes > self.content_bytes
+
+
+@dataclass(slots=True)
+class ChainSource:
+    """Relays cache fewer deltas than the origins store, and send full chunks for the others."""
+
+    relays: PayloadTotals = field(default_factory=PayloadTotals)
+    origins: PayloadTotals = field(default_factory=PayloadTotals)
+
+    def add_payload(self, payload_bytes: int, content_bytes: int, *, is_from_origin: bool) -> None:
+        totals = self.origins if is_from_origin else self.relays
+        totals.chunk_count += 1
+        totals.payload_bytes += payload_bytes
+        totals.content_bytes += content_bytes
+
+    @property
+    def prefers_origins(self) -> bool:
+        """True from the relays' first full chunks, until the origins prove to have no chain."""
+        has_sample = self.origins.chunk_count >= MIN_ORIGIN_CHUNK_COUNT
+        return self.relays.is_mostly_full and not (has_sample and self.origins.is_mostly_full)
