@@ -54,11 +54,15 @@ def main() -> int:
         print(version["kind"][0], f"{version['activation_seconds']:.1f}", *cells)
     decided_shares = [version["conditions"]["worst_decided_share"] for version in versions]
     failed_count = sum(s is not None and s < MIN_THROUGHPUT_SHARE for s in decided_shares)
-    low_count = sum(version["worst_window_share"] < MIN_THROUGHPUT_SHARE for version in versions)
+    undecided_count = -failed_count + sum(
+        share is None or version["worst_window_share"] < MIN_THROUGHPUT_SHARE
+        for version, share in zip(versions, decided_shares, strict=True)
+    )
     slowest_seconds = max(version["activation_seconds"] for version in versions)
     print(f"update_count={len(versions)}", end=" ")
-    print(f"{failed_count=} undecided_count={low_count - failed_count} {slowest_seconds=:.1f}")
-    print(f"baseline after the last update: {final_share:.1%}")
+    print(f"{failed_count=} {undecided_count=} {slowest_seconds=:.1f}")
+    steal_share = result["throughput"]["baseline_steal_share"]
+    print(f"baseline: steal time {steal_share:.1%}; {final_share:.1%} after the last update")
     return int(failed_count > 0 or slowest_seconds >= MAX_ACTIVATION_SECONDS)
 
 

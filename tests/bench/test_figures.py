@@ -5,6 +5,7 @@ from collections import Counter
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from weightcast.devtools.bench.load import Outcome, generate_requests
 from weightcast.devtools.bench.results import (
@@ -68,6 +69,8 @@ def test_only_windows_with_steal_time_are_undecided():
     (conditions,) = compute_window_conditions(throughput, [0.0])
     assert (conditions.steal_share, conditions.control_share) == pytest.approx((0.3, 0.7))
     assert conditions.worst_decided_share == pytest.approx(0.8)
+    (conditions,) = compute_window_conditions(replace(throughput, baseline_steal_share=0.1), [0.0])
+    assert math.isnan(conditions.worst_decided_share)
 
 
 def test_worker_without_a_reply_makes_the_maximum_infinite():

@@ -17,7 +17,11 @@ from weightcast.api.trajectory import Trajectory
 from weightcast.archive import retention
 from weightcast.broadcast.chunk_writer import ChunkWriter
 from weightcast.broadcast.link_set import LinkSet
-from weightcast.broadcast.state.pacing import compute_deadline, compute_spare_rate
+from weightcast.broadcast.state.pacing import (
+    compute_deadline,
+    compute_required_rate,
+    compute_spare_rate,
+)
 from weightcast.broadcast.state.schedule import Schedule
 from weightcast.broadcast.streams import ReceivingStream
 from weightcast.engines.standin import _StandinModel
@@ -225,6 +229,19 @@ SIMULATED_DEFECTS = {
     ),
     "pacing_ignores_idle_time": SimulatedDefect(
         "returning_inference", "P4", [Defect(compute_spare_rate, "1 - LOAD", "0 - LOAD")]
+    ),
+    "pacing_defers_the_work_to_its_deadline": SimulatedDefect(
+        "even_rate", "P7", [Defect(compute_required_rate, "return cpu_seconds *", "return 0 *")]
+    ),
+    "allocation_is_not_paced": SimulatedDefect(
+        "even_rate",
+        "P7",
+        [Defect(SlotPool._allocate_pages, "self._pacer.wait_for_unused_budget()", "pass")],
+    ),
+    "pacing_ignores_the_publish_interval": SimulatedDefect(
+        "paced_host_behind_publisher",
+        "P7",
+        [Defect(compute_deadline, "len(commit_times) < 2", "True")],
     ),
     "pacing_ignores_its_deadline": SimulatedDefect(
         "paced_deadline",

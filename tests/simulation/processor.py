@@ -9,7 +9,7 @@ from math import inf
 from typing import Any
 
 from tests.simulation.invariants import wrap_function
-from tests.simulation.kernel import Process, kernel
+from tests.simulation.kernel import Machine, Process, kernel
 from tests.simulation.network import Socket
 from weightcast.broadcast import pacer
 from weightcast.broadcast.pacer import Pacer
@@ -29,6 +29,9 @@ WINDOW_SECONDS = 1.0
 MAX_CPU_SHARE = 0.15  # What P7 leaves to the agent.
 MAX_REQUIRED_SHARE = 0.075  # If a deadline requires more, P4 and P5 outrank P7.
 DETECTION_SECONDS = 1.1  # Four samples of the load.
+
+# Their updates are small enough for both P4 and P7, so no deadline excuses a window.
+strict_machines: list[Machine] = []
 
 
 @dataclass
@@ -91,8 +94,8 @@ class ProcessorModel:
         return delay_seconds
 
     def _record_required_rate(self, compute_required_rate: Callable, *arguments: float) -> float:
-        rate = compute_required_rate(*arguments)
-        if rate > MAX_REQUIRED_SHARE * kernel.process.machine.core_count:
+        rate, machine = compute_required_rate(*arguments), kernel.process.machine
+        if rate > MAX_REQUIRED_SHARE * machine.core_count and machine not in strict_machines:
             self._counts["deadline_outranks_throughput"] += 1
             self._usages[kernel.process].paced_start_seconds = (
                 kernel.now_seconds + DETECTION_SECONDS

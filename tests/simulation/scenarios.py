@@ -13,7 +13,7 @@ from tests.faults.history import Completion, Publish, Restore, get_time
 from tests.simulation.campaign import Campaign, TransferCampaign, draw_shape, draw_transfer_shape
 from tests.simulation.cluster import ClusterShape, Server
 from tests.simulation.kernel import kernel
-from tests.simulation.processor import DETECTION_SECONDS, WINDOW_SECONDS
+from tests.simulation.processor import DETECTION_SECONDS, WINDOW_SECONDS, strict_machines
 from tests.simulation.world import World
 from weightcast.archive.pack import PackFile
 from weightcast.config import KIB, MIB
@@ -525,7 +525,7 @@ def pace_only_saturated_host(world: World) -> None:
 
 @add_schedule("paced_deadline", host_core_count=1, saturated_host_count=1, model_bytes=28 * MIB)
 def update_at_pacing_deadline(world: World) -> None:
-    """At the paced rate, the update would take 37 s."""
+    """At the spare rate, the update would take 74 s."""
     machine, versions = world.cluster.agents[0].machine, world.invariants.admitted_versions
     kernel.sleep(1.0)
     machine.cpu_time_multiplier = 66.0
@@ -536,6 +536,37 @@ def update_at_pacing_deadline(world: World) -> None:
         "the worker admits the version",
         ACTIVATION_TIMEOUT_SECONDS,
     )
+    machine.cpu_time_multiplier = 0.0
+    require_events(world, "pacer_pause")
+
+
+@add_schedule("even_rate", host_core_count=1, saturated_host_count=1, model_bytes=28 * MIB)
+def spread_update_evenly(world: World) -> None:
+    """A restarted agent allocates two slots, and then an update needs twice the spare rate."""
+    agent = world.cluster.agents[0]
+    with world.injector.kill(agent):
+        agent.machine.cpu_time_multiplier = 30.0
+    kernel.sleep(1.0)
+    strict_machines.append(agent.machine)
+    kernel.sleep(2.0)
+    world.timeout_seconds = 25.0
+    world.advance_fleet()
+    agent.machine.cpu_time_multiplier = 0.0
+    require_events(world, "paced_window")
+
+
+@add_schedule(
+    "paced_host_behind_publisher", host_core_count=1, saturated_host_count=1, model_bytes=4 * MIB
+)
+def publish_faster_than_spare_rate(world: World) -> None:
+    """At the spare rate, each update would take four publish intervals."""
+    machine, versions = world.cluster.agents[0].machine, world.invariants.admitted_versions
+    kernel.sleep(1.0)
+    machine.cpu_time_multiplier = 25.0
+    for _ in range(8):
+        if (lag := world.publish_versions().version - min(versions.values())) > 2:
+            kernel.fail("P7", f"pacing has brought a host to the limit for refusals: {lag=}")
+        kernel.sleep(1.0)
     machine.cpu_time_multiplier = 0.0
     require_events(world, "pacer_pause")
 

@@ -255,7 +255,7 @@ class BenchDriver:
         baseline = rates[: round(self._workload.baseline_seconds / SAMPLE_INTERVAL_SECONDS)]
         baseline_rate = float(baseline.mean()) or math.nan
         control_shares = steal_shares = np.zeros(0)
-        final_baseline_share = None
+        final_baseline_share, baseline_steal_share = None, 0.0
         if control_samples:
             final_baseline_share = float(rates[-len(baseline) :].mean()) / baseline_rate
             times = start_seconds + SAMPLE_INTERVAL_SECONDS * np.arange(len(rates) + 1)
@@ -265,6 +265,7 @@ class BenchDriver:
             )
             control_shares = step_counts / step_counts[: len(baseline)].mean()
             steal_shares = steal_times / SAMPLE_INTERVAL_SECONDS
+            baseline_steal_share = float(steal_shares[: len(baseline)].mean())
         throughput = ThroughputSummary(
             baseline_steps_per_second=baseline_rate,
             baseline_worst_window_share=find_worst_window(baseline) / baseline_rate,
@@ -272,6 +273,7 @@ class BenchDriver:
             interval_seconds=SAMPLE_INTERVAL_SECONDS,
             steps_per_second=rates.round(1).tolist(),
             final_baseline_share=final_baseline_share,
+            baseline_steal_share=baseline_steal_share,
             control_shares=control_shares.round(4).tolist(),
             steal_shares=steal_shares.round(4).tolist(),
         )

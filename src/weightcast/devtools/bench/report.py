@@ -92,6 +92,7 @@ def create_load_table(result: BenchResult) -> Table:
         "First version (cold)": f"{result.cold_version.activation_seconds:.3f} s",
         "Without publishes": f"{throughput.baseline_steps_per_second:,.0f} steps/s; "
         f"worst 1 s {throughput.baseline_worst_window_share:.1%}"
+        + (f"; steal time {throughput.baseline_steal_share:.1%}" if final_share else "")
         + (f"; {final_share:.1%} after the last update" if final_share else ""),
         "Requests": f"{load.completed_count:,} completed at {load.requests_per_minute:,.0f} a "
         f"minute; errors: {errors or 'none'}",

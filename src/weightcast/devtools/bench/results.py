@@ -104,6 +104,7 @@ class ThroughputSummary(msgspec.Struct, frozen=True, kw_only=True):
     steps_per_second: list[float]
     # The others need a control process. The lists have one value for each rate.
     final_baseline_share: float | None = None  # After the last update, over the first baseline.
+    baseline_steal_share: float = 0.0  # Beyond MAX_STEAL_SHARE, it inflates every window's share.
     control_shares: list[float] = []
     steal_shares: list[float] = []
 
@@ -140,7 +141,8 @@ def compute_window_conditions(
     conditions = []
     for span in _list_spans(throughput, start_times):
         rates, steal, control = (compute_window_means(np.array(item[span])) for item in series)
-        decided_rate = min(rates[steal <= MAX_STEAL_SHARE], default=math.nan)
+        is_decided = np.maximum(steal, throughput.baseline_steal_share) <= MAX_STEAL_SHARE
+        decided_rate = min(rates[is_decided], default=math.nan)
         decided_share = float(decided_rate) / throughput.baseline_steps_per_second
         index = rates.argmin()
         conditions.append(
