@@ -542,14 +542,14 @@ def update_at_pacing_deadline(world: World) -> None:
 
 @add_schedule("even_rate", host_core_count=1, saturated_host_count=1, model_bytes=28 * MIB)
 def spread_update_evenly(world: World) -> None:
-    """A restarted agent allocates two slots, and then an update needs twice the spare rate."""
+    """A restarted agent allocates two slots. An update needs 5% of the core, with its pages."""
     agent = world.cluster.agents[0]
     with world.injector.kill(agent):
         agent.machine.cpu_time_multiplier = 30.0
     kernel.sleep(1.0)
     strict_machines.append(agent.machine)
     kernel.sleep(2.0)
-    world.timeout_seconds = 25.0
+    agent.machine.cpu_time_multiplier, world.timeout_seconds = 21.0, 25.0
     world.advance_fleet()
     agent.machine.cpu_time_multiplier = 0.0
     require_events(world, "paced_window")

@@ -29,6 +29,7 @@ class Pacer:
 
     def __init__(self) -> None:
         self.is_saturated = False  # Inference leaves no more than the minimum spare rate.
+        self.is_overdue = False  # An update has passed its deadline.
         self.pause_end_seconds = 0.0  # Of `wait_for_budget`; infinite during a pause.
         self._bucket = TokenBucket()
         self._spare_rate = self._lowest_rate = math.inf  # The lowest since the last wake-up.
@@ -107,7 +108,8 @@ class Pacer:
             self._rate_increased.wait(pause_seconds)
 
     def _update_rate(self) -> None:
-        rate = max(self._spare_rate, sum(self._required_rates.values()))
+        required_rate = sum(self._required_rates.values())
+        rate, self.is_overdue = max(self._spare_rate, required_rate), required_rate == math.inf
         with self._rate_increased:
             self._bucket.set_rate(time.monotonic(), rate)
             self._lowest_rate = min(self._lowest_rate, rate)
