@@ -45,7 +45,9 @@ starts and cancels a request in 15 µs, of which the admission check is 8.
 
 The agent writes `REMOVED` in the record before it touches the files. The worker reads that byte after each step and before it
 emits the token, which costs 1.4 µs. Each version gets a new record inode, so a slot's reuse cannot make an old pin look valid. Files
-are never resized; one that is no longer needed has its pages freed with `MADV_REMOVE`. Because revocation is safe, the grace
+never shrink. At first, one that was no longer needed had its pages freed with `MADV_REMOVE`, but a revoked reader's next access
+allocates the page again, and raised SIGBUS on a full tmpfs. Without the removal, the reader keeps the pages and a larger version does not fit.
+So an obsolete file is now renamed and grown where possible, and pages are removed only while four slots' space is free. Because revocation is safe, the grace
 period is only 0.25 s.
 
 The first design aborted every request at the end of the hand-off window. That let an early eviction, made only to stage a
