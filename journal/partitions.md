@@ -70,3 +70,13 @@ the hosts, which takes 10.7 s, as does a host's download. One run; a dense updat
 On separate machines, a host that restarted without data in a dense publish first downloaded the head for 16 s, and then
 the new version for 9 s. Going straight to the upload would let a slow or failing learner keep the host out of service. So the host
 downloads both, and drops the head once the upload has committed and is further along.
+
+## Many ranks, and a slow origin
+
+A tick of the schedule examined every source for every late parent. In a stall, it took 3 ms with 16 seeders, 0.9 s with 256 and 16 s with 1,024.
+With the seeders' late chunks as one group it takes 0.5, 7 and 32 ms, and the interval grows with the number of sources. This timed the schedule alone.
+
+Hosts finished with the slowest origin, because its lag was compared with the backlog of all origins, its own included. With 256 MiB, links of
+600 Mbit/s and one origin that receives at 150, activation followed the commit by 3.8 and 2.1 s. Compared with the fastest origin, it follows by
+1.2, 0.5 and 0.5 s. An origin that *sends* at 100 Mbit/s still delays the commit, from 4 s to 12-15 s: a parent that has a chunk and keeps sending is
+never replaced by a source of higher rank.

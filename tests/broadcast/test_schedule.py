@@ -268,3 +268,13 @@ def test_slow_origin_replaces_a_relay_that_is_far_behind_it():
     receiver.run_tick(origin=EVEN, relay=2)
     receiver.run_ticks(LATE_TICK_COUNT)
     assert receiver.pending["origin"] & ODD == LAST
+
+
+def test_origin_that_lacks_its_chunks_is_replaced_by_another_origin():
+    receiver = Receiver(fast=EVEN, slow=ODD)
+    receiver.schedule.set_sources({"fast": EVEN, "slow": ODD}, 0.0, ["fast", "slow"])
+    receiver.offer("fast", ALL, SourceRank.FALLBACK)
+    receiver.run_tick(fast=EVEN)
+    for _ in range(LATE_TICK_COUNT):
+        receiver.run_tick(slow=0)
+    assert receiver.pending["fast"] == LAST

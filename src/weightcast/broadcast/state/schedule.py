@@ -264,9 +264,12 @@ class Schedule(Generic[SourceT]):
 
     def _find_awaited_chunks(self, origin_start_seconds: float) -> int:
         """Return the chunks that their parents will probably deliver before an origin could."""
-        origin_count = sum((s.assigned & self._missing).bit_count() for s in self._origins.values())
+        masks = [source.assigned for source in self._origins.values() if source.assigned]
+        counts = [(mask & self._missing).bit_count() for mask in masks]
+        total_count, lowest_count = sum(counts), min(counts, default=0)
         awaited = 0
-        for source in self._sources.values():
+        for key, source in self._sources.items():
+            origin_count = lowest_count if key in self._origins else total_count
             mask = self._get_accepted_chunks(source) & self._missing
             is_far_behind = mask.bit_count() > origin_count + ORIGIN_LEAD_CHUNK_COUNT
             if source.is_active_since(origin_start_seconds) and not is_far_behind:
@@ -327,6 +330,7 @@ class Schedule(Generic[SourceT]):
         is_stalled = self._activity_seconds < late_start_seconds
         allowed_share = 0.0 if is_stalled else LATE_MULTIPLE * samples[0].typical_share
         groups, orphans = [], unmoved
+        seeder_mask = seeder_count = 0  # One group, because there may be a thousand seeders.
         for accepted, source in parents.items():
             orphans &= ~accepted
             mask = accepted & unmoved
@@ -340,8 +344,14 @@ class Schedule(Generic[SourceT]):
             if late_count > 0 and source.is_active_since(late_start_seconds):
                 mask &= ~source.sent  # Of the others, it sends the lowest first.
                 mask = take_highest(mask, mask.bit_count() - IN_TRANSIT_CHUNK_COUNT)
+            if source.seeded_mask and late_count > 0:
+                seeder_mask |= mask
+                seeder_count += min(late_count, mask.bit_count())
+                continue
             if mask and late_count > 0:
                 groups.append((mask, late_count))
+        if seeder_mask:
+            groups.append((seeder_mask, seeder_count))
         return [(orphans, orphans.bit_count()), *groups] if orphans else groups
 
     def _compute_available_mask(self) -> int:
