@@ -62,11 +62,15 @@ class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
         return "messages" in self.parameters
 
     def select_sample(self, index: int) -> Self:
+        if index == self.sample_index:
+            return self
         seed = (self.seed - self.sample_index + index) % (1 << 64)
         return msgspec.structs.replace(self, seed=seed, sample_index=index)
 
     def split_samples(self) -> list[Self]:
         """Return the samples to generate. Only the first asks for the prompt's details."""
+        if self.sample_count == 1:
+            return [self]
         first_index, *other_indexes = sorted(self.resumes) or range(self.sample_count)
         other = msgspec.structs.replace(self, needs_prompt_details=False)
         return [self.select_sample(first_index), *map(other.select_sample, other_indexes)]

@@ -193,13 +193,11 @@ class ResponseFormatter:
             ]
             return {"content": content}
         tokens = list(map(format_token, batch.token_ids))
-        fields: JsonObject = {"tokens": tokens, "token_logprobs": logprobs}
-        if batch.top_logprobs:  # As in OpenAI's format, they include the sampled token.
-            fields["top_logprobs"] = [
-                {format_token(key): value for key, value in (top | {token_id: logprob}).items()}
-                for token_id, logprob, top in positions
-            ]
-        return fields
+        top_logprobs = [  # As in OpenAI's format, they include the sampled token.
+            {format_token(key): value for key, value in (top | {token_id: logprob}).items()}
+            for token_id, logprob, top in positions
+        ]
+        return {"tokens": tokens, "token_logprobs": logprobs, "top_logprobs": top_logprobs}
 
 
 def _format_chat_logprob(token_id: int, logprob: float) -> JsonObject:

@@ -1,7 +1,8 @@
 """The `n` outputs of one request. Each is a trajectory of its own, and all have one version."""
 
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections import deque
+from collections.abc import Awaitable, Callable
 
 from weightcast.api.requests import CompletionRequest
 from weightcast.api.responses import JsonObject, ResponseFormatter, format_usage
@@ -31,6 +32,12 @@ class _Sample:
         return self._tool_calls.add_batch(batch) if self._tool_calls else batch
 
 
+def _check_equal_pins(trajectories: list[Trajectory]) -> None:
+    pins = [item.pin for item in trajectories if item.pin]
+    if len({(pin.version, pin.digest, pin.engine_fingerprint) for pin in pins}) > 1:
+        raise create_token_error("differs between the choices in its version or its engine")
+
+
 class SampleGroup:
     """An error of any output ends the whole group."""
 
@@ -41,11 +48,11 @@ class SampleGroup:
             Trajectory(item, verify_resume_token(signing_key, item), self._signal)
             for item in request.split_samples()
         ]
-        pins = [item.pin for item in self.trajectories if item.pin]
-        if len({(pin.version, pin.digest, pin.engine_fingerprint) for pin in pins}) > 1:
-            raise create_token_error("differs between the choices in its version or its engine")
+        if request.resumes:
+            _check_equal_pins(self.trajectories)
         response_id = secrets.token_hex(12)
         self._samples = [_Sample(item, signing_key, response_id) for item in self.trajectories]
+        self._unfinished_samples = deque(self._samples)
         self._cancel_functions: list[Callable[[], object]] = []
 
     async def start(self, start_first: StartTrajectory, start_other: StartTrajectory) -> None:
@@ -108,20 +115,23 @@ class SampleGroup:
             return []
         return [sample.formatter.format_opening_event() for sample in self._samples]
 
-    async def read_events(self) -> AsyncIterator[tuple[TokenBatch, JsonObject]]:
-        """Yield each batch with its event, until all outputs have ended."""
-        pending = dict.fromkeys(self._samples)
-        while pending:
-            readable = [
-                s for s in pending if s.trajectory.has_unread_tokens or s.trajectory.is_done
-            ]
-            if not readable:
-                await self._signal.wait()
-            for sample in readable:
-                if batch := sample.pop_batch(TARGET_EVENT_TOKEN_COUNT):
-                    if batch.finish_reason is not None:
-                        del pending[sample]
-                    yield batch, sample.formatter.format_event(batch)
+    @property
+    def has_more_events(self) -> bool:
+        return bool(self._unfinished_samples)
+
+    async def read_event(self) -> tuple[TokenBatch, JsonObject]:
+        """Return the next batch of any output, with its event. The outputs take turns."""
+        samples = self._unfinished_samples
+        while True:
+            for _ in range(len(samples)):
+                samples.rotate(-1)
+                sample, trajectory = samples[-1], samples[-1].trajectory
+                while trajectory.has_unread_tokens or trajectory.is_done:
+                    if batch := sample.pop_batch(TARGET_EVENT_TOKEN_COUNT):
+                        if batch.finish_reason is not None:
+                            samples.pop()
+                        return batch, sample.formatter.format_event(batch)
+            await self._signal.wait()
 
     def _share_prompt(self) -> None:
         for trajectory in self.trajectories:

@@ -200,25 +200,19 @@ class ApiServer:
         body = decode_request_body(await _read_body(http_request))
         request = parse_completion_request(body, is_chat=is_chat)
         check_nested_fields(body)
-        async with self._run_request(http_request, request) as group:
-            if request.is_streamed:
-                return await self._stream(http_request, group)
-            with send_interim_responses(http_request):
-                response = create_json_response(await group.read_response())
-        self.outcome_counts["finished"] += 1
-        return response
+        respond = self._stream if request.is_streamed else self._respond_with_outputs
+        return await self._run_request(http_request, request, respond)
 
-    async def _tokenize(self, http_request: web.Request) -> web.Response:
+    async def _tokenize(self, http_request: web.Request) -> web.StreamResponse:
         request = parse_tokenize_request(decode_request_body(await _read_body(http_request)))
-        async with self._run_request(http_request, request) as group:
-            await group.trajectories[0].read_all()
-        self.outcome_counts["finished"] += 1
-        return create_json_response(format_tokenization(group.trajectories[0]))
+        return await self._run_request(http_request, request, self._respond_with_prompt)
 
-    @asynccontextmanager
     async def _run_request(
-        self, http_request: web.Request, request: CompletionRequest
-    ) -> AsyncIterator[SampleGroup]:
+        self,
+        http_request: web.Request,
+        request: CompletionRequest,
+        respond: Callable[[web.Request, SampleGroup], Awaitable[web.StreamResponse]],
+    ) -> web.StreamResponse:
         check_query_and_headers(http_request, (SESSION_HEADER, MIN_VERSION_HEADER))
         group = SampleGroup(request, self._signing_key)
         self._active_groups.add(group)
@@ -227,13 +221,29 @@ class ApiServer:
                 lambda trajectory: self._start_generation(trajectory, http_request.headers),
                 lambda trajectory: self._start_generation(trajectory, {}),
             )
-            yield group
+            return await respond(http_request, group)
         except asyncio.CancelledError:
             self.outcome_counts["cancelled"] += 1
             raise
         finally:
             self._active_groups.discard(group)
             group.cancel()
+
+    async def _respond_with_outputs(
+        self, http_request: web.Request, group: SampleGroup
+    ) -> web.Response:
+        with send_interim_responses(http_request):
+            response = create_json_response(await group.read_response())
+        self.outcome_counts["finished"] += 1
+        return response
+
+    async def _respond_with_prompt(
+        self, http_request: web.Request, group: SampleGroup
+    ) -> web.Response:
+        (trajectory,) = group.trajectories
+        await trajectory.read_all()
+        self.outcome_counts["finished"] += 1
+        return create_json_response(format_tokenization(trajectory))
 
     async def _stream(self, http_request: web.Request, group: SampleGroup) -> web.StreamResponse:
         # The headers wait for the first token, so that an earlier error gets its own status.
@@ -261,11 +271,10 @@ class ApiServer:
 
 async def _write_events(response: web.StreamResponse, group: SampleGroup) -> bytes:
     """Return the last events instead of writing them, so that they share a write with the end."""
-    unfinished_count = len(group.trajectories)
-    async for batch, event in group.read_events():
-        unfinished_count -= batch.finish_reason is not None
-        if unfinished_count:
-            await response.write(_encode_event(event))
+    _, event = await group.read_event()
+    while group.has_more_events:
+        await response.write(_encode_event(event))
+        _, event = await group.read_event()
     ending = _encode_event(event)
     if group.request.includes_usage_event:
         ending += _encode_event(event | {"choices": [], "usage": format_usage(group.trajectories)})

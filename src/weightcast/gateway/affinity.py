@@ -34,7 +34,12 @@ class AffinityKeys(NamedTuple):
 
 
 def compute_affinity_keys(request: CompletionRequest, session_id: str | None) -> AffinityKeys:
-    prompt = request.prompt[: PREFIX_LENGTHS[-1]]
+    is_short = 4 * len(request.prompt) < PREFIX_LENGTHS[0]
+    prefix_keys = [] if is_short else _hash_prefixes(request.prompt[: PREFIX_LENGTHS[-1]])
+    return AffinityKeys(_hash_id(request.group_id), _hash_id(session_id), prefix_keys)
+
+
+def _hash_prefixes(prompt: str | list[int]) -> list[int]:
     content = prompt.encode() if isinstance(prompt, str) else array("I", prompt).tobytes()
     hasher, prefix_keys, start = xxh3_64(), [], 0
     for end in PREFIX_LENGTHS:
@@ -43,7 +48,7 @@ def compute_affinity_keys(request: CompletionRequest, session_id: str | None) ->
         hasher.update(content[start:end])
         prefix_keys.append(hasher.intdigest())
         start = end
-    return AffinityKeys(_hash_id(request.group_id), _hash_id(session_id), prefix_keys)
+    return prefix_keys
 
 
 def _hash_id(text: str | None) -> int | None:

@@ -154,7 +154,8 @@ class Client:
         body = _create_body(prompt, fields)
         async with self._run_request(parse_completion_request(body), session) as group:
             await group.wait_for_first_token()
-            async for batch, event in group.read_events():
+            while group.has_more_events:
+                batch, event = await group.read_event()
                 yield _create_completion(batch, body, event)
 
     @asynccontextmanager
