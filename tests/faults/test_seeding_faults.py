@@ -64,7 +64,9 @@ def test_seeding_outlasts_restarted_corrupting_and_unreachable_hosts(start_seede
     injector, recorder, agents = harness.injector, harness.recorder, harness.cluster.agents
     with injector.slow_link(injector.learner_host, 5):
         version = commit_before_seeding_ends(harness)
-        with injector.kill(agents[0], disk="empty"), injector.kill(agents[1], disk="corrupt"):
+        # P1 assumes that root does not write to the slots of a running worker.
+        host = injector.get_host_processes(agents[1])
+        with injector.kill(agents[0], disk="empty"), injector.kill(*host, disk="corrupt"):
             pass
     recorder.wait_until_served(version)
 
@@ -72,6 +74,7 @@ def test_seeding_outlasts_restarted_corrupting_and_unreachable_hosts(start_seede
         version = recorder.publish_versions(1, is_dense=True)
         recorder.wait_until_served(version, harness.get_other_workers(agents[0]))
     recorder.wait_until_served(version)
+    assert injector.corrupted_packet_count > 0
 
     initial_bytes = count_origin_bytes(harness)
     with injector.partition(injector.learner_host, peers=agents):
