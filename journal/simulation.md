@@ -36,8 +36,13 @@ forked process that exits without unwinding them.
 The trace hash covers the time, the event count and the content of every received segment. CI compares it for two short
 campaigns under two values of `PYTHONHASHSEED`.
 
-One source remains unknown. Seed 203 of `transfer_campaign` gave another hash in 1 of 15 runs, without a
-violation, and `PYTHONHASHSEED` was not the cause. Modification times and inode numbers are still real.
+Seed 203 of `transfer_campaign` once gave another hash in 1 of 15 runs. The most probable cause is the reaper process of
+`fetch`: `Popen.wait` polls it in real time, and sleeps in simulated time between polls. Another branch took the reaper out of the
+simulation, and was merged four minutes before the difference was noted. Without that merge, one forced extra poll changes this
+seed's hash; with it, nothing is polled. The difference did not recur unforced, in 30 runs without the merge and over 70 with it.
+
+Starting a real process now fails the run. `concurrent.futures.wait` locks futures in the order of their addresses; that was not
+the cause, but they are numbered now. Another allocator and `MALLOC_PERTURB_` changed nothing. Modification times and inode numbers are still real.
 
 ## Speed
 
