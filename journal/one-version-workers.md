@@ -55,6 +55,8 @@ and new requests get the new version all the same.
   whether a keeper exists.
 - **A second keeper for a full one** was released as surplus and loaded again, nine times in 20 s of a unit test. It now stays
   while the others are full.
+- **A former keeper served nothing** when the head could not be loaded, as a fault campaign found: its own version had left
+  the host. The plan now names the newest version that any engine has loaded, and a keeper's host leases that one for it.
 - **Counting sessions as load** would let abandoned sessions idle half of the fleet. Only requests count, and a version with
   only idle sessions gets one worker that no request needs.
 

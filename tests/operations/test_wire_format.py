@@ -15,7 +15,7 @@ from weightcast.transport import framing
 from weightcast.transport.handshake import PROTOCOL_VERSION
 
 # By protocol version.
-FINGERPRINTS = {2: "de015e5023091be7", 3: "3a6633c5d96ebd89", 4: "f97bd028817e18e7"}
+FINGERPRINTS = {2: "de015e5023091be7", 3: "3a6633c5d96ebd89", 4: "520fb3bd7819380e"}
 OTHER_MODULES = (
     "format.manifest",
     "format.partition",

@@ -159,6 +159,16 @@ async def test_old_version_is_loaded_again_for_pinned_requests_only(host, execut
     await wait_for_serving_version(executor, 2)
 
 
+async def test_former_keeper_serves_the_last_loadable_version_if_the_head_fails(host, executor):
+    await keep_first_version_without_files(host, executor)
+    await assign_engine(host, executor, "keep", 1, loadable_version=2)
+    await wait_until_async(lambda: host.get_state().versions[0].is_in_service)
+    await install_version(host, 3, {"config.json": b"{}"})
+    await assign_engine(host, executor, "release", 1, loadable_version=2)
+    await wait_for_serving_version(executor, 2)
+    assert "version=3" in executor.get_state().engine_error
+
+
 async def test_worker_reports_an_old_version_that_it_cannot_load(tmp_path):
     async with open_host(tmp_path) as host, run_executor(tmp_path, create_engine()) as executor:
         await install_version(host, 1, {"config.json": b"{}"})

@@ -300,9 +300,12 @@ class Host:
         if not (self.partition.is_whole or self.partition.index):
             self._admission.update(head_version=version)
 
-    def set_engine_assignments(self, assignments: dict[str, EngineAssignment]) -> None:
-        if assignments != self._engine_notices.assignments:
-            self._engine_notices.assignments = assignments
+    def set_engine_assignments(
+        self, assignments: dict[str, EngineAssignment], loadable_version: int
+    ) -> None:
+        notices = self._engine_notices
+        if (assignments, loadable_version) != (notices.assignments, notices.loadable_version):
+            notices.assignments, notices.loadable_version = assignments, loadable_version
             self._notify_workers()
 
     def set_leader_address(self, address: str) -> None:

@@ -81,7 +81,7 @@ async def serve_agent(
 
         def apply_plan(plan: RetentionPlan) -> None:
             updater.retention.set_plan(plan)
-            host.set_engine_assignments(plan.engine_assignments)
+            host.set_engine_assignments(plan.engine_assignments, plan.loadable_version)
 
         async def run_updater() -> None:
             # The follower notices the loss of an adopted version only after its first read.

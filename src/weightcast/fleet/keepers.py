@@ -92,6 +92,10 @@ class PlannedEngine:
             self.assignment = _WAIT
 
 
+def find_newest_loaded_version(engines: Sequence[PlannedEngine]) -> int:
+    return max((max(e.state.loaded_version, e.state.serving_version) for e in engines), default=0)
+
+
 class KeeperSelection:
     """`session_versions` are in the order of their last request, the most recent first."""
 
@@ -117,9 +121,7 @@ class KeeperSelection:
             if not engine.assignment.is_permit:
                 version = engine.assignment.kept_version or engine.state.loaded_version
                 self._holders[version].append(engine)
-        self._newest_loaded_version = max(
-            max(engine.state.loaded_version, engine.state.serving_version) for engine in engines
-        )
+        self._newest_loaded_version = find_newest_loaded_version(engines)
         newest_version = max(engine.host.state.current_version for engine in engines)
         active_versions = [version for version in request_counts if 0 < version < newest_version]
         idle_versions = [

@@ -19,6 +19,8 @@ class RetentionPlan(msgspec.Struct, frozen=True, array_like=True):
     engine_assignments: dict[str, EngineAssignment] = {}  # By worker address.
     # Kept in spare slots, so that a worker here can replace a keeper without a download.
     standby_versions: tuple[int, ...] = ()
+    # The newest that such an engine has loaded. A former keeper serves it if the head fails.
+    loadable_version: int = 0
 
     def list_engine_loads(self) -> tuple[int, ...]:
         """Return the old versions whose files a worker needs until it has loaded them."""

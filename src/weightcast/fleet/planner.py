@@ -24,7 +24,11 @@ from typing import NamedTuple
 
 from weightcast.errors import ErrorCode
 from weightcast.fleet.engine_planner import EnginePlanner
-from weightcast.fleet.keepers import MAX_FAILED_RELOAD_COUNT, PlannedEngine
+from weightcast.fleet.keepers import (
+    MAX_FAILED_RELOAD_COUNT,
+    PlannedEngine,
+    find_newest_loaded_version,
+)
 from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.timing import compute_heartbeat_interval
 from weightcast.versions.state import EngineAssignment
@@ -132,6 +136,7 @@ class RetentionPlanner:
             )
             next_planning_seconds = self._engine_planner.next_planning_seconds
             unplaceable_versions = {v: causes[v] for v in unplaceable_versions if v in causes}
+        loadable_version = find_newest_loaded_version(engines)
         standby_versions = _assign_standby_versions([h for h in self._hosts.values() if h.engines])
         confirmed_versions = {v for v, count in planning_round.confirmed_counts.items() if count}
         changed_addresses = []
@@ -147,7 +152,15 @@ class RetentionPlanner:
             sequence = plan.sequence + (retained != plan.retained_versions)
             standby = tuple(standby_versions.get(host, ()))
             assignments = {engine.state.address: engine.assignment for engine in host.engines}
-            host.plan = RetentionPlan(sequence, retained, released, reloads, assignments, standby)
+            host.plan = RetentionPlan(
+                sequence,
+                retained,
+                released,
+                reloads,
+                assignments,
+                standby,
+                loadable_version if assignments else 0,
+            )
             if host.plan != plan:
                 changed_addresses.append(address)
         return PlanningResult(changed_addresses, unplaceable_versions, next_planning_seconds)

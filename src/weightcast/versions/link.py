@@ -47,24 +47,26 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
 
     def get_needed_versions(self, head_version: int) -> set[int]:
         """Return the versions on which the process admits now, or will once it has loaded."""
-        versions = {self.lease_version}
+        versions = set()
         if (state := self.state) is not None:
             # Until a worker has opened the next version, it is not known that its engine can.
             versions |= {state.loaded_version, state.loading_version}
-            if exceeds_lag(state.kept_version, head_version + 1) and not self.lease_version:
+            if exceeds_lag(state.kept_version, head_version + 1):
                 versions.discard(state.kept_version)  # The next publish would wait for its lease.
-        return versions - {0}
+        return (versions | {self.lease_version}) - {0}
 
 
 class EngineNotice(msgspec.Struct, frozen=True, array_like=True):
     head_version: int = 0  # It starts the worker's reload deadline before the host has the version.
     assignment: EngineAssignment | None = None  # None until a planner knows the worker.
+    loadable_version: int = 0
 
 
 @dataclass
 class EngineNotices:
     head_version: int = 0
     assignments: Mapping[str, EngineAssignment] = field(default_factory=dict)  # By worker address.
+    loadable_version: int = 0
 
 
 @contextlib.contextmanager
@@ -140,7 +142,9 @@ class LinkServer:
         state, notices = self.reports[connection].state, self._engine_notices
         if state is None or not state.is_single_version:
             return self._notice
-        notice = EngineNotice(notices.head_version, notices.assignments.get(state.address))
+        notice = EngineNotice(
+            notices.head_version, notices.assignments.get(state.address), notices.loadable_version
+        )
         return self._notice + b"\0" + msgspec.msgpack.encode(notice)
 
     def _send_notice(self, connection: socket.socket) -> None:

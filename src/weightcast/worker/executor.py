@@ -71,6 +71,11 @@ class Executor:
         self._admitted_version, self._admitted_digest = 0, ""
         self._fallback_file = FallbackFile(agent_directory, address)
         self._agent_id = ""
+        self._first_current_version = (
+            0  # Under this agent. No earlier process admitted a newer one.
+        )
+        # A version that the engine skipped as a keeper, and loads if the current one fails.
+        self._skipped_version = 0
         self._restored_failure: LoadFailure | None = None  # After which it was last loaded again.
         self._progress_step_count, self._progress_boot_seconds = 0, get_boot_seconds()
         self._stall_message = ""
@@ -296,6 +301,7 @@ class Executor:
         record = self._versions.read_admission_record()
         if record.agent_id not in ("", self._agent_id):
             self._agent_id = record.agent_id
+            self._first_current_version = self._skipped_version = 0
             self._failures.forget_all_failures()  # A restored log gives numbers to other weights.
             fallback = self._fallback_file.read_fallback(record.agent_id)
             if fallback is not None and not self._admitted_version:
@@ -305,12 +311,7 @@ class Executor:
             for served in self._served:
                 for generation in served.generations:
                     generation.set_pin_timeout(record.max_pin_seconds)
-        self._schedule.apply_notice(
-            self._versions.get_engine_notice(),
-            self._served[0].version if self._served else 0,
-            self.active_count,
-            self.max_pin_seconds or math.inf,
-        )
+        self._apply_engine_notice(record)
         victim = None
         if record.current_version and not (self._is_draining or self._load_assigned_version()):
             self._restore_admitted_version(record)
@@ -320,6 +321,17 @@ class Executor:
         if (serving := self._get_serving_version()) is not None:
             self._schedule.record_loaded_version(serving.version, serving.load_seconds)
             self._failures.resolve_failures(serving.version, record.current_version)
+
+    def _apply_engine_notice(self, record: AdmissionRecord) -> None:
+        notice = self._versions.get_engine_notice()
+        engine_version = self._served[0].version if self._served else 0
+        self._schedule.apply_notice(
+            notice, engine_version, self.active_count, self.max_pin_seconds or math.inf
+        )
+        self._first_current_version = self._first_current_version or record.current_version
+        version = min(notice.loadable_version, record.current_version)
+        if version >= self._first_current_version and not self._schedule.needs_fallback:
+            self._skipped_version = version
 
     def _detect_stall(self) -> None:
         now, step_count = get_boot_seconds(), self._counters.step_count
@@ -381,11 +393,13 @@ class Executor:
 
     def _restore_admitted_version(self, record: AdmissionRecord) -> None:
         """Load the previous version again if the current one has failed and the lease covers it."""
-        version, current_version = self._admitted_version, record.current_version
+        version = max(self._admitted_version, self._skipped_version)
+        digest = self._admitted_digest if version == self._admitted_version else ""
+        current_version = record.current_version
         failure = self._failures.get_failure(current_version)
         if failure is None or not max(record.lease_version, 1) <= version < current_version:
             return
-        self._fallback_file.write_fallback(Fallback(self._agent_id, version, self._admitted_digest))
+        self._fallback_file.write_fallback(Fallback(self._agent_id, version, digest))
         if failure is self._restored_failure and self._failures.is_retry_due(current_version):
             return  # The two versions alternate.
         has_replacement = any(
@@ -394,7 +408,7 @@ class Executor:
         can_load = self._has_engine_capacity() and self._failures.is_retry_due(version)
         if can_load and not has_replacement:
             self._restored_failure = failure
-            self._open_for_new_requests(version, self._admitted_digest)
+            self._open_for_new_requests(version, digest)
 
     def _open_for_new_requests(self, version: int, digest: str | None = None) -> None:
         # A version that is being evicted, or has failed, is tried again later.
@@ -447,11 +461,11 @@ class Executor:
         state = self.get_state()
         # A fast engine moves to the current version at once, so it reserves no slot.
         is_trailing = (self._engine.has_slow_load or state.engine_error) and not self._is_draining
+        lease_version = max(state.loaded_version or state.serving_version, self._skipped_version)
         if state.kept_version and not self._schedule.needs_fallback:
             self._engine.release_files()
-            is_trailing = False
-        lease_version = (state.loaded_version or state.serving_version) if is_trailing else 0
-        self._versions.report_state(state, lease_version)
+            lease_version = self._skipped_version
+        self._versions.report_state(state, lease_version if is_trailing else 0)
         admission = (state.serving_version, state.refusal_code)
         if admission != self._announced_admission:
             self._announced_admission = admission
