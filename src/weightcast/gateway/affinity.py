@@ -82,7 +82,9 @@ class AffinityRouter:
                 break
         else:
             worker = fallback
-            self.outcome_counts["diverted"] += 1
+            # A group with a short prompt has no preference until its first sample has a worker.
+            had_preference = keys.session_key or keys.prefix_keys or keys.group_key in self._routes
+            self.outcome_counts["diverted"] += bool(had_preference)
         self._record_route(keys, worker)
         return worker
 
