@@ -3,7 +3,7 @@
 import random
 from dataclasses import replace
 
-from tests.faults.history import Restore, get_time
+from tests.faults.history import get_time
 from tests.simulation.campaign import Campaign, draw_shape
 from tests.simulation.cluster import ClusterShape
 from tests.simulation.kernel import kernel
@@ -14,6 +14,7 @@ from tests.simulation.scenarios import (
     Scenario,
     add_schedule,
     pin_two_versions,
+    restore_first_version,
 )
 from tests.simulation.world import World
 from weightcast.config import KIB
@@ -124,13 +125,7 @@ def restore_origin_behind_a_member(world: World) -> None:
     injector.save_disk(cluster.origins[0])
     world.advance_fleet()
     with injector.pause(cluster.agents[1]):
-        with injector.kill(*cluster.origins, disk="old"):
-            kernel.sleep(0.1)
-            world.invariants.discard_versions_after(1)
-            restore_time = get_time()
-        world.history.add_record(
-            Restore(head_version=1, backup_start=backup_start, time=restore_time, end=get_time())
-        )
+        restore_first_version(world, backup_start)
         kernel.sleep(4.0)
         world.publish_versions()
         kernel.sleep(2.0)

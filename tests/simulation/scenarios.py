@@ -326,6 +326,17 @@ def replace_each_origin_in_turn(world: World) -> None:
         world.wait_until(partial(world.read_health, origin), "liveness", "the origin is healthy")
 
 
+def restore_first_version(world: World, backup_start: float) -> None:
+    """Restart every origin from the disk that was saved at version 1."""
+    with world.injector.kill(*world.cluster.origins, disk="old"):
+        kernel.sleep(0.1)
+        world.invariants.discard_versions_after(1)
+        restore_time = get_time()
+    world.history.add_record(
+        Restore(head_version=1, backup_start=backup_start, time=restore_time, end=get_time())
+    )
+
+
 @add_schedule("restored_origins", origin_count=3, host_count=2, gateway_count=1, lease_seconds=1.0)
 def restore_every_origin(world: World) -> None:
     """One host sees the log go back. The other is paused until the new log has the same head."""
@@ -337,13 +348,7 @@ def restore_every_origin(world: World) -> None:
     requests = [world.start_request(worker, 20.0) for worker in cluster.workers]
     world.advance_fleet()
     with injector.pause(cluster.agents[1]):
-        with injector.kill(*cluster.origins, disk="old"):
-            kernel.sleep(0.1)
-            world.invariants.discard_versions_after(1)
-            restore_time = get_time()
-        world.history.add_record(
-            Restore(head_version=1, backup_start=backup_start, time=restore_time, end=get_time())
-        )
+        restore_first_version(world, backup_start)
         world.wait_until_admitted(1, cluster.workers[:1])
         world.advance_fleet(2, cluster.workers[:1])
     world.wait_until_admitted(3)
