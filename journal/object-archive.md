@@ -12,7 +12,7 @@ job that ran the origins. Figures marked as estimates are arithmetic: those opti
 |---|---|
 | One multipart pack per rank | A killed rank leaves parts that no listing shows and that are billed until a lifecycle rule removes them. A part that fails for good loses the rank's 8.75 GB |
 | One object per chunk | 8,400 requests per version even for a 1% update, whose payloads are about 0.3 MB |
-| **Segments of 32 MiB, or 8 MiB if sparse, in one request each** | About 4,200 and 350 requests. Each is repeated alone. 8 in flight hold about 256 MiB |
+| **Segments of 16 MiB, or 2 MiB if sparse, in one request each** | At most 8,400 requests, and about 1,200 for that update. Each is repeated alone. 16 in flight hold about 256 MiB |
 
 The index is a pack file without payloads, and the catalog is a subclass of the one for disks. Chains,
 rebuilding, joined deltas, the pin horizon and the choice of what to drop are therefore the same code.
@@ -82,7 +82,7 @@ updates. The cost is a whole fleet that restarts without its learner: 140 GB thr
 
 ## Results
 
-Four ranks, 512 MiB, three alternating runs on one machine with a load average of 55 to 79 on 32 cores
+The first version, with 8 segments of 32 or 8 MiB in flight. Four ranks, 512 MiB, three alternating runs on one machine with a load average of 55 to 79 on 32 cores
 and 0.3% steal time. Seconds.
 
 | | Origins' disks | MinIO |
@@ -92,6 +92,17 @@ and 0.3% steal time. Seconds.
 
 A sparse publish pays 0.1 to 0.2 s for requests in sequence: the last segment, the index, its check, the entry.
 
+On 16 machines, the last chunk preceded the commit by 1.0 to 1.3 s, which one machine had hidden: five exchanges
+between the ranks took about 140 ms each. Now the records travel with the table's rows, and rank 0 does the
+rest alone; an origin reads the index and the listing at once. With 50 ms added to each request, a sparse
+publish of 64 MiB from four ranks went from 0.44, 0.42 and 0.53 s to 0.33, 0.30 and 0.38 s. Smaller segments and
+repeating a stalled last request came with that change, and were not measured apart.
+
+Dense uploads on those machines stalled for seconds, which suggested more requests. But SeaweedFS's volume
+servers had received between 3.0 and 6.3 GB, and the busiest had no idle CPU. Creating equally many volumes on
+each changed a local split from 427, 362 and 115 MB to 338, 283 and 282.
+
 Two random campaigns kept every promise. In a directory, with two ranks and network faults: 84 faults, 234
 versions, 27,390 outputs. On MinIO, behind a proxy that throttled, cut or dropped the reply of 683 requests:
-60 faults, 164 versions, 9,915 outputs. Both ran at an archive limit of ten copies.
+60 faults, 164 versions, 9,915 outputs. Both ran at an archive limit of ten copies. The directory campaign,
+repeated with another seed after the change above, also kept them: 62 faults, 172 versions, 25,002 outputs.
