@@ -15,10 +15,8 @@ from tests.support.weights import (
     perturb_words,
 )
 from weightcast.codec.chunk_decoder import decode_and_checksum_chunk, decode_chunk
-from weightcast.codec.delta_encoder import encode_delta
 from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError
-from weightcast.format.digest import ChunkHasher, hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import Extent
 
@@ -190,21 +188,6 @@ def test_rebuild_by_block_patches_both_sides_of_each_boundary(
     )
     assert bytes(target.get_chunk(0)) == steps[-1].tobytes()
     assert checksum == xxh3_128_digest(versions[-1].get_chunk(0))
-
-
-@pytest.mark.parametrize("word_count", [1, 4, 128 * 1024, 128 * 1024 + 3, 384 * 1024 + 4001])
-@pytest.mark.parametrize("replaced_fraction", [0, 0.5, 1])
-def test_hashing_during_the_encoding_changes_neither_result(word_count, replaced_fraction):
-    base = generate_bf16_words(word_count)
-    words = perturb_words(base, 0.01)
-    for start in (0, 128 * 1024 - 1):
-        words[start :: 128 * 1024] += 1
-    words[: int(replaced_fraction * word_count)] ^= 0x5555
-    content, base_content = memoryview(words.tobytes()), memoryview(base.tobytes())
-    hasher = ChunkHasher(content)
-    expected_payload = encode_delta(content, base_content)
-    assert encode_delta(content, base_content, on_progress=hasher.hash_prefix) == expected_payload
-    assert hasher.compute_digest() == hash_chunk(content)
 
 
 def test_extents_compare_moved_bytes_with_their_old_offset():

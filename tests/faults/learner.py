@@ -69,7 +69,7 @@ def corrupt_deltas(stage: CorruptionStage) -> Iterator[None]:
     from weightcast.publisher.encoder_pool import EncoderPool
     from weightcast.publisher.upload_buffer import UploadBuffer
 
-    encode_delta, run_job = delta_encoder.encode_delta, EncoderPool.run_job
+    encode_changes, run_job = delta_encoder.encode_changes, EncoderPool.run_job
     encoding = Encoding.COMPRESSED if stage == "compressed_before_digest" else Encoding.DELTA
     payloads: list[bytes] = []
     lock = threading.Lock()
@@ -85,9 +85,8 @@ def corrupt_deltas(stage: CorruptionStage) -> Iterator[None]:
         corrupt[count * 997 % len(corrupt)] ^= 0xFF
         return bytes(corrupt)
 
-    def encode_corrupt_delta(*arguments, **options) -> bytes | None:
-        payload = encode_delta(*arguments, **options)
-        return payload and corrupt_payload(payload)
+    def encode_corrupt_changes(*arguments) -> bytes:
+        return corrupt_payload(encode_changes(*arguments))
 
     def corrupt_result(result):
         if result.encoding is not encoding or not result.payload:
@@ -101,10 +100,7 @@ def corrupt_deltas(stage: CorruptionStage) -> Iterator[None]:
         return [corrupt_result(result) for result in run_job(*arguments)]
 
     if stage == "before_proof":
-        with (
-            mock.patch.object(delta_encoder, "encode_delta", encode_corrupt_delta),
-            mock.patch.object(EncoderPool, "_take_process", lambda _: None),  # They lack the patch.
-        ):
+        with mock.patch.object(delta_encoder, "encode_changes", encode_corrupt_changes):
             yield
     elif encoding is Encoding.COMPRESSED:
         with (

@@ -1,4 +1,16 @@
+import functools
+
 import pytest
+
+from weightcast.kernels import compiler, loader
+
+compile_kernels_once = functools.cache(compiler.compile_kernels)
+
+
+@pytest.fixture(params=["numpy", "kernels"])
+def each_implementation(request, monkeypatch):
+    kernels = compile_kernels_once() if request.param == "kernels" else None
+    monkeypatch.setattr(loader, "_kernels", kernels)
 
 
 @pytest.fixture

@@ -41,7 +41,7 @@ def get_size(model):
 
 
 @pytest.fixture
-def publisher(cluster):
+def publisher(cluster, each_implementation):
     with Publisher() as publisher:
         yield publisher
 
@@ -104,12 +104,11 @@ def count_copies(size):
     return sum(size <= file_size < size + 1000 for file_size in sizes.values())
 
 
-def test_large_model_is_encoded_by_processes_that_end_with_the_publisher(fetch_version):
+def test_large_model_takes_one_copy(fetch_version):
     words = numpy.tile(generate_bf16_words(MIB), 33)
     switch_interval = sys.getswitchinterval()
     with Publisher() as publisher:
-        publisher.publish({"w": words})
-        pool = publisher._session.encoders
+        publisher.publish_async({"w": words}).result()
         initial_bytes = publisher.encoded_bytes
         for step in range(1, 5):
             words[step::101] += 1
@@ -120,11 +119,9 @@ def test_large_model_is_encoded_by_processes_that_end_with_the_publisher(fetch_v
                 future = publisher.publish_async({"w": words})
                 assert sys.getswitchinterval() == switch_interval
                 future.result()
-                assert count_copies(words.nbytes) == 2
+                assert count_copies(words.nbytes) == 1
         assert publisher.encoded_bytes - initial_bytes < 0.05 * words.nbytes
         assert publisher.uploaded_bytes >= publisher.encoded_bytes
-        assert any(process.pid for process in pool._idle_processes)
-    assert [parent.poll() for parent in pool._parent_processes] == [0]  # After its children.
     actual = safetensors.numpy.load_file(fetch_version(5) / "model.safetensors")
     assert numpy.array_equal(actual["w"], words)
 

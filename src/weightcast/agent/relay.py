@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from weightcast.broadcast.download import wait_until_unused
 from weightcast.broadcast.node import BroadcastNode, Download
+from weightcast.codec.chunk_decoder import prepare_decoders
 from weightcast.format.version_data import VersionData
 from weightcast.store.content import ContentStore
 from weightcast.store.deltas import PayloadCache
@@ -70,5 +71,6 @@ class Relay:
             cause = f"chunk {index=} differs from its checksum"
             call_on_loop(self._loop, self._on_corruption, data, cause)
 
+        prepare_decoders(data.size)
         self._served_copies[data.update_id] = data
         return ContentStore(data, base, self._cache, report_corruption)

@@ -7,7 +7,7 @@ byte is not. A plane is stored as a 4-byte length, then a zstd frame or, if no l
 import struct
 import threading
 from bisect import bisect_left
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
@@ -67,9 +67,16 @@ class PayloadReader:
 
 def encode_planes(values: NDArray[Any], plane_count: int) -> list[bytes | memoryview]:
     """Encode the `plane_count` low bytes of each value; returns the parts of the payload."""
+    return compress_planes(_extract_plane(values, index) for index in range(plane_count))
+
+
+def split_planes(values: NDArray[Any], plane_count: int) -> list[memoryview]:
+    return [_extract_plane(values, index) for index in range(plane_count)]
+
+
+def compress_planes(planes: Iterable[memoryview]) -> list[bytes | memoryview]:
     parts: list[bytes | memoryview] = []
-    for plane_index in range(plane_count):
-        plane = _extract_plane(values, plane_index)
+    for plane in planes:
         frame = _contexts.compressor.compress(plane) if _is_compressible(plane) else plane
         stored = frame if len(frame) < len(plane) else plane
         parts += (_LENGTH.pack(len(stored)), stored)
@@ -81,6 +88,9 @@ class PlaneDecoder:
 
     def __init__(self, reader: PayloadReader, plane_count: int, value_count: int) -> None:
         self._planes = [_open_plane(reader, value_count) for _ in range(plane_count)]
+
+    def read_planes(self, value_count: int) -> list[memoryview]:
+        return [memoryview(read(value_count)) for read in self._planes]
 
     def read_values(self, output: NDArray[Any]) -> None:
         for start in range(0, len(output), BATCH_LENGTH):

@@ -14,19 +14,27 @@ from weightcast.config import KIB, MIB
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.version_data import VersionData
-from weightcast.system.parallel import get_thread_count
+from weightcast.kernels.loader import get_kernels, start_loading_kernels
+from weightcast.system.parallel import MAX_THREAD_COUNT, get_thread_count
 
 # One thread needs the least CPU time, with blocks that fit the L2 cache beside their base. Several
 # take whole chunks, because each block hands the GIL over. See journal/data-path.md.
 _MAX_SIZE_FOR_ONE_THREAD = 384 * MIB
-_MAX_DECODER_COUNT = 6
+_MAX_NUMPY_DECODER_COUNT = 6
 _SERIAL_BLOCK_SIZE = 256 * KIB
+
+
+def prepare_decoders(version_size: int) -> None:
+    """Start compiling the kernels if they are worth their memory."""
+    if version_size > _MAX_SIZE_FOR_ONE_THREAD:
+        start_loading_kernels()
 
 
 def get_decoder_count(version_size: int) -> int:
     """Return how many threads should rebuild a version."""
     is_small = version_size <= _MAX_SIZE_FOR_ONE_THREAD
-    return 1 if is_small else min(get_thread_count(), _MAX_DECODER_COUNT)
+    max_count = MAX_THREAD_COUNT if get_kernels() else _MAX_NUMPY_DECODER_COUNT
+    return 1 if is_small else min(get_thread_count(), max_count)
 
 
 def decode_payload(chunk: EncodedChunk, content: memoryview) -> None:

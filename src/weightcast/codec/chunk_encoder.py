@@ -21,34 +21,33 @@ _MIN_COMPRESSED_LENGTH = 4 * KIB
 
 
 def encode_content(
-    content: memoryview,
-    base_content: memoryview | None,
-    *,
-    compress: bool,
-    on_progress: delta_encoder.ProgressCallback | None = None,
+    content: memoryview, base_content: memoryview | None, *, compress: bool
 ) -> EncodedChunk:
     """Return a sparse delta if few words changed, else the raw content.
 
     `compress` also allows the encodings that cost more time than a fast link would save.
     """
-    values, ratio = None, 0.0
+    if base_content and (delta := find_delta(content, base_content, may_be_dense=compress)):
+        return EncodedChunk(Encoding.DELTA, delta)
     if compress and len(content) >= _MIN_COMPRESSED_LENGTH:
         values, ratio = _choose_value_width(content)
-    if base_content is not None:
-        payload = delta_encoder.encode_delta(
-            content,
-            base_content,
-            max_dense_ratio=min(ratio, _MAX_USEFUL_RATIO),
-            on_progress=on_progress,
-        )
-        if payload is not None and len(payload) <= len(content):
-            return EncodedChunk(Encoding.DELTA, payload)
-    if values is not None and ratio < _MAX_USEFUL_RATIO:
-        planes = encode_planes(values, values.itemsize)
-        payload = b"".join([bytes([values.itemsize]), *planes, content[values.nbytes :]])
-        if len(payload) <= _MAX_USEFUL_RATIO * len(content):
-            return EncodedChunk(Encoding.COMPRESSED, payload)
+        if ratio < _MAX_USEFUL_RATIO:
+            planes = encode_planes(values, values.itemsize)
+            payload = b"".join([bytes([values.itemsize]), *planes, content[values.nbytes :]])
+            if len(payload) <= _MAX_USEFUL_RATIO * len(content):
+                return EncodedChunk(Encoding.COMPRESSED, payload)
     return EncodedChunk(Encoding.RAW, content)
+
+
+def find_delta(
+    content: memoryview, base_content: memoryview, *, may_be_dense: bool
+) -> bytes | None:
+    """Return None unless a delta is the best encoding."""
+    ratio = 0.0
+    if may_be_dense and len(content) >= _MIN_COMPRESSED_LENGTH:
+        ratio = min(_choose_value_width(content)[1], _MAX_USEFUL_RATIO)
+    payload = delta_encoder.encode_delta(content, base_content, max_dense_ratio=ratio)
+    return payload if payload is not None and len(payload) <= len(content) else None
 
 
 def _choose_value_width(content: memoryview) -> tuple[NDArray[Any], float]:

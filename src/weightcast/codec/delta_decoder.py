@@ -15,6 +15,9 @@ from weightcast.codec.byte_planes import (
 )
 from weightcast.codec.patch_format import BIAS, PATCH_HEADER, PatchKind, Words, split_words
 from weightcast.errors import ChecksumMismatchError
+from weightcast.kernels.interface import GAP_PLANE_COUNT, Changes
+from weightcast.kernels.loader import get_kernels
+from weightcast.system.heap import allocate_buffer
 
 MAX_PATCH_COUNT = 8192  # A chain has up to 200 deltas of up to 30 patches.
 MAX_CACHED_BLOCK_SIZE = 1 << 20
@@ -37,6 +40,8 @@ def rebuild_content(
     Each block is copied, patched and hashed while it is in the cache. A chain of patches is
     applied to all of `content` at once.
     """
+    if checksum := patch_in_kernel(payload, base_content, content):
+        return checksum
     reader, hasher = PayloadReader(payload), xxh3_128()
     if not _is_single_sparse_patch(payload, len(content)):
         numpy.frombuffer(content, numpy.uint8)[:] = numpy.frombuffer(base_content, numpy.uint8)
@@ -61,6 +66,44 @@ def rebuild_content(
             hasher.update(content[2 * start : 2 * end])
         position = batch_end
     return hasher.digest()
+
+
+def subtract_delta(payload: bytes | memoryview, content: memoryview, output: memoryview) -> None:
+    """Undo a delta. `output` may be `content`. The old bytes of a literal patch are lost."""
+    if patch_in_kernel(payload, content, output, sign=-1):
+        return
+    differences = allocate_buffer(len(content)) if output is content else output
+    numpy.frombuffer(differences, numpy.uint8).fill(0)
+    apply_delta(PayloadReader(payload), differences)
+    (words, tail), (output_words, output_tail) = split_words(content), split_words(output)
+    numpy.subtract(words, split_words(differences)[0], out=output_words)
+    output_tail[:] = tail
+
+
+def patch_in_kernel(
+    payload: bytes | memoryview, source: memoryview, output: memoryview, sign: int = 1
+) -> bytes | None:
+    """Write `source` plus `sign` times the delta to `output`, and return its XXH3-128.
+
+    Return None, and write nothing, unless a loaded kernel supports the delta.
+    """
+    if not (kernels := get_kernels(len(output))) or not _is_single_sparse_patch(
+        payload, len(output)
+    ):
+        return None
+    reader = PayloadReader(payload)
+    _, gap_plane_count, count, _, _ = PATCH_HEADER.unpack(reader.read_bytes(PATCH_HEADER.size))
+    if count == 0:
+        changes = Changes([], [memoryview(b"")] * 2)
+    # The planes are decoded whole, so their size is limited to the chunk's.
+    elif 1 <= gap_plane_count <= GAP_PLANE_COUNT and count * (gap_plane_count + 2) <= len(output):
+        planes = PlaneDecoder(reader, gap_plane_count + 2, count).read_planes(count)
+        changes = Changes(planes[:-2], planes[-2:])
+    else:
+        return None
+    if (checksum := kernels.patch_chunk(source, changes, output, sign)) is None:
+        raise ChecksumMismatchError(f"a patch changes a word beyond {len(output)} bytes")
+    return checksum
 
 
 def _is_single_sparse_patch(payload: bytes | memoryview, content_length: int) -> bool:

@@ -1,21 +1,20 @@
 """Finds the words that differ between two buffers, and writes them as patches."""
 
-from collections.abc import Callable, Iterator
 from itertools import groupby
 
 import numpy
 from numpy.typing import NDArray
 
 from weightcast.codec.byte_planes import (
+    compress_planes,
     encode_planes,
     estimate_plane_ratio,
     sample_values,
+    split_planes,
 )
 from weightcast.codec.patch_format import BIAS, PATCH_HEADER, PatchKind, Words, split_words
-from weightcast.format.digest import LEAF_SIZE
+from weightcast.kernels.interface import MIN_WORDS_PER_CHANGE, Changes
 
-# Above this fraction of changed words, listing them costs more time than it saves on a fast link.
-MAX_SPARSE_FRACTION = 1 / 3
 _BLOCK_COUNT = 30
 _SAMPLES_PER_BLOCK = 16
 _SAMPLE_COUNT = _BLOCK_COUNT * _SAMPLES_PER_BLOCK  # Small enough that numpy keeps the GIL.
@@ -23,42 +22,23 @@ _MAX_LITERAL_FRACTION = 0.875
 _MAX_GROUPED_FRACTION = 0.1  # Above it, most groups of four words have a change.
 
 
-ProgressCallback = Callable[[int], object]  # The number of leading bytes that have been compared.
-
-
 def is_sparse(is_changed: NDArray[numpy.bool_]) -> bool:
     """The one definition of "sparse", for a sample of the words of a chunk or of a version."""
-    return bool(numpy.count_nonzero(is_changed) <= MAX_SPARSE_FRACTION * is_changed.size)
+    return bool(numpy.count_nonzero(is_changed) * MIN_WORDS_PER_CHANGE <= is_changed.size)
 
 
 def encode_delta(
-    content: memoryview,
-    base_content: memoryview,
-    *,
-    max_dense_ratio: float = 0.0,
-    on_progress: ProgressCallback | None = None,
+    content: memoryview, base_content: memoryview, *, max_dense_ratio: float = 0.0
 ) -> bytes | None:
-    """Return a sparse delta, or a dense one if a sample of it is below `max_dense_ratio`, or None.
-
-    Every delta comes from this function. With `on_progress`, it compares one leaf at a time, so
-    that the caller can hash it in the L2 cache. That releases the GIL too often for threads.
-    """
-    payload = _encode_sparse_delta(content, base_content, on_progress)
+    """Return a sparse delta, a dense one if a sample of it is below `max_dense_ratio`, or None."""
+    payload = _encode_sparse_delta(content, base_content)
     if payload is not None or not max_dense_ratio:
         return payload
     is_smaller = _estimate_dense_ratio(content, base_content) < max_dense_ratio
     return _encode_dense_delta(content, base_content) if is_smaller else None
 
 
-def subtract_delta(content: memoryview, differences: memoryview) -> None:
-    """Undo a delta, given what it makes of zeros. The bytes of a literal patch are lost."""
-    words = split_words(content)[0]
-    words -= split_words(differences)[0]
-
-
-def _encode_sparse_delta(
-    content: memoryview, base_content: memoryview, on_progress: ProgressCallback | None
-) -> bytes | None:
+def _encode_sparse_delta(content: memoryview, base_content: memoryview) -> bytes | None:
     words, base_words = split_words(content)[0], split_words(base_content)[0]
     # An odd stride samples both halves of fp32 values.
     stride = max(0, len(words) // _SAMPLE_COUNT - 1) | 1
@@ -66,7 +46,7 @@ def _encode_sparse_delta(
     if is_sparse(is_changed):
         has_many_changes = numpy.count_nonzero(is_changed) > _MAX_GROUPED_FRACTION * len(is_changed)
         find_changes = _find_changed_words if has_many_changes else _find_changed_groups
-        return _encode_sparse_patch(content, 0, *find_changes(words, base_words, on_progress))
+        return _encode_sparse_patch(content, 0, *find_changes(words, base_words))
     if len(is_changed) < _SAMPLE_COUNT:
         return None
     # A replaced or added tensor may share the chunk with tensors that barely changed.
@@ -114,65 +94,43 @@ def _encode_blocks(
             parts += (PATCH_HEADER.pack(PatchKind.LITERAL, 0, 0, start, len(run)), run)
         else:
             words, base_words = split_words(run)[0], split_words(base_content[start:end])[0]
-            changes = _find_changed_groups(words, base_words, None)
+            changes = _find_changed_groups(words, base_words)
             parts.append(_encode_sparse_patch(run, start, *changes))
         start = end
     return b"".join(parts)
 
 
-def _iterate_blocks(word_count: int, on_progress: ProgressCallback | None) -> Iterator[slice]:
-    block_length = word_count + 1 if on_progress is None else LEAF_SIZE // 2
-    for start in range(0, word_count or 1, block_length):
-        yield (block := slice(start, min(start + block_length, word_count)))
-        if on_progress is not None:
-            on_progress(2 * block.stop)
-
-
-def _find_changed_words(
-    words: Words, base_words: Words, on_progress: ProgressCallback | None
-) -> tuple[NDArray[numpy.intp], Words]:
+def _find_changed_words(words: Words, base_words: Words) -> tuple[NDArray[numpy.intp], Words]:
     """Return the indexes and the differences of the words that differ."""
-    index_parts, difference_parts = [], []
-    for block in _iterate_blocks(len(words), on_progress):
-        differences = words[block] - base_words[block]
-        indexes = (differences != 0).nonzero()[0]
-        difference_parts.append(differences.take(indexes))
-        index_parts.append(indexes + block.start)
-    return numpy.concatenate(index_parts), numpy.concatenate(difference_parts)
+    indexes = (words != base_words).nonzero()[0]
+    return indexes, words.take(indexes) - base_words.take(indexes)
 
 
-def _find_changed_groups(
-    words: Words, base_words: Words, on_progress: ProgressCallback | None
-) -> tuple[NDArray[numpy.intp], Words]:
+def _find_changed_groups(words: Words, base_words: Words) -> tuple[NDArray[numpy.intp], Words]:
     """Like `_find_changed_words`. Comparing four words at a time makes the mask smaller."""
-    index_parts, difference_parts = [], []
-    for block in _iterate_blocks(len(words), on_progress):
-        groups, base_groups = words[block].view(numpy.uint64), base_words[block].view(numpy.uint64)
-        group_indexes = (groups != base_groups).nonzero()[0]
-        differences = groups.take(group_indexes).view(numpy.uint16)
-        differences -= base_groups.take(group_indexes).view(numpy.uint16)
-        group_indexes += block.start // 4
-        index_parts.append(group_indexes)
-        difference_parts.append(differences)
-    differences = numpy.concatenate(difference_parts)
+    groups, base_groups = words.view(numpy.uint64), base_words.view(numpy.uint64)
+    group_indexes = (groups != base_groups).nonzero()[0]
+    differences = groups.take(group_indexes).view(numpy.uint16)
+    differences -= base_groups.take(group_indexes).view(numpy.uint16)
     positions = (differences != 0).nonzero()[0]
-    indexes = numpy.concatenate(index_parts).take(positions >> 2) << 2 | positions & 3
-    return indexes, differences.take(positions)
+    return group_indexes.take(positions >> 2) << 2 | positions & 3, differences.take(positions)
 
 
 def _encode_sparse_patch(
     content: memoryview, offset: int, indexes: NDArray[numpy.intp], differences: Words
 ) -> bytes:
-    tail = split_words(content)[1]
-    if not len(indexes):
-        return PATCH_HEADER.pack(PatchKind.SPARSE, 0, 0, offset, len(content)) + tail
     gaps = numpy.empty(len(indexes), numpy.uint32)
-    gaps[0] = indexes[0]
+    gaps[:1] = indexes[:1]
     numpy.subtract(indexes[1:], indexes[:-1], out=gaps[1:], casting="unsafe")
-    gap_plane_count = max(1, (int(gaps.max()).bit_length() + 7) // 8)
-    header = PATCH_HEADER.pack(
-        PatchKind.SPARSE, gap_plane_count, len(indexes), offset, len(content)
-    )
-    return b"".join(
-        [header, *encode_planes(gaps, gap_plane_count), *encode_planes(differences + BIAS, 2), tail]
-    )
+    gap_plane_count = max(1, (int(gaps.max(initial=0)).bit_length() + 7) // 8)
+    changes = Changes(split_planes(gaps, gap_plane_count), split_planes(differences + BIAS, 2))
+    return encode_changes(changes, offset, len(content)) + split_words(content)[1]
+
+
+def encode_changes(changes: Changes, offset: int, length: int) -> bytes:
+    """Return a sparse patch without its tail. Every sparse patch comes from this function."""
+    gap_planes, difference_planes = changes
+    if not (change_count := len(gap_planes[0])):
+        return PATCH_HEADER.pack(PatchKind.SPARSE, 0, 0, offset, length)
+    header = PATCH_HEADER.pack(PatchKind.SPARSE, len(gap_planes), change_count, offset, length)
+    return b"".join([header, *compress_planes([*gap_planes, *difference_planes])])

@@ -14,10 +14,12 @@ from enum import IntEnum
 import numpy
 from numpy.typing import NDArray
 
+from weightcast.kernels.interface import DIFFERENCE_BIAS
+
 Words = NDArray[numpy.uint16]
 
 PATCH_HEADER = struct.Struct("<BBIII")  # Kind, planes per index gap, changed words, offset, length.
-BIAS = numpy.uint16(128)  # Makes the high byte zero for differences from -128 to 127.
+BIAS = numpy.uint16(DIFFERENCE_BIAS)
 
 
 class PatchKind(IntEnum):

@@ -6,16 +6,17 @@ aligned chunk of any power-of-two size is a subtree. The version digest then cos
 
 from blake3 import blake3
 
-from weightcast.format.manifest import MIN_CHUNK_SIZE, ChunkLayout, Manifest
+from weightcast.format.manifest import ChunkLayout, Manifest
 from weightcast.format.partition import WHOLE_VERSION, Partition
+from weightcast.kernels.interface import LEAF_SIZE
+from weightcast.kernels.loader import get_kernels
 
 DIGEST_SIZE = 32
-LEAF_SIZE = MIN_CHUNK_SIZE
 _PARENT_KEY = b"weightcast merkle parent node v1"
 _VERSION_KEY = b"weightcast version root digest 1"
 
 
-def _compute_root(nodes: list[bytes]) -> bytes:
+def compute_root(nodes: list[bytes]) -> bytes:
     while len(nodes) > 1:
         parents = [
             blake3(left + right, key=_PARENT_KEY).digest()
@@ -25,26 +26,15 @@ def _compute_root(nodes: list[bytes]) -> bytes:
     return nodes[0] if nodes else blake3().digest()
 
 
-class ChunkHasher:
-    """Hashes `content` in steps, so that each part can be hashed while it is in the cache."""
-
-    def __init__(self, content: memoryview) -> None:
-        self._content = content
-        self._leaves: list[bytes] = []
-
-    def hash_prefix(self, length: int) -> None:
-        """Hash the remaining whole leaves of the first `length` bytes, which must be final."""
-        for start in range(LEAF_SIZE * len(self._leaves), length - LEAF_SIZE + 1, LEAF_SIZE):
-            self._leaves.append(blake3(self._content[start : start + LEAF_SIZE]).digest())
-
-    def compute_digest(self) -> bytes:
-        self.hash_prefix(len(self._content) + LEAF_SIZE - 1)
-        return _compute_root(self._leaves)
-
-
 def hash_chunk(content: bytes | memoryview) -> bytes:
     """Return the digest of one chunk's content. Releases the GIL while it hashes."""
-    return ChunkHasher(memoryview(content)).compute_digest()
+    view, leaves = memoryview(content), []
+    whole_length = len(view) - len(view) % LEAF_SIZE
+    if whole_length > LEAF_SIZE and (kernels := get_kernels()):
+        leaves = kernels.hash_leaves(view[:whole_length])
+    for start in range(LEAF_SIZE * len(leaves), len(view), LEAF_SIZE):
+        leaves.append(blake3(view[start : start + LEAF_SIZE]).digest())
+    return compute_root(leaves)
 
 
 def compute_version_digest(
@@ -58,7 +48,7 @@ def compute_version_digest(
             continue
         name = file.name.encode()
         indexes = layout.get_file_chunks(file_index)
-        root = _compute_root(chunk_digests[indexes.start : indexes.stop])
+        root = compute_root(chunk_digests[indexes.start : indexes.stop])
         hasher.update(
             len(name).to_bytes(8, "little") + name + file.size.to_bytes(8, "little") + root
         )

@@ -2,16 +2,14 @@
 
 from collections.abc import Mapping
 
-import numpy
-
 from weightcast.codec.base_ranges import copy_bytes
-from weightcast.codec.chunk_decoder import decode_payload
-from weightcast.codec.delta_encoder import subtract_delta
-from weightcast.format.encoding import EncodedChunk
+from weightcast.codec.delta_decoder import subtract_delta
+from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import ChunkRange
 from weightcast.format.safetensors import Header
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.file_pool import FilePool
+from weightcast.publisher.window_encoder import ChunkResult
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.tensors.spool import unmap_pages
 
@@ -36,7 +34,9 @@ class Base:
         self.data = data
         self.headers = headers
         self.pool = pool
-        self.uncommitted_deltas: list[tuple[ChunkRange, EncodedChunk]] = []  # Applied in place.
+        self.uncommitted_deltas: list[
+            tuple[ChunkRange, bytes | memoryview]
+        ] = []  # Applied in place.
         self._is_spooled = is_spooled
 
     def get_checksums(self, byte_range: ChunkRange) -> tuple[bytes, ...]:
@@ -58,11 +58,20 @@ class Base:
         run_in_parallel(check_chunk, range(self.data.layout.chunk_count), MAX_THREAD_COUNT)
         return not corrupt_indexes
 
+    def add_uncommitted_deltas(
+        self, window: ChunkRange, chunk_size: int, results: list[ChunkResult]
+    ) -> None:
+        for start, result in zip(range(0, window.length, chunk_size), results, strict=True):
+            if result.encoding is Encoding.DELTA:
+                length = min(chunk_size, window.length - start)
+                byte_range = ChunkRange(window.file_index, window.offset + start, length)
+                self.uncommitted_deltas.append((byte_range, result.payload))
+
     def revert_uncommitted_deltas(self) -> None:
-        def revert_delta(item: tuple[ChunkRange, EncodedChunk]) -> None:
-            byte_range, chunk = item
-            decode_payload(chunk, differences := numpy.zeros(byte_range.length, numpy.uint8).data)
-            subtract_delta(self.data.get_range(byte_range), differences)
+        def revert_delta(item: tuple[ChunkRange, bytes | memoryview]) -> None:
+            byte_range, payload = item
+            content = self.data.get_range(byte_range)
+            subtract_delta(payload, content, content)
             self.unmap_range(byte_range)
 
         deltas, self.uncommitted_deltas = self.uncommitted_deltas, []

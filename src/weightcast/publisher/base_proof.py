@@ -14,9 +14,9 @@ from functools import partial
 import numpy
 
 from weightcast.archive.interface import VersionReader
-from weightcast.codec.base_ranges import copy_base_range, copy_bytes
+from weightcast.codec.base_ranges import copy_base_range
 from weightcast.codec.chunk_decoder import decode_payload
-from weightcast.codec.patch_format import split_words
+from weightcast.codec.delta_decoder import patch_in_kernel, subtract_delta
 from weightcast.errors import ChecksumMismatchError, WeightcastError
 from weightcast.format.chunk_table import ChunkRow, ChunkTable
 from weightcast.format.digest import hash_chunk
@@ -78,17 +78,16 @@ def is_payload_valid(
     row, content = data.table.get_row(index), data.get_chunk(index)
     if hash_chunk(chunk.payload) != row.payload_digest:
         return False
-    output = numpy.zeros(len(content), numpy.uint8).data
+    output = numpy.empty(len(content), numpy.uint8).data
     try:
-        decode_payload(chunk, output)
         if chunk.encoding is Encoding.DELTA:
-            (words, tail), (differences, output_tail) = split_words(content), split_words(output)
-            numpy.subtract(words, differences, out=differences)
-            copy_bytes(output_tail, tail)
+            subtract_delta(chunk.payload, content, output)
             copy_base_range(
                 data.manifest, data.layout.locate_chunk(index), check_base_range, output
             )
-            decode_payload(chunk, output)
+            if checksum := patch_in_kernel(chunk.payload, output, output):
+                return checksum == row.checksum
+        decode_payload(chunk, output)
     except ChecksumMismatchError:
         return False
     return row.matches_content(output)
@@ -132,6 +131,12 @@ class BaseProof:
     async def cancel_proof(self) -> None:
         task, self._task = self._task, None
         await cancel_tasks([task] if task else [])
+
+    async def wait_until_idle(self, timeout_seconds: float) -> bool:
+        """Return whether no proof reads the base's content any more."""
+        return (
+            self._task is None or not (await asyncio.wait([self._task], timeout=timeout_seconds))[1]
+        )
 
     async def finish_proof(self, base: Base, head: LogEntry, timeout_seconds: float) -> bool:
         """Return whether deltas may refer to `head`, whose content is that of `base`."""

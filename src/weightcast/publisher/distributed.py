@@ -64,7 +64,7 @@ class DistributedPublisher(Publisher):
     def _create_snapshot(
         self, weights: Any, extra_files: PathLike | None, request: PublishRequest
     ) -> Snapshot:
-        """Always copies: the shards of other ranks arrive through a collective step."""
+        """It copies the weights now if a rank needs the shards of others."""
         group = self._gloo_group
         input_files = InputFiles(request.file_patterns)
         extra_source_files: list[SourceFile] = []
@@ -91,7 +91,7 @@ class DistributedPublisher(Publisher):
         def hash_replicas() -> dict[str, bytes]:
             return local_shards.compute_digests(find_replicated_names(shards_by_rank, group.rank))
 
-        def copy_local_shards() -> bytes:
+        def lay_out_shards() -> bytes:
             """Return the digest of the layout, which each rank computes for itself."""
             plans[:], aliases = plan_ownership(
                 shards_by_rank,
@@ -120,7 +120,8 @@ class DistributedPublisher(Publisher):
             source = build_source(files, other_files)
             snapshots.append(self._snapshots.allocate_snapshot(source, input_files))
             request.scale_default_timeout(snapshots[0].data.manifest.total_size)
-            snapshots[0].copy_all()
+            if _has_remote_shards(plans):
+                snapshots[0].copy_all()
             layout = msgspec.msgpack.encode((source.file_specs, source.headers), order="sorted")
             return blake3(layout).digest()
 
@@ -135,11 +136,12 @@ class DistributedPublisher(Publisher):
             inputs = group.run_on_all(open_inputs, _Inputs, request)
             shards_by_rank = [rank_inputs.shards for rank_inputs in inputs]
             digests_by_rank = group.run_on_all(hash_replicas, dict[str, bytes], request)
-            if len(set(group.run_on_all(copy_local_shards, bytes, request))) > 1:
+            if len(set(group.run_on_all(lay_out_shards, bytes, request))) > 1:
                 raise ConfigurationError(
                     "partition_count or partition_of differs between the ranks"
                 )
-            _transfer_shards(plans, local_shards, snapshots[0], group, request)
+            if _has_remote_shards(plans):
+                _transfer_shards(plans, local_shards, snapshots[0], group, request)
         except BaseException:
             input_files.close()
             for snapshot in snapshots:
@@ -157,6 +159,10 @@ def _is_generator(weights: Any) -> bool:
             "from name to tensor, or an iterable of (name, tensor)"
         )
     return not isinstance(weights, Mapping | Sequence | ItemsView)
+
+
+def _has_remote_shards(plans: Sequence[TensorPlan]) -> bool:
+    return any(rank != plan.owner_rank for plan in plans for rank, _ in plan.sources)
 
 
 def _describe_tensor(plan: TensorPlan, local_shards: LocalShards, own_rank: int) -> FlatTensor:

@@ -65,15 +65,13 @@ class ObjectStorage:
                 thread.start()
                 self._copy_thread = thread
 
-    def wait_for_full_copy(self, request: PublishRequest | None = None) -> None:
-        """Without `request`, the timeouts of the copy's own requests bound the wait."""
-        if (thread := self._copy_thread) is not None:
-            self._is_copy_awaited.set()
-            thread.join(request.remaining_seconds if request else None)
-            if request and thread.is_alive():
-                raise request.create_timeout_error(
-                    "the previous version's full copy is still being written to the archive"
-                )
+    def wait_for_full_copy(self, timeout_seconds: float | None = None) -> bool:
+        """Return whether none is in progress. The timeouts of its own requests bound the wait."""
+        if (thread := self._copy_thread) is None:
+            return True
+        self._is_copy_awaited.set()
+        thread.join(timeout_seconds)
+        return not thread.is_alive()
 
     async def archive_entry(self, entry: LogEntry, request: PublishRequest) -> None:
         """Return once the committed `entry` is in the storage, where it outlasts the origins."""

@@ -1,38 +1,41 @@
 """Takes each window of a snapshot through an encoder, while the origins pull the finished ones."""
 
 import logging
-from functools import partial
 
-from weightcast.codec.base_ranges import copy_base_range
 from weightcast.config import MIB
 from weightcast.format.manifest import ChunkRange
 from weightcast.publisher.base import Base
-from weightcast.publisher.encoder_pool import EncoderPool, Stager
+from weightcast.publisher.comparison import Comparison
+from weightcast.publisher.encoder_pool import MAX_ENCODER_COUNT, EncoderPool
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
-from weightcast.publisher.window_encoder import ChunkResult, Staged, WindowJob
+from weightcast.publisher.window_encoder import ChunkResult, WindowJob
+from weightcast.system.parallel import MAX_CODING_THREAD_COUNT
 
 logger = logging.getLogger(__name__)
 
-MIN_WINDOW_SIZE = 4 * MIB  # Each window costs the learner a few acquisitions of the GIL.
 _FAILURE_CHECK_SECONDS = 0.1
+_SPOOLED_BYTES_PER_THREAD = 256 * MIB  # Each thread has up to three windows in memory.
 
 
 class UploadPipeline:
-    """One pass over the snapshot. A window holds whole chunks of the snapshot and of `base`."""
+    """One pass over the snapshot. It finds the deltas itself, unless there is a `comparison`."""
 
     def __init__(
         self,
         snapshot: Snapshot,
         base: Base | None,
+        comparison: Comparison | None,
         upload: OriginUpload,
         encoders: EncoderPool,
         request: PublishRequest,
         *,
         is_sparse: bool,
     ) -> None:
+        self.was_limited_by_link = False
         self._snapshot = snapshot
+        self._comparison = comparison
         self._base = base
         self._upload = upload
         self._encoders = encoders
@@ -44,14 +47,15 @@ class UploadPipeline:
     def add_all_chunks(self) -> None:
         """Afterward the snapshot's files and its rows of the chunk table are complete."""
         manifest = self._snapshot.data.manifest
-        base_chunk_size = self._base.data.manifest.chunk_size if self._base else 0
-        windows = self._snapshot.list_ranges(
-            max(MIN_WINDOW_SIZE, manifest.chunk_size, base_chunk_size)
-        )
+        windows = self._upload.order_windows(self._snapshot.list_windows(manifest, self._base))
+        if self._comparison and not self._is_sparse:  # Hashing would prolong the learner's wait.
+            self._comparison.wait_until_complete(self._request)
         try:
-            self._encoders.run_in_parallel(self._add_window, self._upload.order_windows(windows))
+            self._encoders.run_in_parallel(self._add_window, windows, self._count_threads())
         finally:
             self._is_stopped = True
+        if self._comparison:
+            self._comparison.wait_until_complete(self._request)
         if self._rejected_indexes:
             logger.warning(
                 "sending chunks raw, because their base or payload failed its checksum: "
@@ -61,6 +65,13 @@ class UploadPipeline:
                 min(self._rejected_indexes),
             )
 
+    def _count_threads(self) -> int:
+        if self._snapshot.is_spooled:
+            thread_count = self._snapshot.local_manifest.total_size // _SPOOLED_BYTES_PER_THREAD
+            return min(max(2, thread_count), MAX_CODING_THREAD_COUNT)
+        has_only_sending = self._comparison is not None and self._is_sparse
+        return MAX_CODING_THREAD_COUNT if has_only_sending else MAX_ENCODER_COUNT
+
     def _add_window(self, window: ChunkRange) -> None:
         upload, reserved_length = self._upload, 0 if self._is_sparse else window.length
         try:
@@ -69,7 +80,9 @@ class UploadPipeline:
                 upload.raise_if_failed(self._request)
                 if self._is_stopped:
                     return
-            results = self._encode_window(window, compress=upload.is_limited_by_link())
+            if compress := upload.is_limited_by_link():
+                self.was_limited_by_link = True
+            results = self._encode_window(window, compress=compress)
         except BaseException:
             self._is_stopped = True  # After Ctrl-C, no other thread may wait for a stalled link.
             raise
@@ -81,26 +94,21 @@ class UploadPipeline:
 
     def _encode_window(self, window: ChunkRange, *, compress: bool) -> list[ChunkResult]:
         snapshot, base, manifest = self._snapshot, self._base, self._snapshot.data.manifest
-        create_job = partial(WindowJob, window.offset, window.length, manifest.chunk_size, compress)
-        files = [snapshot.data.files[window.file_index]]
-        stage: Stager = lambda staging: None  # noqa: E731
-        if base is None:
-            job = create_job(Staged.NOTHING)
-        elif manifest.base_extents is not None:
-            job = create_job(Staged.BASE)
-            stage = partial(copy_base_range, manifest, window, base.read_range)
-        else:
-            is_in_place = snapshot.data.files is base.data.files
-            staged = Staged.CONTENT if is_in_place else Staged.NOTHING
-            job = create_job(staged, base.data.manifest.chunk_size, base.get_checksums(window))
-            if is_in_place:
-                stage = partial(snapshot.read_range, window)
-            else:
-                files.append(base.data.files[window.file_index])
-        if job.staged is not Staged.CONTENT:
-            snapshot.copy_range(window)
-        results = self._encoders.run_job(job, stage, files)
+        if self._comparison:
+            deltas = self._comparison.take_results(window, self._request)
+            chunks = zip(snapshot.data.layout.find_chunks(window), deltas, strict=True)
+            return [self._complete_chunk(*chunk, compress=compress) for chunk in chunks]
+        results = self._encoders.run_job(snapshot.create_job(window, manifest, base, compress))
         snapshot.unmap_range(window)
         if base is not None:
             base.unmap_range(window)
         return results
+
+    def _complete_chunk(self, index: int, result: ChunkResult, *, compress: bool) -> ChunkResult:
+        if not result.is_deferred:
+            return result
+        data = self._snapshot.data
+        offset, chunk_size = data.layout.locate_chunk(index).offset, data.manifest.chunk_size
+        job = WindowJob(offset, data.get_chunk(index), chunk_size, compress)
+        [full_result] = self._encoders.run_job(job)
+        return full_result._replace(is_rejected=full_result.is_rejected or result.is_rejected)

@@ -12,23 +12,22 @@ from typing import Any, Self
 from weightcast.config import MIB, TlsConfig, load_config
 from weightcast.errors import ConfigurationError, WeightcastError
 from weightcast.format.manifest import Manifest
-from weightcast.publisher.planning import get_sparse_chunk_size
+from weightcast.kernels.loader import start_loading_kernels
+from weightcast.publisher.comparison import Comparison
 from weightcast.publisher.publish_future import PublishFuture
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.publisher.session import PublishSession
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import SnapshotFactory
-from weightcast.system.control_group import get_core_count
-from weightcast.system.parallel import MAX_CODING_THREAD_COUNT
 from weightcast.tensors.file_selection import FilePatterns, Patterns
 from weightcast.tensors.input_files import PathLike
 from weightcast.tensors.partitioning import Partitioning
 
 Weights = PathLike | Mapping[str, Any] | Iterable[tuple[str, Any]]
 
-MIN_SIZE_FOR_ENCODER_PROCESSES = 64 * MIB
-_BYTES_PER_ENCODER_PROCESS = 16 * MIB
+MIN_SIZE_FOR_KERNELS = 64 * MIB
+MIN_SPOOLED_SIZE_FOR_KERNELS = 1024 * MIB  # That caller is short of memory.
 
 
 class Publisher:
@@ -38,9 +37,8 @@ class Publisher:
             published = publisher.publish(model.state_dict(), metadata={"step": 120})
 
     Arguments override the `WEIGHTCAST_*` environment variables. It holds one copy of the weights
-    in memory, and two once `publish_async` is used. An iterator's copies are in `spool_directory`
-    (default: the temporary directory). Unless `preallocate` is false, it starts encoder processes,
-    and the first `publish_async` allocates the second copy, which makes later calls faster.
+    in memory. An iterator's copies are in `spool_directory` (default: the temporary directory).
+    Unless `preallocate` is false, the first publish of a large model prepares faster later ones.
 
     For replicas of several hosts, `partition_count` spreads whole tensors evenly over partitions.
     `partition_of` chooses instead: it takes a tensor's published name, and returns an index.
@@ -126,7 +124,7 @@ class Publisher:
             request_id,
             FilePatterns.from_arguments(include, exclude),
         )
-        snapshot = self._start_publish(weights, extra_files, request, copies_now=False)
+        snapshot, _ = self._start_publish(weights, extra_files, request, is_async=False)
         return self._finish_publish(snapshot, request)
 
     def publish_async(
@@ -141,7 +139,7 @@ class Publisher:
         include: Patterns = None,
         exclude: Patterns = None,
     ) -> Future[PublishedVersion]:
-        """Like `publish`, but return as soon as the weights are copied and may change again.
+        """Like `publish`, but return as soon as the weights are read and may change again.
 
         It first waits for the previous publish. Malformed input raises here; every other error is
         in the future, which cannot be cancelled. An error that the caller does not retrieve is
@@ -155,7 +153,7 @@ class Publisher:
             request_id,
             FilePatterns.from_arguments(include, exclude),
         )
-        snapshot = self._start_publish(weights, extra_files, request, copies_now=True)
+        snapshot, comparison = self._start_publish(weights, extra_files, request, is_async=True)
         future = PublishFuture(request)
 
         def finish_publish() -> None:
@@ -168,10 +166,17 @@ class Publisher:
 
         thread = threading.Thread(target=finish_publish, name="weightcast-publish")
         self._async_publishes[future] = thread
-        try:
-            thread.start()
-        except RuntimeError:  # The process is at its thread limit, or is exiting.
-            finish_publish()
+        with contextlib.ExitStack() as afterward:
+            try:
+                thread.start()
+            except RuntimeError:  # The process is at its thread limit, or is exiting.
+                afterward.callback(finish_publish)
+            try:
+                if comparison is not None:
+                    comparison.run()
+            except BaseException:
+                future.add_done_callback(lambda _: future.exception())  # This call reports it.
+                raise
         return future
 
     def close(self) -> None:
@@ -207,9 +212,12 @@ class Publisher:
         extra_files: PathLike | None,
         request: PublishRequest,
         *,
-        copies_now: bool,
-    ) -> Snapshot:
-        """Take the lock, which `_finish_publish` releases, and snapshot the weights."""
+        is_async: bool,
+    ) -> tuple[Snapshot, Comparison | None]:
+        """Take the lock, which `_finish_publish` releases, and lay out the weights.
+
+        With `is_async`, it copies them, unless it returns a comparison for the caller to run.
+        """
         if os.getpid() != self._process_id:
             raise ConfigurationError("a Publisher cannot be used after fork; create a new one")
         self._wait_for_futures(request.remaining_seconds)
@@ -224,14 +232,14 @@ class Publisher:
                 self._wait_for_preallocation()
                 snapshot = self._create_snapshot(weights, extra_files, request)
                 cleanup.callback(snapshot.release)
-                if self._should_preallocate:
-                    self._start_encoders(snapshot)
-                if copies_now:
-                    snapshot.copy_all()
-                if snapshot.data.files and not snapshot.is_spooled:
-                    self._keep_second_copy(snapshot.local_manifest)
+                self._prepare_later_publishes(snapshot)
+                comparison = None
+                if is_async and not (
+                    comparison := self._session.plan_comparison(snapshot, request)
+                ):
+                    self._group.run_on_all(snapshot.copy_all, None, request)
             cleanup.pop_all()
-        return snapshot
+        return snapshot, comparison
 
     def _wait_for_futures(self, timeout_seconds: float | None) -> None:
         """A future gets its outcome after the lock is released, so that callbacks may publish."""
@@ -269,13 +277,12 @@ class Publisher:
         finally:
             self._publish_lock.release()
 
-    def _start_encoders(self, snapshot: Snapshot) -> None:
-        if (size := snapshot.local_manifest.total_size) >= MIN_SIZE_FOR_ENCODER_PROCESSES:
-            process_count = min(get_core_count(), size // _BYTES_PER_ENCODER_PROCESS)
-            if snapshot.is_spooled:  # The caller is short of memory.
-                process_count = min(process_count, MAX_CODING_THREAD_COUNT)
-            staging_size = get_sparse_chunk_size(snapshot.data.manifest)
-            self._session.encoders.start_processes(process_count, staging_size)
+    def _prepare_later_publishes(self, snapshot: Snapshot) -> None:
+        min_size = MIN_SPOOLED_SIZE_FOR_KERNELS if snapshot.is_spooled else MIN_SIZE_FOR_KERNELS
+        if self._should_preallocate and snapshot.local_manifest.total_size >= min_size:
+            start_loading_kernels()
+        if snapshot.data.files and not snapshot.is_spooled:  # It has the shards of other ranks.
+            self._keep_second_copy(snapshot.local_manifest)
 
     def _keep_second_copy(self, manifest: Manifest) -> None:
         pool = self._snapshots.memory_pool

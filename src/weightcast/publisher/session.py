@@ -2,6 +2,7 @@
 
 import dataclasses
 import logging
+import time
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
@@ -23,6 +24,7 @@ from weightcast.log.entry import LogEntry
 from weightcast.publisher.base import Base
 from weightcast.publisher.base_download import BaseDownload
 from weightcast.publisher.base_proof import BaseProof, SentUpload
+from weightcast.publisher.comparison import Comparison
 from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_speed import LinkSpeed
 from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_digest
@@ -33,7 +35,7 @@ from weightcast.publisher.pipeline import UploadPipeline
 from weightcast.publisher.planning import UploadPlan, add_base, plan_delta_upload
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
-from weightcast.publisher.seeder import Seeder
+from weightcast.publisher.seeder import Seeder, interleave_partitions
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.upload_buffer import UploadBuffer
 from weightcast.system.loop_thread import LoopThread
@@ -44,6 +46,9 @@ from weightcast.transport.router import Role
 logger = logging.getLogger(__name__)
 
 RANK_CHECK_SECONDS = 0.5  # How soon the ranks notice that one has died with chunks unsent.
+# `publish_async` waits about as long for the base's readers as a second copy would take.
+MIN_BASE_WAIT_SECONDS = 0.5
+ALLOCATED_BYTES_PER_SECOND = 2e9
 
 
 class _RankChunks(NamedTuple):
@@ -69,7 +74,9 @@ class PublishSession:
         self._has_settings = False
         self._storage: ObjectStorage | None = None  # If the cluster has an archive URL.
         self._get_progress: Callable[[], float] = float
-        self.encoders = EncoderPool()
+        self._encoders = EncoderPool()
+        self._comparison: Comparison | None = None  # Of the publish in progress.
+        self._was_limited_by_link = False  # The previous upload.
         self._loop = LoopThread()
         try:
             self._loop.call(lambda: self._connect(enable_tls_proxy(config)))
@@ -87,6 +94,28 @@ class PublishSession:
 
     def get_uploaded_fraction(self) -> float:
         return self._get_progress()
+
+    def plan_comparison(self, snapshot: Snapshot, request: PublishRequest) -> Comparison | None:
+        """Return None unless every rank can overwrite its base now. `publish` must follow.
+
+        It does not ask the log, so the deltas are lost if the base turns out not to be the head.
+        """
+        plan_locally = partial(self._plan_overwrite, snapshot, request)
+        plans = self._group.run_on_all(plan_locally, UploadPlan | None, request)
+        base_ids = {plan.manifest.base_update_id if plan else None for plan in plans}
+        if len(base_ids) > 1 or (plan := plans[0]) is None or (base := self._base) is None:
+            return None
+        snapshot.allocate_files(base)
+        windows = snapshot.list_windows(plan.manifest, base)
+        self._comparison = Comparison(
+            snapshot,
+            base,
+            plan,
+            interleave_partitions(plan.manifest, windows) if self._storage else windows,
+            self._encoders,
+            allows_dense_deltas=self._was_limited_by_link,
+        )
+        return self._comparison
 
     def publish(self, snapshot: Snapshot, request: PublishRequest) -> LogEntry:
         """Takes ownership of `snapshot`: it becomes the base, or its files are released."""
@@ -123,7 +152,9 @@ class PublishSession:
             self._close_upload()
             raise
         finally:
-            self._get_progress = float
+            if self._comparison is not None:
+                self._comparison.stop()
+            self._comparison, self._get_progress = None, float
             snapshot.release()
 
     def close(self) -> None:
@@ -132,7 +163,7 @@ class PublishSession:
         self._loop.call(self._origins.close)
         self._loop.call(self._node.close)
         self._loop.close()
-        self.encoders.close()
+        self._encoders.close()
 
     def _connect(self, config: ClusterConfig) -> None:
         self._origins = OriginConnections(config, Role.PUBLISH)
@@ -171,8 +202,10 @@ class PublishSession:
         is_new_base = entry == head and (self._base is None or self._base.digest != entry.digest)
 
         def hash_chunks() -> None:
+            if self._comparison is not None:
+                self._comparison.wait_until_complete(request)
             if is_new_base:
-                self._replace_base(None)
+                self._drop_base(snapshot, request)
                 snapshot.copy_all()
             snapshot.hash_all_chunks()
 
@@ -199,9 +232,16 @@ class PublishSession:
             chunk_count = max(1, len(snapshot.list_ranges(plan.manifest.chunk_size)))
             self._get_progress = lambda: upload.buffer.sent_count / chunk_count
             pipeline = UploadPipeline(
-                snapshot, base, upload, self.encoders, request, is_sparse=plan.is_sparse
+                snapshot,
+                base,
+                self._comparison,
+                upload,
+                self._encoders,
+                request,
+                is_sparse=plan.is_sparse,
             )
             digests = self._compute_digests(snapshot, pipeline.add_all_chunks, request)
+            self._was_limited_by_link = pipeline.was_limited_by_link
             self.encoded_bytes += upload.buffer.encoded_bytes
 
             def wait_until_durable() -> bool:
@@ -292,19 +332,54 @@ class PublishSession:
             return True  # It would have to download the head.
         return self._loop.run(self._proof.finish_proof(base, head, request.remaining_seconds / 2))
 
+    def _plan_overwrite(self, snapshot: Snapshot, request: PublishRequest) -> UploadPlan | None:
+        """The base's proof and its full copy may depend on the network, so the wait is short."""
+        base = self._base
+        if (
+            snapshot.data.files
+            or not base
+            or base.pool is not snapshot.pool
+            or not snapshot.has_layout_of(base)
+        ):
+            return None
+        copy_seconds = snapshot.local_manifest.total_size / ALLOCATED_BYTES_PER_SECOND
+        deadline = time.monotonic() + min(
+            MIN_BASE_WAIT_SECONDS + copy_seconds, request.remaining_seconds / 2
+        )
+        if self._storage and not self._storage.wait_for_full_copy(deadline - time.monotonic()):
+            return None
+        if not self._loop.run(self._proof.wait_until_idle(deadline - time.monotonic())):
+            return None
+        self._close_upload()
+        base.revert_uncommitted_deltas()
+        manifest = add_base(snapshot, base.data.manifest, base.headers)
+        return plan_delta_upload(snapshot, manifest, base.read_range)
+
     def _plan_upload(
         self, snapshot: Snapshot, request: PublishRequest, head: LogEntry | None
     ) -> UploadPlan:
         """Make the base the head, which is what origins and agents hold, or drop it."""
-        if self._storage and not snapshot.data.files:  # The encoders will overwrite the base.
-            self._storage.wait_for_full_copy(request)
+        overwrites_base = not snapshot.data.files
+        if (
+            overwrites_base
+            and self._storage
+            and not self._storage.wait_for_full_copy(request.remaining_seconds)
+        ):
+            raise request.create_timeout_error(
+                "the previous version's full copy is still being written to the archive"
+            )
         base = self._base
         if base is not None and (
             head is None
             or base.digest != head.digest
             or (self._group.size > 1 and not snapshot.has_layout_of(base))
         ):
-            self._replace_base(None)
+            self._drop_base(snapshot, request)
+        if head is not None and self._comparison is not None:
+            manifest, is_sparse = self._comparison.plan
+            return UploadPlan(
+                msgspec.structs.replace(manifest, base_update_id=head.update_id), is_sparse
+            )
         if head is not None and self._base is None:
             # The other half of the time suffices to upload the same number of bytes.
             download = BaseDownload(self._archive, self._loop, head, request.remaining_seconds / 2)
@@ -358,9 +433,11 @@ class PublishSession:
 
     def _record_uncommitted_deltas(self, snapshot: Snapshot) -> None:
         """The next publish reverts them, so that it needs no download to be sparse."""
+        if self._comparison is not None:  # It has recorded its own.
+            return
         if self._base and self._upload and self._base.data.files is snapshot.data.files:
             self._base.uncommitted_deltas = [
-                (snapshot.data.layout.locate_chunk(index), chunk)
+                (snapshot.data.layout.locate_chunk(index), chunk.payload)
                 for index, chunk in list(self._upload.buffer.payloads.items())
                 if chunk.encoding is Encoding.DELTA
             ]
@@ -370,6 +447,15 @@ class PublishSession:
         self._replace_base(base)
         sent = dataclasses.replace(self._sent, payloads=self._upload.buffer.payloads.copy())
         self._loop.call_soon(self._proof.start_proof, base, entry, sent)
+
+    def _drop_base(self, snapshot: Snapshot, request: PublishRequest) -> None:
+        """If a comparison is overwriting it, its files become an ordinary copy of `snapshot`."""
+        if self._comparison is None:
+            self._replace_base(None)
+        else:
+            self._comparison.wait_until_complete(request)
+            self._base = self._comparison = None
+            snapshot.keep_borrowed_files()
 
     def _replace_base(self, base: Base | None) -> None:
         if base is None and self._base is not None:  # A successor has awaited its proof.

@@ -1,16 +1,17 @@
 """A new version on its way into the publisher's private memory.
 
-Each byte of the caller's memory or files is read into that memory once, and digests, deltas and
-uploads are computed from there. Nothing that the caller does can make them disagree.
+Digests and uploads are computed from that memory, and each delta is proved to lead to its
+bytes. Nothing that the caller does can make them disagree.
 """
 
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cached_property, partial
 
 import msgspec
 import numpy
 
-from weightcast.codec.base_ranges import copy_bytes
+from weightcast.codec.base_ranges import copy_base_range, copy_bytes
+from weightcast.config import MIB
 from weightcast.format.chunk_table import ROW_SIZE, ChunkRow
 from weightcast.format.manifest import MAX_VERSION_SIZE, ChunkRange, Manifest
 from weightcast.format.safetensors import Schema, build_schema, get_name_prefix
@@ -18,14 +19,17 @@ from weightcast.format.version_data import VersionData
 from weightcast.publisher.base import Base
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, plan_dense_upload
+from weightcast.publisher.window_encoder import ViewLister, WindowJob
+from weightcast.system.heap import allocate_buffer
 from weightcast.system.mapped_file import MappedFile
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.system.runtime import raise_descriptor_limit
 from weightcast.tensors.input_files import MANY_FILES_COUNT, InputFiles
 from weightcast.tensors.model_format import ModelFormat
-from weightcast.tensors.source import Source
+from weightcast.tensors.source import SegmentSlice, Source, list_views
 from weightcast.tensors.spool import unmap_pages
 
+MIN_WINDOW_SIZE = 4 * MIB  # Each window costs the learner a few acquisitions of the GIL.
 _MIN_BLOCKS_PER_THREAD = 4  # A model of a few blocks is copied sooner without waking threads.
 
 
@@ -81,6 +85,10 @@ class Snapshot:
             self.data.files = self.pool.acquire(self.local_manifest).files
             self._owns_files = True
 
+    def keep_borrowed_files(self) -> None:
+        """Their base is dropped without its release."""
+        self._owns_files = True
+
     def list_ranges(self, max_length: int) -> list[ChunkRange]:
         """Divide the files that this rank uploads."""
         return [
@@ -88,6 +96,32 @@ class Snapshot:
             for file_index, file in enumerate(self.local_manifest.files)
             for offset in range(0, file.size, max_length)
         ]
+
+    def list_windows(self, manifest: Manifest, base: Base | None) -> list[ChunkRange]:
+        """A window holds whole chunks of the upload `manifest` and of `base`."""
+        base_chunk_size = base.data.manifest.chunk_size if base else 0
+        return self.list_ranges(max(MIN_WINDOW_SIZE, manifest.chunk_size, base_chunk_size))
+
+    def create_job(
+        self, window: ChunkRange, manifest: Manifest, base: Base | None, compress: bool
+    ) -> WindowJob:
+        """Copy the window, unless the job must compare it with the borrowed `base` first."""
+        content, source = self.data.get_range(window), self._source
+        create_job = partial(WindowJob, window.offset, content, manifest.chunk_size, compress)
+        list_source_views: ViewLister | None = None
+        if source and base and base.data.files is self.data.files:
+            file = source.files[window.file_index]
+            list_source_views = partial(list_views, SegmentSlice(file, *window[1:]))
+        else:
+            self.copy_range(window)
+        if base is None:
+            return create_job()
+        if manifest.base_extents is not None:
+            moved_base = allocate_buffer(window.length)
+            copy_base_range(manifest, window, base.read_range, moved_base)
+            return create_job(moved_base)
+        base_fields = base.data.manifest.chunk_size, base.get_checksums(window)
+        return create_job(base.data.get_range(window), *base_fields, list_source_views)
 
     def get_table_rows(self) -> list[tuple[int, bytes]]:
         """Return this rank's parts of the chunk table, each with its offset."""

@@ -1,137 +1,146 @@
-"""Hashes, encodes and proves the chunks of one window of a file, in any thread or process.
+"""Hashes, encodes and proves the chunks of one window of a file, on any thread.
 
 The origins store a payload without decoding it, so each is decoded here first. A delta is applied
 to a base that matches the previous version's checksums, and must give the content's checksum.
 """
 
-from enum import IntEnum
-from functools import partial
+import contextlib
+import mmap
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
-from xxhash import xxh3_128, xxh3_128_digest
+from xxhash import xxh3_128_digest
 
+from weightcast.codec import delta_encoder
 from weightcast.codec.base_ranges import copy_bytes
 from weightcast.codec.chunk_decoder import decode_payload
-from weightcast.codec.chunk_encoder import encode_content
+from weightcast.codec.chunk_encoder import encode_content, find_delta
 from weightcast.codec.delta_decoder import rebuild_content
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.chunk_table import ChunkRow
-from weightcast.format.digest import LEAF_SIZE, ChunkHasher, hash_chunk
-from weightcast.format.encoding import EncodedChunk, Encoding
+from weightcast.format.digest import compute_root, hash_chunk
+from weightcast.format.encoding import Encoding
+from weightcast.format.manifest import MAX_CHUNK_SIZE
+from weightcast.kernels.loader import get_kernels
+from weightcast.system.heap import allocate_buffer
 
-
-class Staged(IntEnum):
-    """What the caller has put into the staging buffer. The other inputs are in files."""
-
-    NOTHING = 0
-    CONTENT = 1  # The base is then updated in place, and equals the content afterward.
-    BASE = 2  # Assembled from the extents of a base that the caller has checked.
+# Takes an offset in the window and a staging buffer, like `tensors.source.list_views`.
+ViewLister = Callable[[int, memoryview], list[memoryview]]
 
 
 class WindowJob(msgspec.Struct, frozen=True):
-    offset: int  # In the files.
-    length: int
+    offset: int  # In the file.
+    content: memoryview  # The window of the snapshot's file.
     chunk_size: int
     compress: bool
-    staged: Staged
-    base_chunk_size: int = 0  # If the base is in a file. No chunk of it spans two windows.
-    base_checksums: tuple[bytes, ...] = ()
+    base: memoryview | None = None
+    base_chunk_size: int = 0  # No chunk of the base spans two windows.
+    base_checksums: tuple[bytes, ...] = ()  # Empty if the caller has checked the base.
+    # If set, `content` is also the base, and gets overwritten with these bytes of the caller.
+    list_source_views: ViewLister | None = None
+    defers_full_chunks: bool = False  # A chunk without a delta is only copied.
 
 
 class ChunkResult(NamedTuple):
     row: ChunkRow
     encoding: Encoding
     payload: bytes  # Empty for a raw chunk.
-    is_rejected: bool  # It is raw because its base or its payload failed a check.
+    is_rejected: bool  # Its base or its first payload failed a check.
+
+    @property
+    def is_deferred(self) -> bool:
+        return not self.row.digest
 
 
-class _RunningChecksums:
-    """Computes the XXH3-128 of each chunk of `buffer`, in steps of any length."""
-
-    def __init__(self, buffer: memoryview, chunk_size: int) -> None:
-        self._buffer = buffer
-        self._chunk_size = chunk_size
-        self._position = 0
-        self._hashers: list[xxh3_128] = []
-
-    def hash_prefix(self, length: int) -> None:
-        while (start := self._position) < length:
-            if start % self._chunk_size == 0:
-                self._hashers.append(xxh3_128())
-            self._position = min(length, len(self._hashers) * self._chunk_size)
-            self._hashers[-1].update(self._buffer[start : self._position])
-
-    def compute_checksums(self) -> list[bytes]:
-        self.hash_prefix(len(self._buffer))
-        return [hasher.digest() for hasher in self._hashers]
+class _Delta(NamedTuple):
+    payload: bytes
+    checksum: bytes  # Of the content that was compared.
+    digest: bytes = b""  # Only a kernel computes these two in the same pass.
+    base_checksum: bytes = b""
 
 
-def encode_window(
-    job: WindowJob, staging: memoryview, file_views: list[memoryview], *, is_blockwise: bool
-) -> list[ChunkResult]:
-    """`file_views` are the window's content and its base, without the one that is staged.
+class WindowEncoder:
+    """For one thread at a time. Only the touched pages of its buffers take memory."""
 
-    `is_blockwise` keeps the passes over each leaf together, and releases the GIL for each.
-    """
-    inputs = list(file_views)
-    if job.staged is not Staged.NOTHING:
-        inputs.insert(0 if job.staged is Staged.CONTENT else 1, staging)
-    content, base = inputs[0], inputs[1] if len(inputs) > 1 else None
-    output = inputs[1] if job.staged is Staged.CONTENT else staging
-    running_checksums = _RunningChecksums(content, job.chunk_size)
-    base_checksums = _RunningChecksums(inputs[-1], job.base_chunk_size)
+    def __init__(self) -> None:
+        self._staging = allocate_buffer(MAX_CHUNK_SIZE)
+        self._planes = memoryview(mmap.mmap(-1, MAX_CHUNK_SIZE, mmap.MAP_PRIVATE))
 
-    def hash_prefix(hasher: ChunkHasher, start: int, length: int) -> None:
-        hasher.hash_prefix(length)
-        running_checksums.hash_prefix(start + length)
-        if job.base_checksums:
-            base_checksums.hash_prefix(start + length)
+    def encode_window(self, job: WindowJob) -> list[ChunkResult]:
+        is_base_corrupt = job.base_chunk_size != job.chunk_size and not _is_base_intact(job)
+        return [
+            self._encode_chunk(job, start, is_base_corrupt=is_base_corrupt)
+            for start in range(0, len(job.content), job.chunk_size)
+        ]
 
-    parts = [slice(start, start + job.chunk_size) for start in range(0, job.length, job.chunk_size)]
-    chunks, digests = [], []
-    for part in parts:
-        hasher = ChunkHasher(content[part])
-        on_progress = partial(hash_prefix, hasher, part.start) if is_blockwise else None
-        chunks.append(
-            encode_content(
-                content[part], base and base[part], compress=job.compress, on_progress=on_progress
-            )
-        )
-        digests.append(hasher.compute_digest())
-        running_checksums.hash_prefix(min(part.stop, job.length))
-    has_deltas = any(chunk.encoding is Encoding.DELTA for chunk in chunks)
-    is_base_corrupt = (
-        has_deltas
-        and bool(job.base_checksums)
-        and tuple(base_checksums.compute_checksums()) != job.base_checksums
+    def _encode_chunk(self, job: WindowJob, start: int, *, is_base_corrupt: bool) -> ChunkResult:
+        content, delta = job.content[start : start + job.chunk_size], None
+        staging = self._staging[: len(content)]
+        if job.base is not None:
+            base = job.base[start : start + job.chunk_size]
+            parts = job.list_source_views(start, staging) if job.list_source_views else [content]
+            delta = self._find_delta(parts, base, may_be_dense=job.compress)
+            if delta and job.base_chunk_size == job.chunk_size:
+                base_checksum = delta.base_checksum or xxh3_128_digest(base)
+                is_base_corrupt = base_checksum != job.base_checksums[start // job.chunk_size]
+            output = content if job.list_source_views else staging
+            if delta and not is_base_corrupt and _prove_delta(delta, base, output):
+                digest = delta.digest or hash_chunk(content)
+                row = ChunkRow(digest, delta.checksum, hash_chunk(delta.payload))
+                return ChunkResult(row, Encoding.DELTA, delta.payload, False)
+            if job.list_source_views:
+                _join_parts(parts, content)
+        if job.defers_full_chunks:
+            return ChunkResult(ChunkRow(b""), Encoding.RAW, b"", delta is not None)
+        result = _encode_full_chunk(content, staging, compress=job.compress)
+        return result._replace(is_rejected=True) if delta else result
+
+    def _find_delta(
+        self, parts: list[memoryview], base: memoryview, *, may_be_dense: bool
+    ) -> _Delta | None:
+        length = len(base)
+        kernels = get_kernels(length)
+        if kernels and (scan := kernels.scan_chunk(parts, base, self._planes[:length])):
+            patch = delta_encoder.encode_changes(scan.changes, 0, length)
+            return _Delta(patch, scan.checksum, compute_root(scan.leaf_digests), scan.base_checksum)
+        content = parts[0] if len(parts) == 1 else _join_parts(parts, self._staging[:length])
+        payload = find_delta(content, base, may_be_dense=may_be_dense)
+        return _Delta(payload, xxh3_128_digest(content)) if payload else None
+
+
+def _is_base_intact(job: WindowJob) -> bool:
+    base, size = job.base or memoryview(b""), job.base_chunk_size
+    return all(
+        xxh3_128_digest(base[index * size :][:size]) == checksum
+        for index, checksum in enumerate(job.base_checksums)
     )
-    results = []
-    checksums = running_checksums.compute_checksums()
-    for part, chunk, digest, checksum in zip(parts, chunks, digests, checksums, strict=True):
-        is_encoded = chunk.encoding is not Encoding.RAW
-        if is_encoded and not (is_base_corrupt and chunk.encoding is Encoding.DELTA):
-            row = ChunkRow(digest, checksum, hash_chunk(chunk.payload))
-            block_size = LEAF_SIZE if is_blockwise else job.chunk_size
-            if _decode_checksum(chunk, base and base[part], output[part], block_size) == checksum:
-                results.append(ChunkResult(row, chunk.encoding, bytes(chunk.payload), False))
-                continue
-        if job.staged is Staged.CONTENT:
-            copy_bytes(output[part], content[part])
-        results.append(
-            ChunkResult(ChunkRow(digest, checksum, digest), Encoding.RAW, b"", is_encoded)
-        )
-    return results
 
 
-def _decode_checksum(
-    chunk: EncodedChunk, base: memoryview | None, output: memoryview, block_size: int
-) -> bytes | None:
-    """Decode `chunk` into `output`, which may be `base`. Return None if it is malformed."""
+def _join_parts(parts: list[memoryview], output: memoryview) -> memoryview:
+    position = 0
+    for part in parts:
+        if part.obj is not output.obj:  # Otherwise it was staged at this position.
+            copy_bytes(output[position : position + len(part)], part)
+        position += len(part)
+    return output
+
+
+def _prove_delta(delta: _Delta, base: memoryview, output: memoryview) -> bool:
+    """Decode `delta` into `output`, which may be `base`."""
     try:
-        if chunk.encoding is Encoding.DELTA and base is not None:
-            return rebuild_content(chunk.payload, base, output, block_size)
-        decode_payload(chunk, output)
+        return rebuild_content(delta.payload, base, output, len(output) + 1) == delta.checksum
     except ChecksumMismatchError:
-        return None
-    return xxh3_128_digest(output)
+        return False
+
+
+def _encode_full_chunk(content: memoryview, staging: memoryview, *, compress: bool) -> ChunkResult:
+    row, chunk = ChunkRow.from_content(content), encode_content(content, None, compress=compress)
+    if chunk.encoding is Encoding.RAW:
+        return ChunkResult(row, Encoding.RAW, b"", False)
+    encoded_row = row._replace(payload_digest=hash_chunk(chunk.payload))
+    with contextlib.suppress(ChecksumMismatchError):
+        decode_payload(chunk, staging)
+        if row.matches_content(staging):
+            return ChunkResult(encoded_row, chunk.encoding, bytes(chunk.payload), False)
+    return ChunkResult(row, Encoding.RAW, b"", True)

@@ -5,7 +5,7 @@ A source is complete before any weight is read, and any range of it can be read 
 
 import os
 from bisect import bisect_right
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import accumulate
 from typing import Any, Protocol
 
@@ -25,7 +25,10 @@ from weightcast.format.safetensors import (
 
 
 class Segment(Protocol):
-    """A run of bytes in memory, on an accelerator or in a file."""
+    """A run of bytes in memory, on an accelerator or in a file.
+
+    One that is contiguous in host memory also has `get_view`.
+    """
 
     length: int
 
@@ -116,6 +119,21 @@ def read_header(file: FileSegment) -> tuple[bytes, Header]:
     return prefix, decode_header(prefix, file.length, file.path)
 
 
+def list_views(segment: Segment, start: int, staging: memoryview) -> list[memoryview]:
+    """Return consecutive views of `len(staging)` bytes from `start` on.
+
+    Bytes that are not in host memory as they are get copied to their position in `staging`.
+    """
+    if isinstance(segment, SourceFile):
+        return [view for part in segment.split_range(start, staging) for view in list_views(*part)]
+    if isinstance(segment, SegmentSlice):
+        return list_views(segment.segment, segment.offset + start, staging)
+    if get_view := getattr(segment, "get_view", None):
+        return [get_view()[start : start + len(staging)]]
+    segment.copy_to(start, staging)
+    return [staging]
+
+
 class SourceFile:
     """One file of the version: the concatenation of `segments`. It is a Segment itself."""
 
@@ -147,13 +165,20 @@ class SourceFile:
         return SourceFile(self.name, segments, self.header, partition=self.partition)
 
     def copy_to(self, start: int, destination: memoryview) -> None:
+        for segment, segment_start, part in self.split_range(start, destination):
+            segment.copy_to(segment_start, part)
+
+    def split_range(
+        self, start: int, destination: memoryview
+    ) -> Iterator[tuple[Segment, int, memoryview]]:
+        """Yield each segment of the range, with its start and its part of `destination`."""
         index = bisect_right(self._offsets, start) - 1
         segment_start = start - self._offsets[index]
         position = 0
         while position < len(destination):
             segment = self.segments[index]
             end = min(len(destination), position + segment.length - segment_start)
-            segment.copy_to(segment_start, destination[position:end])
+            yield segment, segment_start, destination[position:end]
             position, segment_start, index = end, 0, index + 1
 
 

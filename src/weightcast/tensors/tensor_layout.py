@@ -54,8 +54,22 @@ class _HostArrays(msgspec.Struct, gc=False):
             position += len(view)
 
 
+class _TensorSegment(msgspec.Struct, gc=False):
+    """One tensor above MAX_GROUP_LENGTH."""
+
+    tensors: _HostArrays | HostTensors
+    index: int
+    length: int
+
+    def get_view(self) -> memoryview:
+        return self.tensors.get_view(self.index)
+
+    def copy_to(self, start: int, destination: memoryview) -> None:
+        copy_bytes(destination, self.get_view()[start : start + len(destination)])
+
+
 class _GroupSegment(msgspec.Struct, gc=False):
-    """One large tensor, or several small ones."""
+    """Consecutive small tensors."""
 
     tensors: _HostArrays | HostTensors
     indexes: slice
@@ -63,9 +77,7 @@ class _GroupSegment(msgspec.Struct, gc=False):
 
     def copy_to(self, start: int, destination: memoryview) -> None:
         end = start + len(destination)
-        if self.length > MAX_GROUP_LENGTH:
-            copy_bytes(destination, self.tensors.get_view(self.indexes.start)[start:end])
-        elif len(destination) == self.length:
+        if len(destination) == self.length:
             self.tensors.copy_tensors(self.indexes, destination)
         else:
             content = memoryview(bytearray(self.length))
@@ -95,7 +107,12 @@ class _Batch:
         except (ValueError, TypeError, RuntimeError):  # `flatten_tensor` names the tensor.
             host_tensors = None
         if host_tensors is not None:
-            return [_GroupSegment(host_tensors, *group) for group in self._groups]
+            return [
+                _TensorSegment(host_tensors, indexes.start, length)
+                if length > MAX_GROUP_LENGTH
+                else _GroupSegment(host_tensors, indexes, length)
+                for indexes, length in self._groups
+            ]
         tensors = list(map(flatten_tensor, self._names, values))
         if [*map(_get_dtype, tensors), *map(_get_shape, tensors)] != self._dtypes + self._shapes:
             return None

@@ -1,0 +1,147 @@
+"""BLAKE3 of whole leaves. The library needs one call for each, which hands the GIL over.
+
+Each vector lane hashes another 1 KiB (a "chunk" in the specification, a node here). A leaf's
+chaining values are stored as 8 rows, each with one word of every node.
+"""
+
+from collections.abc import Sequence
+
+from llvmlite import ir
+
+from weightcast.kernels.builder import INT32, Builder, Value, Variable
+from weightcast.kernels.interface import DIGEST_SIZE, LEAF_SIZE, STEP_SIZE
+
+_BLOCK_SIZE, _NODE_SIZE = 64, 1024
+_NODE_COUNT = LEAF_SIZE // _NODE_SIZE
+_ROW_SIZE = 4 * _NODE_COUNT
+CHAINING_VALUES_SIZE = 8 * _ROW_SIZE
+
+# The constants of the specification.
+_INITIAL_WORDS = (
+    *(0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A),
+    *(0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19),
+)
+_MESSAGE_PERMUTATION = (2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8)
+_COLUMNS = ((0, 4, 8, 12), (1, 5, 9, 13), (2, 6, 10, 14), (3, 7, 11, 15))
+_DIAGONALS = ((0, 5, 10, 15), (1, 6, 11, 12), (2, 7, 8, 13), (3, 4, 9, 14))
+_ROTATIONS = ((16, 12), (8, 7))
+_ROUND_COUNT = 7
+_CHUNK_START, _CHUNK_END, _PARENT, _ROOT = 1, 2, 4, 8
+
+
+def hash_leaves(builder: Builder, content: Value, length: Value, digests: Value) -> None:
+    rows = builder.allocate_stack_buffer(CHAINING_VALUES_SIZE)
+    with builder.loop_range(length, STEP_SIZE) as offset:
+        step, next_step = content + offset, content + offset + STEP_SIZE
+        builder.call_function(hash_step, step, offset, rows, digests, next_step, next_step)
+
+
+def hash_step(
+    builder: Builder,
+    step: Value,
+    offset: Value,
+    rows: Value,
+    digests: Value,
+    next_content: Value,
+    next_base: Value,
+) -> None:
+    """Hash the step at `offset` of a chunk, and store its leaf's digest if that is complete.
+
+    Meanwhile the steps at `next_content` and `next_base` arrive from memory.
+    """
+    lane_count, vector_type = builder.lane_count, ir.VectorType(INT32, builder.lane_count)
+    with builder.loop_range(STEP_SIZE, lane_count * _NODE_SIZE) as group_offset:
+        first_node_index = (offset + group_offset) % LEAF_SIZE // _NODE_SIZE
+        lane_indexes = builder.convert_value(list(range(lane_count)), vector_type)
+        counters = first_node_index.broadcast_to(vector_type) + lane_indexes
+        state = [Variable(builder, word) for word in _create_vectors(builder, _INITIAL_WORDS)]
+        with builder.loop_range(_NODE_SIZE, _BLOCK_SIZE) as block_offset:
+            prefetch_offset = group_offset + block_offset * lane_count
+            for address in (next_content, next_base):
+                builder.prefetch_range(address + prefetch_offset, lane_count * _BLOCK_SIZE)
+            flags = _select_flag(block_offset.is_equal(0), _CHUNK_START)
+            flags |= _select_flag(block_offset.is_equal(_NODE_SIZE - _BLOCK_SIZE), _CHUNK_END)
+            message = _load_message(builder, step + group_offset + block_offset)
+            words = _compress_block([item.value for item in state], message, counters, flags)
+            for variable, word in zip(state, words, strict=True):
+                variable.value = word
+        for row_index, variable in enumerate(state):
+            builder.store_value(rows + row_index * _ROW_SIZE + first_node_index * 4, variable.value)
+    with builder.run_if(((offset + STEP_SIZE) % LEAF_SIZE).is_equal(0)):
+        _merge_nodes(builder, rows)
+        digest = digests + offset // LEAF_SIZE * DIGEST_SIZE
+        for row_index in range(8):
+            word = builder.load_value(rows + row_index * _ROW_SIZE, INT32)
+            builder.store_value(digest + 4 * row_index, word)
+
+
+def _merge_nodes(builder: Builder, rows: Value) -> None:
+    """Replace pairs of nodes by their parents, until the first node is the root."""
+    lane_count, vector_type = builder.lane_count, ir.VectorType(INT32, builder.lane_count)
+    row_addresses = [rows + row_index * _ROW_SIZE for row_index in range(8)]
+    *key, counters = _create_vectors(builder, [*_INITIAL_WORDS, 0])
+    parent_count = Variable(builder, _NODE_COUNT // 2)
+    with builder.loop_while(lambda: parent_count.value > 0):
+        flags = _select_flag(parent_count.value.is_equal(1), _ROOT) | _PARENT
+        with builder.loop_range(parent_count.value, lane_count) as parent_index:
+            left_words, right_words = [], []
+            for row in row_addresses:
+                first = builder.load_value(row + parent_index * 8, vector_type)
+                second = builder.load_value(row + parent_index * 8 + 4 * lane_count, vector_type)
+                left_words.append(first.shuffle_lanes(second, range(0, 2 * lane_count, 2)))
+                right_words.append(first.shuffle_lanes(second, range(1, 2 * lane_count, 2)))
+            words = _compress_block(key, left_words + right_words, counters, flags)
+            for row, word in zip(row_addresses, words, strict=True):
+                builder.store_value(row + parent_index * 4, word)
+        parent_count.value //= 2
+
+
+def _load_message(builder: Builder, first_block: Value) -> list[Value]:
+    """Return 16 vectors, each with one word of the same block of consecutive nodes."""
+    lane_count, vector_type = builder.lane_count, ir.VectorType(INT32, builder.lane_count)
+    half_count = lane_count // 2
+    interleaved = [lane + side for lane in range(lane_count) for side in (0, lane_count)]
+    message = []
+    for offset in range(0, _BLOCK_SIZE, 4 * lane_count):
+        vectors = [
+            builder.load_value(first_block + (lane * _NODE_SIZE + offset), vector_type)
+            for lane in range(lane_count)
+        ]
+        for _ in range(half_count.bit_length()):  # These perfect shuffles transpose the square.
+            vectors = [
+                first.shuffle_lanes(second, indexes)
+                for first, second in zip(vectors[:half_count], vectors[half_count:], strict=True)
+                for indexes in (interleaved[:lane_count], interleaved[lane_count:])
+            ]
+        message += vectors
+    return message
+
+
+def _compress_block(
+    chaining_value: list[Value], message: list[Value], counters: Value, flags: Value
+) -> list[Value]:
+    *constants, zero, size = _create_vectors(flags.builder, [*_INITIAL_WORDS[:4], 0, _BLOCK_SIZE])
+    state = [*chaining_value, *constants, counters, zero, size, flags.broadcast_to(counters.type)]
+    for _ in range(_ROUND_COUNT):
+        for groups, words in ((_COLUMNS, message[:8]), (_DIAGONALS, message[8:])):
+            for half_index, (first_rotation, second_rotation) in enumerate(_ROTATIONS):
+                for (a, b, c, d), word in zip(groups, words[half_index::2], strict=True):
+                    state[a] = state[a] + word + state[b]
+                    state[d] = _rotate_right(state[d] ^ state[a], first_rotation)
+                    state[c] += state[d]
+                    state[b] = _rotate_right(state[b] ^ state[c], second_rotation)
+        message = [message[index] for index in _MESSAGE_PERMUTATION]
+    return [state[index] ^ state[index + 8] for index in range(8)]
+
+
+def _rotate_right(words: Value, bit_count: int) -> Value:
+    return words >> bit_count | words << 32 - bit_count
+
+
+def _select_flag(condition: Value, flag: int) -> Value:
+    return condition.resize_to(INT32) * flag
+
+
+def _create_vectors(builder: Builder, words: Sequence[int]) -> list[Value]:
+    vector_type = ir.VectorType(INT32, builder.lane_count)
+    return [builder.convert_value(word, vector_type) for word in words]

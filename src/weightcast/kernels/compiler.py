@@ -1,0 +1,44 @@
+"""Compiles the kernels for this CPU, in memory. It writes no file and needs no toolchain."""
+
+import ctypes
+
+import llvmlite.binding as llvm
+from llvmlite import ir
+
+from weightcast.kernels.blake3_kernel import hash_leaves
+from weightcast.kernels.builder import define_function
+from weightcast.kernels.delta_kernel import patch_chunk, scan_chunk
+from weightcast.kernels.interface import Kernels
+
+
+def compile_kernels(cpu_name: str | None = None) -> Kernels:
+    """`cpu_name` is LLVM's name of a CPU with fewer instructions than this one.
+
+    Raises OSError if the process may not create executable memory.
+    """
+    llvm.initialize_native_target()
+    llvm.initialize_native_asmprinter()
+    llvm.check_jit_execution()
+    features = "" if cpu_name else llvm.get_host_cpu_features().flatten()
+    machine = llvm.Target.from_triple(llvm.get_process_triple()).create_target_machine(
+        cpu_name or llvm.get_host_cpu_name(), features, jit=True
+    )
+    source = ir.Module()
+    source.triple, source.data_layout = machine.triple, str(machine.target_data)
+    functions = [
+        define_function(source, definition, lane_count=16 if "+avx512f" in features else 8)
+        for definition in (hash_leaves, scan_chunk, patch_chunk)
+    ]
+    module = llvm.parse_assembly(str(source))
+    passes = llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options(speed_level=1))
+    passes.getModulePassManager().run(module, passes)
+    engine = llvm.create_mcjit_compiler(module, machine)
+    engine.finalize_object()
+    entry_points = [
+        ctypes.CFUNCTYPE(ctypes.c_int64, *[ctypes.c_int64] * len(function.args))(
+            engine.get_function_address(function.name)
+        )
+        for function in functions
+    ]
+    engine.detach()  # The code is never freed: a daemon thread may run it until the process ends.
+    return Kernels(*entry_points)

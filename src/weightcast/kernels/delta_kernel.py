@@ -1,0 +1,168 @@
+"""Finds and applies the changes of a sparse patch, in the same pass that hashes the chunk.
+
+interface.py describes the arguments.
+"""
+
+from llvmlite import ir
+
+from weightcast.kernels.blake3_kernel import CHAINING_VALUES_SIZE, hash_step
+from weightcast.kernels.builder import INT8, INT16, INT64, Builder, Value, Variable
+from weightcast.kernels.interface import (
+    CHECKSUM_SIZE,
+    DIFFERENCE_BIAS,
+    GAP_PLANE_COUNT,
+    MIN_WORDS_PER_CHANGE,
+    PLANE_COUNT,
+    STEP_SIZE,
+)
+from weightcast.kernels.xxh3_kernel import Checksum
+
+_MASK_WORD_COUNT = 64
+_WORDS_TYPE = ir.VectorType(INT16, _MASK_WORD_COUNT)
+# So many offsets are written per mask, whether it has them or not. A branch for each one would be
+# mispredicted half of the time.
+_OFFSET_BATCH_LENGTH = 4
+
+
+def scan_chunk(
+    builder: Builder,
+    parts: Value,
+    base: Value,
+    length: Value,
+    max_excess_count: Value,
+    plane_table: Value,
+    digests: Value,
+    results: Value,
+) -> int:
+    planes = [builder.load_value(plane_table + 8 * index) for index in range(PLANE_COUNT)]
+    step = builder.allocate_stack_buffer(STEP_SIZE)
+    word_offsets = builder.allocate_stack_buffer(STEP_SIZE + 2 * _OFFSET_BATCH_LENGTH)
+    rows = builder.allocate_stack_buffer(CHAINING_VALUES_SIZE)
+    reader = _PartReader(builder, parts)
+    checksum, base_checksum = Checksum(builder, length), Checksum(builder, length)
+    change_count, last_index, gap_bits = (Variable(builder, 0) for _ in range(3))
+    with builder.loop_range(length, STEP_SIZE) as offset:
+        reader.read_step(step)
+        base_step = base + offset
+        step_count = _list_changed_words(builder, step, base_step, word_offsets)
+        max_count = (offset + STEP_SIZE) // (2 * MIN_WORDS_PER_CHANGE) + max_excess_count
+        with builder.run_if(change_count.value + step_count > max_count):
+            builder.return_value(0)
+        with builder.loop_range(step_count) as position:
+            word_offset = builder.load_value(word_offsets + position * 2, INT16).resize_to(INT64)
+            difference = builder.load_value(step + word_offset, INT16) + DIFFERENCE_BIAS
+            difference -= builder.load_value(base_step + word_offset, INT16)
+            gap = (offset + word_offset) // 2 - last_index.value
+            _store_in_planes(planes[:GAP_PLANE_COUNT], change_count.value, gap)
+            _store_in_planes(planes[GAP_PLANE_COUNT:], change_count.value, difference)
+            last_index.value += gap
+            gap_bits.value |= gap
+            change_count.value += 1
+        checksum.add_step(step, offset)
+        base_checksum.add_step(base_step, offset)
+        next_steps = reader.address.value, base_step + STEP_SIZE
+        builder.call_function(hash_step, step, offset, rows, digests, *next_steps)
+    builder.store_value(results, change_count.value)
+    builder.store_value(results + 8, gap_bits.value)
+    checksum.store_result(results + 16)
+    base_checksum.store_result(results + 16 + CHECKSUM_SIZE)
+    return 1
+
+
+def patch_chunk(
+    builder: Builder,
+    base: Value,
+    output: Value,
+    length: Value,
+    plane_table: Value,
+    change_count: Value,
+    gap_mask: Value,
+    sign: Value,
+    result: Value,
+) -> Value:
+    """Return the number of changes that were inside the chunk."""
+    planes = [builder.load_value(plane_table + 8 * index) for index in range(PLANE_COUNT)]
+    checksum = Checksum(builder, length)
+    position, word_offset = Variable(builder, 0), Variable(builder, 0)
+
+    def find_next_word() -> None:
+        previous_offset, word_offset.value = word_offset.value, length
+        with builder.run_if(position.value < change_count):
+            gap = _load_from_planes(planes[:GAP_PLANE_COUNT], position.value) & gap_mask
+            word_offset.value = previous_offset + gap * 2
+
+    find_next_word()
+    with builder.loop_range(length, STEP_SIZE) as offset:
+        with builder.run_if(output.is_unequal(base)):
+            builder.copy_memory(output + offset, base + offset, STEP_SIZE)
+        with builder.loop_while(lambda: word_offset.value < offset + STEP_SIZE):
+            difference = _load_from_planes(planes[GAP_PLANE_COUNT:], position.value)
+            difference = ((difference - DIFFERENCE_BIAS) * sign).resize_to(INT16)
+            address = output + word_offset.value
+            builder.store_value(address, builder.load_value(address, INT16) + difference)
+            position.value += 1
+            find_next_word()
+        checksum.add_step(output + offset, offset)
+    checksum.store_result(result)
+    return position.value
+
+
+class _PartReader:
+    """Reads the concatenation of the buffers in `parts`, a table of addresses and lengths."""
+
+    def __init__(self, builder: Builder, parts: Value) -> None:
+        self.address = Variable(builder, 0)
+        self._builder = builder
+        self._next_part = Variable(builder, parts)
+        self._unread_length = Variable(builder, 0)  # Of the current part.
+
+    def read_step(self, step: Value) -> None:
+        builder, unread_length = self._builder, self._unread_length
+        missing_length = Variable(builder, STEP_SIZE)
+        with builder.loop_while(lambda: missing_length.value > 0):
+            with builder.run_if(unread_length.value.is_equal(0)):
+                self.address.value = builder.load_value(self._next_part.value)
+                unread_length.value = builder.load_value(self._next_part.value + 8)
+                self._next_part.value += 16
+            is_short = unread_length.value < missing_length.value
+            length = is_short.select_value(unread_length.value, missing_length.value)
+            builder.copy_memory(step + STEP_SIZE - missing_length.value, self.address.value, length)
+            self.address.value += length
+            unread_length.value -= length
+            missing_length.value -= length
+
+
+def _list_changed_words(builder: Builder, step: Value, base_step: Value, output: Value) -> Value:
+    """Store the 16-bit offset of each word that differs, and return their number."""
+    count = Variable(builder, 0)
+    with builder.loop_range(STEP_SIZE, 2 * _MASK_WORD_COUNT) as offset:
+        words = builder.load_value(step + offset, _WORDS_TYPE)
+        are_changed = words.is_unequal(builder.load_value(base_step + offset, _WORDS_TYPE))
+        mask = Variable(builder, are_changed.view_as(INT64))
+        address = Variable(builder, output + count.value * 2)
+        count.value += mask.value.count_set_bits()
+
+        def store_batch() -> None:
+            for _ in range(_OFFSET_BATCH_LENGTH):
+                word_offset = offset + mask.value.count_trailing_zeros() * 2
+                builder.store_value(address.value, word_offset.resize_to(INT16))
+                address.value += 2
+                mask.value &= mask.value - 1
+
+        store_batch()
+        with builder.loop_while(lambda: mask.value > 0):
+            store_batch()
+    return count.value
+
+
+def _store_in_planes(planes: list[Value], position: Value, value: Value) -> None:
+    for index, plane in enumerate(planes):
+        value.builder.store_value(plane + position, (value >> 8 * index).resize_to(INT8))
+
+
+def _load_from_planes(planes: list[Value], position: Value) -> Value:
+    builder = position.builder
+    value = builder.convert_value(0)
+    for index, plane in enumerate(planes):
+        value |= builder.load_value(plane + position, INT8).resize_to(INT64) << 8 * index
+    return value

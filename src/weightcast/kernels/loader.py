@@ -1,0 +1,50 @@
+"""The process's kernels. Nothing waits for them: until they are compiled, numpy does the work."""
+
+import contextlib
+import logging
+import random
+import threading
+
+from blake3 import blake3
+from xxhash import xxh3_128_digest
+
+from weightcast.errors import ChecksumMismatchError
+from weightcast.kernels.interface import LEAF_SIZE, Kernels
+
+logger = logging.getLogger(__name__)
+
+_kernels: Kernels | None = None
+_start_lock = threading.Lock()  # The first caller keeps it.
+
+
+def get_kernels(chunk_length: int = LEAF_SIZE) -> Kernels | None:
+    """Return the kernels if they are loaded, and support `chunk_length`."""
+    return _kernels if chunk_length and chunk_length % LEAF_SIZE == 0 else None
+
+
+def start_loading_kernels() -> None:
+    """It costs 95 MiB and half a second of CPU time, so call it only for a large model."""
+    if _start_lock.acquire(blocking=False):
+        with contextlib.suppress(RuntimeError):  # At the thread limit, or at exit.
+            threading.Thread(target=load_kernels, name="weightcast-compiler", daemon=False).start()
+
+
+def load_kernels() -> None:
+    global _kernels
+    try:
+        from weightcast.kernels.compiler import compile_kernels
+
+        _verify_hashes(kernels := compile_kernels())
+    except (OSError, ChecksumMismatchError) as error:
+        logger.warning("updates are slower without the compiled kernels: error=%r", error)
+    else:
+        _kernels = kernels
+
+
+def _verify_hashes(kernels: Kernels) -> None:
+    """The machine code differs between CPUs, and a wrong digest would be committed for good."""
+    leaf = memoryview(random.Random(0).randbytes(LEAF_SIZE))
+    scan = kernels.scan_chunk([leaf], leaf, memoryview(bytearray(LEAF_SIZE)))
+    expected_hashes = [blake3(leaf).digest()], xxh3_128_digest(leaf)
+    if scan is None or (scan.leaf_digests, scan.checksum) != expected_hashes:
+        raise ChecksumMismatchError("a kernel's hashes differ from those of blake3 and xxhash")

@@ -1,0 +1,89 @@
+"""The step of `publish_async` that blocks the learner: the base becomes the new version.
+
+It never waits for the network. The upload runs beside it, and takes each window's deltas.
+"""
+
+import threading
+
+import msgspec
+
+from weightcast.errors import WeightcastError
+from weightcast.format.manifest import ChunkRange
+from weightcast.publisher.base import Base
+from weightcast.publisher.encoder_pool import EncoderPool
+from weightcast.publisher.planning import UploadPlan
+from weightcast.publisher.request import PublishRequest
+from weightcast.publisher.snapshot import Snapshot
+from weightcast.publisher.window_encoder import ChunkResult
+
+
+class Comparison:
+    """`snapshot` has borrowed the files of `base`. Only `run` is for the caller's thread."""
+
+    def __init__(
+        self,
+        snapshot: Snapshot,
+        base: Base,
+        plan: UploadPlan,
+        windows: list[ChunkRange],
+        encoders: EncoderPool,
+        *,
+        allows_dense_deltas: bool,
+    ) -> None:
+        self.plan = plan
+        self._snapshot = snapshot
+        self._base = base
+        self._encoders = encoders
+        self._allows_dense_deltas = allows_dense_deltas
+        self._results: dict[ChunkRange, list[ChunkResult]] = {}
+        self._window_events = {window: threading.Event() for window in windows}
+        self._has_ended = threading.Event()
+        self._error: WeightcastError | None = None
+        self._is_stopped = False
+        self._run_lock = threading.Lock()
+
+    def run(self) -> None:
+        """Afterward the caller may change its weights. If it raises, the upload fails too."""
+        try:
+            with self._run_lock:
+                self._encoders.run_in_parallel(self._compare_window, list(self._window_events))
+                if not self._is_stopped:
+                    self._snapshot.detach_source()
+        except BaseException as error:
+            error_class = type(error) if isinstance(error, WeightcastError) else WeightcastError
+            self._error = error_class(
+                f"nothing was published: reading the weights raised {error!r}"
+            )
+            raise
+        finally:
+            for event in (*self._window_events.values(), self._has_ended):
+                event.set()
+
+    def take_results(self, window: ChunkRange, request: PublishRequest) -> list[ChunkResult]:
+        self._wait_for_event(self._window_events[window], request)
+        return self._results.pop(window)
+
+    def wait_until_complete(self, request: PublishRequest) -> None:
+        self._wait_for_event(self._has_ended, request)
+
+    def stop(self) -> None:
+        """Return once nothing writes to the base."""
+        self._is_stopped = True
+        with self._run_lock:
+            self._results.clear()
+
+    def _compare_window(self, window: ChunkRange) -> None:
+        if self._is_stopped:
+            return
+        manifest = self.plan.manifest
+        job = self._snapshot.create_job(window, manifest, self._base, self._allows_dense_deltas)
+        results = self._encoders.run_job(msgspec.structs.replace(job, defers_full_chunks=True))
+        self._base.add_uncommitted_deltas(window, manifest.chunk_size, results)
+        self._results[window] = results
+        self._window_events[window].set()
+
+    def _wait_for_event(self, event: threading.Event, request: PublishRequest) -> None:
+        if not event.wait(request.remaining_seconds):
+            raise request.create_timeout_error("the weights are still being compared")
+        if self._error is not None:
+            raise self._error

@@ -1,0 +1,133 @@
+"""The compiled kernels give the same bytes as the libraries and the numpy code."""
+
+import logging
+import platform
+from itertools import pairwise
+
+import numpy
+import pytest
+from blake3 import blake3
+from xxhash import xxh3_128_digest
+
+from tests.support.weights import generate_bf16_words, perturb_words
+from weightcast.codec.delta_decoder import patch_in_kernel, rebuild_content, subtract_delta
+from weightcast.codec.delta_encoder import encode_changes, encode_delta
+from weightcast.errors import ChecksumMismatchError
+from weightcast.format.digest import hash_chunk
+from weightcast.format.manifest import MAX_CHUNK_SIZE, MIN_CHUNK_SIZE
+from weightcast.kernels import compiler, loader
+from weightcast.kernels.interface import LEAF_SIZE, STEP_SIZE, Changes
+
+
+@pytest.fixture(scope="module", params=["host", "baseline"])
+def compiled_kernels(request):
+    baseline_name = "x86-64" if platform.machine() == "x86_64" else "generic"
+    return compiler.compile_kernels(None if request.param == "host" else baseline_name)
+
+
+@pytest.fixture
+def kernels(compiled_kernels, monkeypatch):
+    monkeypatch.setattr(loader, "_kernels", compiled_kernels)
+    return compiled_kernels
+
+
+def view_bytes(words):
+    return words.data.cast("B")
+
+
+def allocate_view(length):
+    return memoryview(bytearray(length))
+
+
+@pytest.mark.parametrize("length", [0, 1, LEAF_SIZE, 2 * LEAF_SIZE, 5 * LEAF_SIZE + 3])
+def test_chunk_digest_does_not_depend_on_the_kernels(kernels, monkeypatch, length):
+    content = memoryview(numpy.random.default_rng(length).bytes(length + 1))[1:]
+    actual_digest = hash_chunk(content)
+    monkeypatch.setattr(loader, "_kernels", None)
+    assert actual_digest == hash_chunk(content)
+
+
+@pytest.mark.parametrize("length", [MIN_CHUNK_SIZE, 3 * LEAF_SIZE, MAX_CHUNK_SIZE])
+@pytest.mark.parametrize(
+    "changes", [[], [0], [-1], [STEP_SIZE // 2 - 1, STEP_SIZE // 2], 0.01, 0.2]
+)
+def test_scan_and_patch_match_numpy_and_the_libraries(kernels, length, changes):
+    generator, base_words = numpy.random.default_rng(0), generate_bf16_words(length // 2)
+    if isinstance(changes, float):
+        words = perturb_words(base_words, changes)
+        words[1000:2000] ^= 0xFFFF
+    else:
+        (words := base_words.copy())[changes] += 0x8001
+    content, base, output = view_bytes(words), view_bytes(base_words), allocate_view(length)
+    bounds = [0, 0, 1, *sorted(generator.integers(1, length, 50)), length]
+    parts = [memoryview(bytes(content[start:end])) for start, end in pairwise(bounds)]
+
+    scan = kernels.scan_chunk(parts, base, allocate_view(length))
+
+    payload = encode_changes(scan.changes, 0, length)
+    assert payload == encode_delta(content, base)
+    leaves = (content[start:][:LEAF_SIZE] for start in range(0, length, LEAF_SIZE))
+    assert scan.leaf_digests == [blake3(leaf).digest() for leaf in leaves]
+    assert (scan.checksum, scan.base_checksum) == (xxh3_128_digest(content), xxh3_128_digest(base))
+    assert patch_in_kernel(payload, base, output) == scan.checksum
+    assert bytes(output) == bytes(content)
+    subtract_delta(payload, output, output)
+    assert bytes(output) == bytes(base)
+
+
+@pytest.mark.parametrize("changed_words", [slice(None), slice(None, None, 2), slice(-50_000, None)])
+def test_scan_refuses_a_dense_chunk_within_its_buffer(kernels, changed_words):
+    base_words, buffer = generate_bf16_words(LEAF_SIZE // 2), allocate_view(2 * LEAF_SIZE)
+    (words := base_words.copy())[changed_words] += 0x1234
+    scan = kernels.scan_chunk([view_bytes(words)], view_bytes(base_words), buffer[:LEAF_SIZE])
+    assert scan is None
+    assert bytes(buffer[LEAF_SIZE:]) == bytes(LEAF_SIZE)
+
+
+@pytest.mark.parametrize("gaps", [[LEAF_SIZE // 2], [5, (1 << 24) - 1, 0]])
+def test_change_outside_the_chunk_is_refused(kernels, gaps):
+    planes = [memoryview(bytes(gap >> shift & 255 for gap in gaps)) for shift in (0, 8, 16)]
+    payload = encode_changes(Changes(planes, planes[:2]), 0, LEAF_SIZE)
+    buffer = allocate_view(2 * LEAF_SIZE)
+    with pytest.raises(ChecksumMismatchError, match="beyond"):
+        patch_in_kernel(payload, allocate_view(LEAF_SIZE), buffer[:LEAF_SIZE])
+    assert bytes(buffer[LEAF_SIZE:]) == bytes(LEAF_SIZE)
+
+
+def test_damaged_payload_gives_an_error_or_the_checksum_of_the_written_bytes(kernels):
+    base_words = generate_bf16_words(LEAF_SIZE // 2)
+    base, output, error_count = view_bytes(base_words), allocate_view(LEAF_SIZE), 0
+    payload = encode_delta(view_bytes(perturb_words(base_words, 0.002)), base)
+    for offset in range(len(payload)):
+        (damaged_payload := bytearray(payload))[offset] ^= 1 << offset % 8
+        try:
+            checksum = rebuild_content(bytes(damaged_payload), base, output, LEAF_SIZE)
+        except ChecksumMismatchError:
+            error_count += 1
+        else:
+            assert checksum == xxh3_128_digest(output)
+    assert 0 < error_count < len(payload)
+
+
+def test_buffers_of_unequal_lengths_are_refused(kernels):
+    leaf = allocate_view(LEAF_SIZE)
+    with pytest.raises(ValueError, match="other_lengths"):
+        kernels.scan_chunk([leaf[1:]], leaf, leaf)
+    with pytest.raises(ValueError, match="plane_lengths"):
+        kernels.patch_chunk(leaf, Changes([leaf[:1]], [leaf[:2], leaf[:2]]), leaf)
+
+
+@pytest.mark.parametrize("fault", ["no executable memory", "wrong digest"])
+def test_unusable_kernels_are_not_loaded(compiled_kernels, monkeypatch, caplog, fault):
+    def compile_kernels():
+        if fault == "no executable memory":
+            raise PermissionError(fault)
+        return compiled_kernels
+
+    monkeypatch.setattr(loader, "_kernels", None)
+    monkeypatch.setattr(loader, "blake3", lambda _: blake3())
+    monkeypatch.setattr(compiler, "compile_kernels", compile_kernels)
+    with caplog.at_level(logging.WARNING):
+        loader.load_kernels()
+    assert loader.get_kernels() is None
+    assert "without the compiled kernels" in caplog.text

@@ -1,0 +1,109 @@
+"""`publish_async` overwrites its only copy before it knows the head, or that it can commit."""
+
+import threading
+
+import numpy
+import pytest
+import safetensors.numpy
+
+from tests.support.weights import generate_bf16_words, perturb_words
+from weightcast import Publisher, RequestConflictError
+from weightcast.config import MIB
+from weightcast.publisher import base_proof, session
+from weightcast.publisher.comparison import Comparison
+from weightcast.publisher.log_writer import LogWriter
+from weightcast.publisher.upload_buffer import UploadBuffer
+
+BASE_WORDS = generate_bf16_words(7 * MIB)
+MAX_DELTA_SIZE = 0.03 * BASE_WORDS.nbytes
+
+
+@pytest.fixture
+def publisher(cluster, each_implementation, monkeypatch):
+    monkeypatch.setattr(session, "MIN_BASE_WAIT_SECONDS", 30)
+    with Publisher() as publisher:
+        publisher.publish({"w": BASE_WORDS}, request_id="first")
+        yield publisher
+
+
+@pytest.fixture
+def publish_words(publisher, fetch_version):
+    """Change the input once the call returns. Check the archive, and return the encoded size."""
+
+    def publish(words, after_return=lambda: None):
+        initial_bytes = publisher.encoded_bytes
+        future = publisher.publish_async({"w": (tensor := words.copy())})
+        tensor[:] = 0
+        after_return()
+        path = fetch_version(future.result().version) / "model.safetensors"
+        assert numpy.array_equal(safetensors.numpy.load_file(path)["w"], words)
+        return publisher.encoded_bytes - initial_bytes
+
+    return publish
+
+
+def test_call_returns_before_the_log_answers(publish_words, monkeypatch):
+    async def prepare_after_return(*arguments):
+        assert has_returned.wait(60)
+        return await prepare(*arguments)
+
+    has_returned, prepare = threading.Event(), LogWriter.prepare
+    monkeypatch.setattr(LogWriter, "prepare", prepare_after_return)
+    assert publish_words(perturb_words(BASE_WORDS, 0.01), has_returned.set) < MAX_DELTA_SIZE
+
+
+def test_dense_update_keeps_its_deltas_and_its_compression(publish_words, monkeypatch):
+    words = perturb_words(BASE_WORDS, 0.01)
+    words[: 4 * MIB] = generate_bf16_words(4 * MIB, seed=5)
+    assert publish_words(words) < 8.5 * MIB
+    monkeypatch.setattr(UploadBuffer, "is_limited_by_link", lambda _: True)
+    words = generate_bf16_words(7 * MIB, seed=6)
+    assert publish_words(words) < 0.8 * words.nbytes
+    assert publish_words(words + 1) < MAX_DELTA_SIZE
+
+
+def test_deltas_are_dropped_if_the_base_is_not_proved(publish_words, monkeypatch):
+    async def fail_proof(*arguments):
+        return False
+
+    with monkeypatch.context() as patch:
+        patch.setattr(base_proof.BaseProof, "finish_proof", fail_proof)
+        words = perturb_words(BASE_WORDS, 0.01)
+        assert publish_words(words) > 0.6 * words.nbytes
+    assert publish_words(perturb_words(words, 0.01)) < MAX_DELTA_SIZE
+
+
+def test_base_is_not_overwritten_while_its_proof_reads_it(publish_words, monkeypatch):
+    def prove_after_return(*arguments):
+        assert has_returned.wait(60)
+        outcomes.append(is_payload_valid(*arguments))
+        return outcomes[-1]
+
+    has_returned, outcomes, is_payload_valid = threading.Event(), [], base_proof.is_payload_valid
+    publish_words(BASE_WORDS)
+    monkeypatch.setattr(session, "MIN_BASE_WAIT_SECONDS", 0.1)
+    monkeypatch.setattr(base_proof, "is_payload_valid", prove_after_return)
+    publish_words(words := perturb_words(BASE_WORDS, 0.01))
+    assert publish_words(perturb_words(words, 0.01), has_returned.set) < MAX_DELTA_SIZE
+    assert set(outcomes) == {True}
+
+
+def test_retry_leaves_the_base_usable(publisher, publish_words):
+    assert publisher.publish_async({"w": BASE_WORDS}, request_id="first").result().version == 1
+    future = publisher.publish_async({"w": perturb_words(BASE_WORDS, 0.02)}, request_id="first")
+    assert isinstance(future.exception(), RequestConflictError)
+    assert publish_words(perturb_words(BASE_WORDS, 0.01)) < MAX_DELTA_SIZE
+
+
+def test_interrupted_call_publishes_nothing_and_reports_once(publisher, publish_words, monkeypatch):
+    def interrupt_last_window(comparison, window):
+        if window.offset == 12 * MIB:
+            raise KeyboardInterrupt
+        compare_window(comparison, window)
+
+    compare_window = Comparison._compare_window
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(Comparison, "_compare_window", interrupt_last_window)
+        publisher.publish_async({"w": perturb_words(BASE_WORDS, 0.02)})
+    assert publish_words(perturb_words(BASE_WORDS, 0.01)) < MAX_DELTA_SIZE
+    assert publisher.publish({"w": BASE_WORDS}).version == 3
