@@ -93,8 +93,10 @@ def patch_chunk(
 
     find_next_word()
     with builder.loop_range(length, STEP_SIZE) as offset:
-        with builder.run_if(output.is_unequal(base)):
-            builder.copy_memory(output + offset, base + offset, STEP_SIZE)
+        # In place too: reading in order is twice as fast as a cache miss for each change.
+        with builder.loop_range(STEP_SIZE, 2 * _MASK_WORD_COUNT) as step_offset:
+            words = builder.load_value(base + offset + step_offset, _WORDS_TYPE)
+            builder.store_value(output + offset + step_offset, words)
         with builder.loop_while(lambda: word_offset.value < offset + STEP_SIZE):
             difference = _load_from_planes(planes[GAP_PLANE_COUNT:], position.value)
             difference = ((difference - DIFFERENCE_BIAS) * sign).resize_to(INT16)
