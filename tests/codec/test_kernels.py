@@ -10,7 +10,12 @@ from blake3 import blake3
 from xxhash import xxh3_128_digest
 
 from tests.support.weights import generate_bf16_words, perturb_words
-from weightcast.codec.delta_decoder import patch_in_kernel, rebuild_content, subtract_delta
+from weightcast.codec.delta_decoder import (
+    patch_in_kernel,
+    read_planes,
+    rebuild_content,
+    subtract_delta,
+)
 from weightcast.codec.delta_encoder import encode_changes, encode_delta
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.digest import hash_chunk
@@ -69,18 +74,31 @@ def test_scan_and_patch_match_numpy_and_the_libraries(kernels, length, changes):
     leaves = (content[start:][:LEAF_SIZE] for start in range(0, length, LEAF_SIZE))
     assert scan.leaf_digests == [blake3(leaf).digest() for leaf in leaves]
     assert (scan.checksum, scan.base_checksum) == (xxh3_128_digest(content), xxh3_128_digest(base))
+    assert kernels.prove_changes(read_planes(payload, length), scan)
     assert patch_in_kernel(payload, base, output) == scan.checksum
     assert bytes(output) == bytes(content)
     subtract_delta(payload, output, output)
     assert bytes(output) == bytes(base)
+    assert kernels.scan_chunk(parts, output, allocate_view(length), is_in_place=True) == scan
+    assert bytes(output) == bytes(content)
+
+
+@pytest.mark.parametrize("plane_index", range(4))
+def test_planes_that_are_damaged_after_the_scan_fail_the_proof(kernels, plane_index):
+    base_words = generate_bf16_words(LEAF_SIZE // 2)
+    content = view_bytes(perturb_words(base_words, 0.01))
+    scan = kernels.scan_chunk([content], view_bytes(base_words), allocate_view(LEAF_SIZE))
+    [*scan.changes.gap_planes, *scan.changes.difference_planes][plane_index][7] ^= 1
+    assert not kernels.prove_changes(scan.changes, scan)
 
 
 @pytest.mark.parametrize("changed_words", [slice(None), slice(None, None, 2), slice(-50_000, None)])
-def test_scan_refuses_a_dense_chunk_within_its_buffer(kernels, changed_words):
+def test_scan_refuses_a_dense_chunk_and_restores_the_base(kernels, changed_words):
     base_words, buffer = generate_bf16_words(LEAF_SIZE // 2), allocate_view(2 * LEAF_SIZE)
     (words := base_words.copy())[changed_words] += 0x1234
-    scan = kernels.scan_chunk([view_bytes(words)], view_bytes(base_words), buffer[:LEAF_SIZE])
-    assert scan is None
+    base = view_bytes(base_words.copy())
+    assert not kernels.scan_chunk([view_bytes(words)], base, buffer[:LEAF_SIZE], is_in_place=True)
+    assert bytes(base) == base_words.tobytes()
     assert bytes(buffer[LEAF_SIZE:]) == bytes(LEAF_SIZE)
 
 

@@ -87,23 +87,28 @@ def patch_in_kernel(
 
     Return None, and write nothing, unless a loaded kernel supports the delta.
     """
-    if not (kernels := get_kernels(len(output))) or not _is_single_sparse_patch(
-        payload, len(output)
+    if not (kernels := get_kernels(len(output))) or not (
+        changes := read_planes(payload, len(output))
     ):
-        return None
-    reader = PayloadReader(payload)
-    _, gap_plane_count, count, _, _ = PATCH_HEADER.unpack(reader.read_bytes(PATCH_HEADER.size))
-    if count == 0:
-        changes = Changes([], [memoryview(b"")] * 2)
-    # The planes are decoded whole, so their size is limited to the chunk's.
-    elif 1 <= gap_plane_count <= GAP_PLANE_COUNT and count * (gap_plane_count + 2) <= len(output):
-        planes = PlaneDecoder(reader, gap_plane_count + 2, count).read_planes(count)
-        changes = Changes(planes[:-2], planes[-2:])
-    else:
         return None
     if (checksum := kernels.patch_chunk(source, changes, output, sign)) is None:
         raise ChecksumMismatchError(f"a patch changes a word beyond {len(output)} bytes")
     return checksum
+
+
+def read_planes(payload: bytes | memoryview, content_length: int) -> Changes | None:
+    """Return None unless `payload` is one sparse patch, with planes no larger than the content."""
+    if not _is_single_sparse_patch(payload, content_length):
+        return None
+    reader = PayloadReader(payload)
+    _, gap_plane_count, count, _, _ = PATCH_HEADER.unpack(reader.read_bytes(PATCH_HEADER.size))
+    if count == 0:
+        return Changes([], [memoryview(b"")] * 2)
+    plane_count = gap_plane_count + 2
+    if not 1 <= gap_plane_count <= GAP_PLANE_COUNT or count * plane_count > content_length:
+        return None
+    planes = PlaneDecoder(reader, plane_count, count).read_planes(count)
+    return Changes(planes[:-2], planes[-2:])
 
 
 def _is_single_sparse_patch(payload: bytes | memoryview, content_length: int) -> bool:

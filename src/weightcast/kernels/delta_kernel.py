@@ -22,6 +22,7 @@ _WORDS_TYPE = ir.VectorType(INT16, _MASK_WORD_COUNT)
 # So many offsets are written per mask, whether it has them or not. A branch for each one would be
 # mispredicted half of the time.
 _OFFSET_BATCH_LENGTH = 4
+_FINGERPRINT_MULTIPLIER = 0x9E3779B97F4A7C15
 
 
 def scan_chunk(
@@ -29,24 +30,30 @@ def scan_chunk(
     parts: Value,
     base: Value,
     length: Value,
+    is_in_place: Value,
     max_excess_count: Value,
     plane_table: Value,
     digests: Value,
     results: Value,
 ) -> int:
-    planes = [builder.load_value(plane_table + 8 * index) for index in range(PLANE_COUNT)]
-    step = builder.allocate_stack_buffer(STEP_SIZE)
+    planes = _load_planes(plane_table)
+    step, base_copy = (builder.allocate_stack_buffer(STEP_SIZE) for _ in range(2))
     word_offsets = builder.allocate_stack_buffer(STEP_SIZE + 2 * _OFFSET_BATCH_LENGTH)
     rows = builder.allocate_stack_buffer(CHAINING_VALUES_SIZE)
-    reader = _PartReader(builder, parts)
-    checksum, base_checksum = Checksum(builder, length), Checksum(builder, length)
+    part_reader, change_reader = _PartReader(builder, parts), _ChangeReader(planes)
+    checksums = checksum, base_checksum, patched_checksum = [
+        Checksum(builder, length) for _ in range(3)
+    ]
     change_count, last_index, gap_bits = (Variable(builder, 0) for _ in range(3))
     with builder.loop_range(length, STEP_SIZE) as offset:
-        reader.read_step(step)
+        part_reader.read_step(step)
         base_step = base + offset
         step_count = _list_changed_words(builder, step, base_step, word_offsets)
         max_count = (offset + STEP_SIZE) // (2 * MIN_WORDS_PER_CHANGE) + max_excess_count
         with builder.run_if(change_count.value + step_count > max_count):
+            undo_reader = _ChangeReader(planes)
+            with builder.loop_range(change_count.value * is_in_place):
+                _add_to_word(base + undo_reader.read_offset(), undo_reader.read_difference() * -1)
             builder.return_value(0)
         with builder.loop_range(step_count) as position:
             word_offset = builder.load_value(word_offsets + position * 2, INT16).resize_to(INT64)
@@ -60,13 +67,30 @@ def scan_chunk(
             change_count.value += 1
         checksum.add_step(step, offset)
         base_checksum.add_step(base_step, offset)
-        next_steps = reader.address.value, base_step + STEP_SIZE
+        with builder.run_if(is_copied := is_in_place.is_equal(0)):
+            builder.copy_memory(base_copy, base_step, STEP_SIZE)
+        patched_step = is_copied.select_value(base_copy, base_step)
+        with builder.loop_range(step_count):
+            address = patched_step + change_reader.read_offset() - offset
+            _add_to_word(address, change_reader.read_difference())
+        patched_checksum.add_step(patched_step, offset)
+        next_steps = part_reader.address.value, base_step + STEP_SIZE
         builder.call_function(hash_step, step, offset, rows, digests, *next_steps)
-    builder.store_value(results, change_count.value)
-    builder.store_value(results + 8, gap_bits.value)
-    checksum.store_result(results + 16)
-    base_checksum.store_result(results + 16 + CHECKSUM_SIZE)
+    for index, variable in enumerate((change_count, gap_bits, change_reader.fingerprint)):
+        builder.store_value(results + 8 * index, variable.value)
+    for index, item in enumerate(checksums):
+        item.store_result(results + 24 + CHECKSUM_SIZE * index)
     return 1
+
+
+def fingerprint_changes(
+    builder: Builder, plane_table: Value, change_count: Value, gap_mask: Value
+) -> Value:
+    reader = _ChangeReader(_load_planes(plane_table), gap_mask)
+    with builder.loop_range(change_count):
+        reader.read_offset()
+        reader.read_difference()
+    return reader.fingerprint.value
 
 
 def patch_chunk(
@@ -81,15 +105,13 @@ def patch_chunk(
     result: Value,
 ) -> Value:
     """Return the number of changes that were inside the chunk."""
-    planes = [builder.load_value(plane_table + 8 * index) for index in range(PLANE_COUNT)]
-    checksum = Checksum(builder, length)
-    position, word_offset = Variable(builder, 0), Variable(builder, 0)
+    reader, checksum = _ChangeReader(_load_planes(plane_table), gap_mask), Checksum(builder, length)
+    word_offset = Variable(builder, length)
 
     def find_next_word() -> None:
-        previous_offset, word_offset.value = word_offset.value, length
-        with builder.run_if(position.value < change_count):
-            gap = _load_from_planes(planes[:GAP_PLANE_COUNT], position.value) & gap_mask
-            word_offset.value = previous_offset + gap * 2
+        word_offset.value = length
+        with builder.run_if(reader.position.value < change_count):
+            word_offset.value = reader.read_offset()
 
     find_next_word()
     with builder.loop_range(length, STEP_SIZE) as offset:
@@ -98,15 +120,35 @@ def patch_chunk(
             words = builder.load_value(base + offset + step_offset, _WORDS_TYPE)
             builder.store_value(output + offset + step_offset, words)
         with builder.loop_while(lambda: word_offset.value < offset + STEP_SIZE):
-            difference = _load_from_planes(planes[GAP_PLANE_COUNT:], position.value)
-            difference = ((difference - DIFFERENCE_BIAS) * sign).resize_to(INT16)
-            address = output + word_offset.value
-            builder.store_value(address, builder.load_value(address, INT16) + difference)
-            position.value += 1
+            _add_to_word(output + word_offset.value, reader.read_difference() * sign)
             find_next_word()
         checksum.add_step(output + offset, offset)
     checksum.store_result(result)
-    return position.value
+    return reader.position.value
+
+
+class _ChangeReader:
+    """Reads the offset and then the difference of each change, and hashes them."""
+
+    def __init__(self, planes: list[Value], gap_mask: Value | int = -1) -> None:
+        self._planes = planes
+        self._gap_mask = gap_mask
+        self.position, self.fingerprint, self._offset = (
+            Variable(planes[0].builder, 0) for _ in range(3)
+        )
+
+    def read_offset(self) -> Value:
+        gap = _load_from_planes(self._planes[:GAP_PLANE_COUNT], self.position.value)
+        self._offset.value += (gap & self._gap_mask) * 2
+        return self._offset.value
+
+    def read_difference(self) -> Value:
+        difference = _load_from_planes(self._planes[GAP_PLANE_COUNT:], self.position.value)
+        self.position.value += 1
+        # Each step is a bijection, so one altered change always alters the fingerprint.
+        mixed = self.fingerprint.value ^ (self._offset.value << 16 | difference)
+        self.fingerprint.value = (mixed ^ mixed >> 32) * _FINGERPRINT_MULTIPLIER
+        return difference - DIFFERENCE_BIAS
 
 
 class _PartReader:
@@ -155,6 +197,15 @@ def _list_changed_words(builder: Builder, step: Value, base_step: Value, output:
         with builder.loop_while(lambda: mask.value > 0):
             store_batch()
     return count.value
+
+
+def _add_to_word(address: Value, difference: Value) -> None:
+    word = address.builder.load_value(address, INT16)
+    address.builder.store_value(address, word + difference.resize_to(INT16))
+
+
+def _load_planes(table: Value) -> list[Value]:
+    return [table.builder.load_value(table + 8 * index) for index in range(PLANE_COUNT)]
 
 
 def _store_in_planes(planes: list[Value], position: Value, value: Value) -> None:

@@ -21,7 +21,7 @@ GAP_PLANE_COUNT = 3  # A chunk has fewer than 2**24 words.
 PLANE_COUNT = GAP_PLANE_COUNT + 2
 # The start of a chunk may have this share of the chunk's words as further changes.
 _MAX_EXCESS_SHARE = 1 / 64
-_SCAN_RESULTS = struct.Struct(f"<QQ{CHECKSUM_SIZE}s{CHECKSUM_SIZE}s")
+_SCAN_RESULTS = struct.Struct("<3q" + 3 * f"{CHECKSUM_SIZE}s")
 
 Buffer = bytes | bytearray | memoryview
 
@@ -38,6 +38,8 @@ class ChunkScan(NamedTuple):
     leaf_digests: list[bytes]
     checksum: bytes
     base_checksum: bytes
+    patched_checksum: bytes  # Of the base, after the changes were read back and applied to it.
+    fingerprint: int  # Of the changes, as they were applied.
 
 
 @dataclass(frozen=True)
@@ -46,6 +48,7 @@ class Kernels:
 
     _hash_leaves: Callable[..., int]
     _scan_chunk: Callable[..., int]
+    _fingerprint_changes: Callable[..., int]
     _patch_chunk: Callable[..., int]
 
     def hash_leaves(self, content: memoryview) -> list[bytes]:
@@ -54,29 +57,50 @@ class Kernels:
         return _split_digests(digests)
 
     def scan_chunk(
-        self, parts: Sequence[memoryview], base: memoryview, plane_buffer: memoryview
+        self,
+        parts: Sequence[memoryview],
+        base: memoryview,
+        plane_buffer: memoryview,
+        *,
+        is_in_place: bool = False,
     ) -> ChunkScan | None:
         """Compare the concatenation of `parts` with `base`, and hash both. Each byte is read once.
 
-        Return None as soon as the changes are not sparse. They are stored in `plane_buffer`, which
-        has the chunk's length.
+        The changes are stored in `plane_buffer`, which has the chunk's length, and applied to
+        `base` if `is_in_place`. If they are not sparse, return None and leave `base` as it was.
         """
         length = base.nbytes
         leaf_count = _count_leaves(length, sum(part.nbytes for part in parts), plane_buffer.nbytes)
+        if is_in_place and base.readonly:
+            raise ValueError("cannot patch a read-only base")
         capacity = length // PLANE_COUNT
         planes = [plane_buffer[index * capacity :][:capacity] for index in range(PLANE_COUNT)]
         part_table = _pack_table([x for part in parts for x in (_get_address(part), part.nbytes)])
         plane_table = _pack_table(list(map(_get_address, planes)))
         max_excess_count = int(_MAX_EXCESS_SHARE * length / 2)
         digests, results = bytearray(leaf_count * DIGEST_SIZE), bytearray(_SCAN_RESULTS.size)
-        arguments = part_table, base, length, max_excess_count, plane_table, digests, results
-        if not _call_kernel(self._scan_chunk, *arguments):
+        arguments = part_table, base, length, is_in_place, max_excess_count, plane_table
+        if not _call_kernel(self._scan_chunk, *arguments, digests, results):
             return None
-        change_count, gap_bits, checksum, base_checksum = _SCAN_RESULTS.unpack(results)
+        change_count, gap_bits, fingerprint, *checksums = _SCAN_RESULTS.unpack(results)
         planes = [plane[:change_count] for plane in planes]
         gap_plane_count = max(1, (gap_bits.bit_length() + 7) // 8)
         changes = Changes(planes[:gap_plane_count], planes[GAP_PLANE_COUNT:])
-        return ChunkScan(changes, _split_digests(digests), checksum[::-1], base_checksum[::-1])
+        checksum, base_checksum, patched_checksum = (item[::-1] for item in checksums)
+        leaves = _split_digests(digests)
+        return ChunkScan(changes, leaves, checksum, base_checksum, patched_checksum, fingerprint)
+
+    def prove_changes(self, changes: Changes, scan: ChunkScan) -> bool:
+        """Return whether `changes` are those that turned the base of `scan` into its content.
+
+        The fingerprint detects damage to the planes of `scan` since they were applied.
+        """
+        return (
+            scan.patched_checksum == scan.checksum
+            and _join_planes(changes) == _join_planes(scan.changes)
+            and _call_kernel(self._fingerprint_changes, *_describe_changes(changes))
+            == scan.fingerprint
+        )
 
     def patch_chunk(
         self, base: memoryview, changes: Changes, output: memoryview, sign: int = 1
@@ -86,17 +110,28 @@ class Kernels:
         `output` may be `base`. Return None if a change is outside the chunk.
         """
         _count_leaves(base.nbytes, output.nbytes)
-        gap_planes, (low_plane, high_plane) = changes
-        planes = [*gap_planes, *[low_plane] * (GAP_PLANE_COUNT - len(gap_planes))]
-        planes += (low_plane, high_plane)
-        plane_lengths = [plane.nbytes for plane in planes]
-        if plane_lengths != [change_count := low_plane.nbytes] * PLANE_COUNT or output.readonly:
-            raise ValueError(f"cannot patch with {plane_lengths=} and {output.readonly=}")
-        table, gap_mask = _pack_table(list(map(_get_address, planes))), 256 ** len(gap_planes) - 1
+        if output.readonly:
+            raise ValueError("cannot write to a read-only output")
+        table, change_count, gap_mask = _describe_changes(changes)
         checksum = bytearray(CHECKSUM_SIZE)
         arguments = base, output, base.nbytes, table, change_count, gap_mask, sign, checksum
         applied_count = _call_kernel(self._patch_chunk, *arguments)
         return bytes(checksum[::-1]) if applied_count == change_count else None
+
+
+def _describe_changes(changes: Changes) -> tuple[bytes, int, int]:
+    """Return the table of planes, the number of changes, and the mask of a gap's stored bits."""
+    gap_planes, (low_plane, high_plane) = changes
+    padding = [low_plane] * (GAP_PLANE_COUNT - len(gap_planes))
+    planes = [*gap_planes, *padding, low_plane, high_plane]
+    if (plane_lengths := [plane.nbytes for plane in planes]) != [low_plane.nbytes] * PLANE_COUNT:
+        raise ValueError(f"expected {PLANE_COUNT} equal {plane_lengths=}")
+    table = _pack_table(list(map(_get_address, planes)))
+    return table, low_plane.nbytes, 256 ** len(gap_planes) - 1
+
+
+def _join_planes(changes: Changes) -> bytes:
+    return b"".join([*changes.gap_planes, *changes.difference_planes])
 
 
 def _count_leaves(length: int, *other_lengths: int) -> int:

@@ -16,7 +16,7 @@ from weightcast.codec import delta_encoder
 from weightcast.codec.base_ranges import copy_bytes
 from weightcast.codec.chunk_decoder import decode_payload
 from weightcast.codec.chunk_encoder import encode_content, find_delta
-from weightcast.codec.delta_decoder import rebuild_content
+from weightcast.codec.delta_decoder import read_planes, rebuild_content
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.digest import compute_root, hash_chunk
@@ -53,11 +53,15 @@ class ChunkResult(NamedTuple):
         return not self.row.digest
 
 
-class _Delta(NamedTuple):
-    payload: bytes
-    checksum: bytes  # Of the content that was compared.
-    digest: bytes = b""  # Only a kernel computes these two in the same pass.
-    base_checksum: bytes = b""
+_NO_DELTA = ChunkResult(ChunkRow(b""), Encoding.RAW, b"", False)
+_REJECTED_DELTA = _NO_DELTA._replace(is_rejected=True)
+
+
+class _Chunk(NamedTuple):
+    parts: list[memoryview]  # Of the new content.
+    base: memoryview
+    base_checksum: bytes | None  # None if the base has been checked.
+    is_in_place: bool
 
 
 class WindowEncoder:
@@ -75,38 +79,58 @@ class WindowEncoder:
         ]
 
     def _encode_chunk(self, job: WindowJob, start: int, *, is_base_corrupt: bool) -> ChunkResult:
-        content, delta = job.content[start : start + job.chunk_size], None
-        staging = self._staging[: len(content)]
+        content, result = job.content[start : start + job.chunk_size], _NO_DELTA
+        staging, list_views = self._staging[: len(content)], job.list_source_views
         if job.base is not None:
+            base_checksum = b"" if is_base_corrupt else None
+            if job.base_chunk_size == job.chunk_size:
+                base_checksum = job.base_checksums[start // job.chunk_size]
+            parts = list_views(start, staging) if list_views else [content]
             base = job.base[start : start + job.chunk_size]
-            parts = job.list_source_views(start, staging) if job.list_source_views else [content]
-            delta = self._find_delta(parts, base, may_be_dense=job.compress)
-            if delta and job.base_chunk_size == job.chunk_size:
-                base_checksum = delta.base_checksum or xxh3_128_digest(base)
-                is_base_corrupt = base_checksum != job.base_checksums[start // job.chunk_size]
-            output = content if job.list_source_views else staging
-            if delta and not is_base_corrupt and _prove_delta(delta, base, output):
-                digest = delta.digest or hash_chunk(content)
-                row = ChunkRow(digest, delta.checksum, hash_chunk(delta.payload))
-                return ChunkResult(row, Encoding.DELTA, delta.payload, False)
-            if job.list_source_views:
+            chunk = _Chunk(parts, base, base_checksum, is_in_place=list_views is not None)
+            try:
+                result = self._scan_chunk(chunk) or self._compare_chunk(chunk, job.compress)
+            except ChecksumMismatchError:
+                result = _REJECTED_DELTA
+            if result.is_deferred and chunk.is_in_place:
                 _join_parts(parts, content)
-        if job.defers_full_chunks:
-            return ChunkResult(ChunkRow(b""), Encoding.RAW, b"", delta is not None)
-        result = _encode_full_chunk(content, staging, compress=job.compress)
-        return result._replace(is_rejected=True) if delta else result
+        if job.defers_full_chunks or not result.is_deferred:
+            return result
+        full_result = _encode_full_chunk(content, staging, compress=job.compress)
+        return full_result._replace(is_rejected=True) if result.is_rejected else full_result
 
-    def _find_delta(
-        self, parts: list[memoryview], base: memoryview, *, may_be_dense: bool
-    ) -> _Delta | None:
-        length = len(base)
-        kernels = get_kernels(length)
-        if kernels and (scan := kernels.scan_chunk(parts, base, self._planes[:length])):
-            patch = delta_encoder.encode_changes(scan.changes, 0, length)
-            return _Delta(patch, scan.checksum, compute_root(scan.leaf_digests), scan.base_checksum)
-        content = parts[0] if len(parts) == 1 else _join_parts(parts, self._staging[:length])
-        payload = find_delta(content, base, may_be_dense=may_be_dense)
-        return _Delta(payload, xxh3_128_digest(content)) if payload else None
+    def _scan_chunk(self, chunk: _Chunk) -> ChunkResult | None:
+        """Return None unless a kernel finds a sparse delta. It passes over the memory once."""
+        parts, base, base_checksum, is_in_place = chunk
+        kernels, planes = get_kernels(len(base)), self._planes[: len(base)]
+        scan = kernels.scan_chunk(parts, base, planes, is_in_place=is_in_place) if kernels else None
+        if kernels is None or scan is None:
+            return None
+        payload = delta_encoder.encode_changes(scan.changes, 0, len(base))
+        row = ChunkRow(compute_root(scan.leaf_digests), scan.checksum, hash_chunk(payload))
+        changes = read_planes(payload, len(base))
+        if (
+            base_checksum in (None, scan.base_checksum)
+            and changes
+            and kernels.prove_changes(changes, scan)
+        ):
+            return ChunkResult(row, Encoding.DELTA, payload, False)
+        return _REJECTED_DELTA
+
+    def _compare_chunk(self, chunk: _Chunk, may_be_dense: bool) -> ChunkResult:
+        parts, base, base_checksum, is_in_place = chunk
+        staging = self._staging[: len(base)]
+        content = parts[0] if len(parts) == 1 else _join_parts(parts, staging)
+        if (payload := find_delta(content, base, may_be_dense=may_be_dense)) is None:
+            return _NO_DELTA
+        if base_checksum is not None and base_checksum != xxh3_128_digest(base):
+            return _REJECTED_DELTA
+        checksum, payload_digest = xxh3_128_digest(content), hash_chunk(payload)
+        output = base if is_in_place else staging
+        if rebuild_content(payload, base, output, MAX_CHUNK_SIZE) != checksum:
+            return _REJECTED_DELTA
+        row = ChunkRow(hash_chunk(output), checksum, payload_digest)
+        return ChunkResult(row, Encoding.DELTA, payload, False)
 
 
 def _is_base_intact(job: WindowJob) -> bool:
@@ -124,14 +148,6 @@ def _join_parts(parts: list[memoryview], output: memoryview) -> memoryview:
             copy_bytes(output[position : position + len(part)], part)
         position += len(part)
     return output
-
-
-def _prove_delta(delta: _Delta, base: memoryview, output: memoryview) -> bool:
-    """Decode `delta` into `output`, which may be `base`."""
-    try:
-        return rebuild_content(delta.payload, base, output, len(output) + 1) == delta.checksum
-    except ChecksumMismatchError:
-        return False
 
 
 def _encode_full_chunk(content: memoryview, staging: memoryview, *, compress: bool) -> ChunkResult:
