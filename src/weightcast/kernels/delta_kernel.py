@@ -83,14 +83,22 @@ def scan_chunk(
     return 1
 
 
-def fingerprint_changes(
-    builder: Builder, plane_table: Value, change_count: Value, gap_mask: Value
+def check_changes(
+    builder: Builder,
+    plane_table: Value,
+    expected_table: Value,
+    change_count: Value,
+    gap_mask: Value,
+    fingerprint: Value,
 ) -> Value:
+    """Return 0 if both tables have the same changes, and these have `fingerprint`."""
     reader = _ChangeReader(_load_planes(plane_table), gap_mask)
+    expected_reader = _ChangeReader(_load_planes(expected_table), gap_mask)
+    differing_bits = Variable(builder, 0)
     with builder.loop_range(change_count):
-        reader.read_offset()
-        reader.read_difference()
-    return reader.fingerprint.value
+        differing_bits.value |= reader.read_offset() ^ expected_reader.read_offset()
+        differing_bits.value |= reader.read_difference() ^ expected_reader.read_difference()
+    return differing_bits.value | reader.fingerprint.value ^ fingerprint
 
 
 def patch_chunk(

@@ -48,7 +48,7 @@ class Kernels:
 
     _hash_leaves: Callable[..., int]
     _scan_chunk: Callable[..., int]
-    _fingerprint_changes: Callable[..., int]
+    _check_changes: Callable[..., int]
     _patch_chunk: Callable[..., int]
 
     def hash_leaves(self, content: memoryview) -> list[bytes]:
@@ -95,12 +95,13 @@ class Kernels:
 
         The fingerprint detects damage to the planes of `scan` since they were applied.
         """
-        return (
-            scan.patched_checksum == scan.checksum
-            and _join_planes(changes) == _join_planes(scan.changes)
-            and _call_kernel(self._fingerprint_changes, *_describe_changes(changes))
-            == scan.fingerprint
-        )
+        table, change_count, gap_mask = _describe_changes(changes)
+        expected_table, expected_count, expected_mask = _describe_changes(scan.changes)
+        if change_count != expected_count or (change_count and gap_mask != expected_mask):
+            return False
+        arguments = table, expected_table, change_count, gap_mask, scan.fingerprint
+        has_mismatch = _call_kernel(self._check_changes, *arguments)
+        return not has_mismatch and scan.patched_checksum == scan.checksum
 
     def patch_chunk(
         self, base: memoryview, changes: Changes, output: memoryview, sign: int = 1
@@ -128,10 +129,6 @@ def _describe_changes(changes: Changes) -> tuple[bytes, int, int]:
         raise ValueError(f"expected {PLANE_COUNT} equal {plane_lengths=}")
     table = _pack_table(list(map(_get_address, planes)))
     return table, low_plane.nbytes, 256 ** len(gap_planes) - 1
-
-
-def _join_planes(changes: Changes) -> bytes:
-    return b"".join([*changes.gap_planes, *changes.difference_planes])
 
 
 def _count_leaves(length: int, *other_lengths: int) -> int:
