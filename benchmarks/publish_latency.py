@@ -51,7 +51,7 @@ def measure_input(kind: str, tensor_count: int, arguments: argparse.Namespace) -
 
     with weightcast.Publisher() as publisher, tempfile.TemporaryDirectory() as directory:
         publisher.publish(make_next_version(), allow_schema_change=True)
-        time.sleep(2)  # Lets the encoder processes start.
+        time.sleep(2)  # Lets the kernels compile.
         for _ in range(arguments.repeat_count):
             samples["memcpy"].append(measure_seconds(lambda: numpy.copyto(destination, words)))
             weights = make_next_version()
