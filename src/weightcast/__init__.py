@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from weightcast.gateway.client import Client as Client
     from weightcast.gateway.client import Completion as Completion
     from weightcast.publisher.distributed import DistributedPublisher as DistributedPublisher
+    from weightcast.publisher.lookup import find_versions as find_versions
     from weightcast.publisher.publisher import Publisher as Publisher
     from weightcast.publisher.request import PublishedVersion as PublishedVersion
     from weightcast.replica.replica_versions import ReplicaPin as ReplicaPin
@@ -38,6 +39,7 @@ _EXPORT_MODULES = {
     "Publisher": "weightcast.publisher.publisher",
     "RawTensor": "weightcast.tensors.flat_tensor",
     "TlsConfig": "weightcast.config",
+    "find_versions": "weightcast.publisher.lookup",
 }
 
 __version__ = "0.2.0.dev0"

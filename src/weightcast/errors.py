@@ -140,3 +140,7 @@ class RankFailedError(WeightcastError):
 
 class ProtocolVersionError(ProtocolError, AuthenticationError):
     """The peer refused the handshake because its release has another protocol version."""
+
+
+class VersionLoadError(WeightcastError):
+    """The version is published, but the engines of too many workers cannot load it."""

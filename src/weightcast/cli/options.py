@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from weightcast.errors import InvalidMetadataError
+
 OriginsOption = Annotated[
     str | None,
     typer.Option(
@@ -50,3 +52,15 @@ LogDirectoryOption = Annotated[
     Path | None,
     typer.Option(file_okay=False, help="Keep the local processes' logs in this directory."),
 ]
+
+
+def parse_metadata(items: list[str]) -> dict[str, str]:
+    metadata: dict[str, str] = {}
+    for item in items:
+        key, separator, value = item.partition("=")
+        if not (key and separator):
+            raise InvalidMetadataError(f"--metadata {item!r} is not KEY=VALUE")
+        if key in metadata:
+            raise InvalidMetadataError(f"--metadata repeats {key=}")
+        metadata[key] = value
+    return metadata

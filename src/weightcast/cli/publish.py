@@ -10,21 +10,9 @@ from typing import Annotated
 
 import typer
 
-from weightcast.cli.options import JsonOption, OriginsOption
+from weightcast.cli.options import JsonOption, OriginsOption, parse_metadata
 from weightcast.cli.progress import show_progress
-from weightcast.errors import ConfigurationError, InvalidMetadataError
-
-
-def parse_metadata(items: list[str]) -> dict[str, str]:
-    metadata: dict[str, str] = {}
-    for item in items:
-        key, separator, value = item.partition("=")
-        if not (key and separator):
-            raise InvalidMetadataError(f"--metadata {item!r} is not KEY=VALUE")
-        if key in metadata:
-            raise InvalidMetadataError(f"--metadata repeats {key=}")
-        metadata[key] = value
-    return metadata
+from weightcast.errors import ConfigurationError
 
 
 def run_publish(

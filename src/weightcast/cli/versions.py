@@ -5,14 +5,17 @@ from typing import Annotated
 
 import typer
 
-from weightcast.cli.options import ArchiveUrlOption, JsonOption, OriginsOption
-from weightcast.config import load_config
+from weightcast.cli.options import ArchiveUrlOption, JsonOption, OriginsOption, parse_metadata
 from weightcast.system.diagnostics import escape_unprintable
 
 SHORT_DIGEST_LENGTH = 16
 
 
 def run_versions(
+    metadata: Annotated[
+        list[str] | None,
+        typer.Option(metavar="KEY=VALUE", help="List only the versions that have it. Repeatable."),
+    ] = None,
     origins: OriginsOption = None,
     archive_url: ArchiveUrlOption = None,
     json_output: JsonOption = False,
@@ -21,16 +24,14 @@ def run_versions(
     ] = 15.0,
 ) -> None:
     """List the published versions, read from a majority of the origins or from --archive-url."""
-    import uvloop
+    from weightcast.publisher.lookup import find_versions
 
-    from weightcast.archive.access import open_archive
-    from weightcast.log.entry import LogEntry
-
-    async def read_entries() -> list[LogEntry]:
-        async with open_archive(load_config(origins), archive_url) as (log, _):
-            return await log.read_entries(timeout_seconds=timeout_seconds)
-
-    entries = uvloop.run(read_entries())
+    entries = find_versions(
+        parse_metadata(metadata or []),
+        origins=origins,
+        archive_url=archive_url,
+        timeout_seconds=timeout_seconds,
+    )
     if json_output:
         records = [
             {"version": entry.version, "digest": entry.digest, "metadata": entry.metadata}
@@ -38,10 +39,10 @@ def run_versions(
         ]
         print(json.dumps(records))
     elif not entries:
-        print("No version is published.")
+        print("No version has that metadata." if metadata else "No version is published.")
     else:
         print(f"VERSION  {'DIGEST':{SHORT_DIGEST_LENGTH}}  METADATA")
         for entry in entries:
-            metadata = json.dumps(entry.metadata, ensure_ascii=False) if entry.metadata else ""
-            row = f"{entry.version:7}  {entry.digest[:SHORT_DIGEST_LENGTH]}  {metadata}"
+            text = json.dumps(entry.metadata, ensure_ascii=False) if entry.metadata else ""
+            row = f"{entry.version:7}  {entry.digest[:SHORT_DIGEST_LENGTH]}  {text}"
             print(escape_unprintable(row.rstrip()))

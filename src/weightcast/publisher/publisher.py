@@ -11,6 +11,7 @@ from typing import Any, Self
 
 from weightcast.config import MIB, TlsConfig, load_config
 from weightcast.errors import ConfigurationError, WeightcastError
+from weightcast.fleet.readiness import wait_for_fleet
 from weightcast.format.manifest import Manifest
 from weightcast.kernels.loader import start_loading_kernels
 from weightcast.publisher.comparison import Comparison
@@ -20,6 +21,7 @@ from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.publisher.session import PublishSession
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import SnapshotFactory
+from weightcast.system.loop_thread import LoopThread
 from weightcast.tensors.file_selection import FilePatterns, Patterns
 from weightcast.tensors.input_files import PathLike
 from weightcast.tensors.partitioning import Partitioning
@@ -62,6 +64,7 @@ class Publisher:
         config = load_config(origins, publish_token=publish_token, fleet_token=fleet_token, tls=tls)
         if spool_directory is not None and not os.path.isdir(spool_directory):
             raise ConfigurationError(f"spool_directory={spool_directory} is not a directory")
+        self._config = config
         self._session = PublishSession(config, self._group)
         self._snapshots = SnapshotFactory(
             None if spool_directory is None else os.fspath(spool_directory),
@@ -178,6 +181,17 @@ class Publisher:
                 future.add_done_callback(lambda _: future.exception())  # This call reports it.
                 raise
         return future
+
+    def wait_for_fleet(
+        self, version: int, fraction: float = 1.0, timeout_seconds: float = 60.0
+    ) -> None:
+        """Return once `fraction` of the connected workers admits `version` or a newer one.
+
+        Raises VersionLoadError if their engines fail on it, or else OperationTimeoutError. Both
+        give the workers' causes. A worker that drains or keeps an old version is not counted.
+        """
+        with contextlib.closing(LoopThread()) as loop:
+            loop.run(wait_for_fleet(self._config, version, fraction, timeout_seconds))
 
     def close(self) -> None:
         """Wait for the publish in progress, then free the connections and the copies.

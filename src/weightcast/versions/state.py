@@ -73,6 +73,7 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     refusal_code: str = ""  # Why new requests are refused, capacity aside; empty if they are not.
     # Why the engine is stalled, or failed on a version; empty once that or a newer one is loaded.
     engine_error: str = ""
+    error_version: int = 0  # The version on which the engine failed; 0 if there is none.
     # For new requests, admitted or not; if `is_single_version`, for any request. 0 if none.
     loading_version: int = 0
     loaded_version: int = 0  # The newest.

@@ -180,6 +180,7 @@ class Executor:
             is_single_version=self._is_single_version,
             refusal_code=refusal.code if refusal else "",
             engine_error=self._stall_message or self._failures.unresolved_message,
+            error_version=self._failures.unresolved_version,
             loading_version=loading.version if loading else 0,
             loaded_version=serving.version if serving else 0,
         )

@@ -20,7 +20,7 @@ class LoadFailures:
     def __init__(self) -> None:
         self.unresolved_message = ""  # Of the newest failed version, until that or a newer serves.
         self.unresolved_load_seconds = 0.0
-        self._unresolved_version = 0
+        self.unresolved_version = 0
         self._failures: dict[int, LoadFailure] = {}  # By version, the latest last.
 
     def get_failure(self, version: int) -> LoadFailure | None:
@@ -40,8 +40,8 @@ class LoadFailures:
         )
         if len(self._failures) > MAX_FAILURE_COUNT:
             del self._failures[next(iter(self._failures))]
-        if version >= self._unresolved_version:
-            self._unresolved_version, self.unresolved_message = version, message
+        if version >= self.unresolved_version:
+            self.unresolved_version, self.unresolved_message = version, message
             self.unresolved_load_seconds = load_seconds
 
     def forget_failure(self, version: int) -> None:
@@ -53,8 +53,8 @@ class LoadFailures:
 
     def resolve_failures(self, loaded_version: int, current_version: int) -> None:
         # After a restore of the log, `current_version` can be below a version that failed.
-        if loaded_version >= self._unresolved_version or loaded_version == current_version:
+        if loaded_version >= self.unresolved_version or loaded_version == current_version:
             self._clear_unresolved_failure()
 
     def _clear_unresolved_failure(self) -> None:
-        self._unresolved_version, self.unresolved_message, self.unresolved_load_seconds = 0, "", 0.0
+        self.unresolved_version, self.unresolved_message, self.unresolved_load_seconds = 0, "", 0.0

@@ -1,0 +1,83 @@
+"""Waits until a share of the fleet's workers admits a version."""
+
+import asyncio
+import math
+import time
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from weightcast.config import ClusterConfig
+from weightcast.errors import ConfigurationError, OperationTimeoutError, VersionLoadError
+from weightcast.fleet.messages import HostReport
+from weightcast.fleet.view import FleetView
+from weightcast.log.client import LogClient
+from weightcast.system.tasks import cancel_tasks, create_logged_task
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
+
+POLL_INTERVAL_SECONDS = 0.05
+MIN_FAILURE_SECONDS = 5.0  # Workers retry a failed load, and the first retries often succeed.
+
+
+@dataclass
+class FleetReadiness:
+    worker_count: int = 0
+    ready_count: int = 0
+    failed_count: int = 0  # Their engines have failed on the version or a newer one.
+    causes: Counter[str] = field(default_factory=Counter)  # Of the workers that are not ready.
+
+    def describe(self) -> str:
+        causes = [f"; {count} of them: {cause}" for cause, count in self.causes.most_common(3)]
+        return f"{self.ready_count} of {self.worker_count} workers admit it" + "".join(causes)
+
+
+def compute_readiness(reports: Iterable[HostReport], version: int) -> FleetReadiness:
+    """A replica counts as its leader. Draining workers and keepers take no new requests."""
+    readiness = FleetReadiness()
+    for host in (report.state for report in reports if report.state.partition.index == 0):
+        for worker in host.workers:
+            if worker.is_draining or 0 < worker.kept_version < version:
+                continue
+            readiness.worker_count += 1
+            refusal_code = host.get_worker_refusal_code(worker)
+            if worker.serving_version >= version and not refusal_code:
+                readiness.ready_count += 1
+                continue
+            readiness.failed_count += worker.error_version >= version
+            state = refusal_code or f"serving_version={worker.serving_version}"
+            readiness.causes[worker.engine_error or host.update_error or state] += 1
+    return readiness
+
+
+async def wait_for_fleet(
+    config: ClusterConfig, version: int, fraction: float, timeout_seconds: float
+) -> None:
+    if not 0 < fraction <= 1:
+        raise ConfigurationError(f"{fraction=} is not above 0 and at most 1")
+    if not timeout_seconds > 0:
+        raise ConfigurationError(f"{timeout_seconds=} is not a positive number")
+    deadline, failure_deadline = time.monotonic() + timeout_seconds, math.inf
+    async with OriginConnections(config, Role.PUBLISH) as origins:
+        await LogClient(origins).read_entry(version, timeout_seconds=timeout_seconds)
+        view = FleetView(origins)
+        view_task = create_logged_task(view.run())
+        try:
+            while True:
+                readiness, now = compute_readiness(view.hosts.values(), version), time.monotonic()
+                worker_count = max(1, readiness.worker_count)
+                if readiness.ready_count / worker_count >= fraction:
+                    return
+                if (worker_count - readiness.failed_count) / worker_count >= fraction:
+                    failure_deadline = math.inf
+                failure_deadline = min(failure_deadline, now + MIN_FAILURE_SECONDS)
+                if now >= failure_deadline:
+                    raise VersionLoadError(f"cannot load {version=}: {readiness.describe()}")
+                if now >= deadline:
+                    cause = "no origin answers" if view.is_stale else readiness.describe()
+                    raise OperationTimeoutError(
+                        f"{version=} did not reach {fraction=} within {timeout_seconds=}: {cause}"
+                    )
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        finally:
+            await cancel_tasks([view_task])

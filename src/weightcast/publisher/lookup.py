@@ -1,0 +1,45 @@
+"""Finds published versions by their metadata."""
+
+import contextlib
+import json
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from weightcast.archive.access import open_archive
+from weightcast.config import TlsConfig, load_config
+from weightcast.log.entry import LogEntry, normalize_metadata
+from weightcast.publisher.request import PublishedVersion
+from weightcast.system.loop_thread import LoopThread
+
+
+def find_versions(
+    metadata: Mapping[str, Any] | None = None,
+    *,
+    origins: str | Sequence[str] | None = None,
+    fleet_token: str | None = None,
+    tls: TlsConfig | None = None,
+    archive_url: str | None = None,
+    timeout_seconds: float = 15.0,
+) -> list[PublishedVersion]:
+    """Return the versions whose metadata has every item of `metadata`, in ascending order.
+
+    A string also matches the value of which it is the JSON text: "120" finds the number 120. A run
+    that resumes from a checkpoint repeats its steps, so several versions can have the same step.
+    """
+    expected = normalize_metadata(metadata)
+    config = load_config(origins, fleet_token=fleet_token, tls=tls)
+
+    async def read_entries() -> list[LogEntry]:
+        async with open_archive(config, archive_url) as (log, _):
+            return await log.read_entries(timeout_seconds=timeout_seconds)
+
+    with contextlib.closing(LoopThread()) as loop:
+        entries = loop.run(read_entries())
+    return [PublishedVersion.from_entry(e) for e in entries if _has_items(e.metadata, expected)]
+
+
+def _has_items(metadata: Mapping[str, Any], expected: Mapping[str, Any]) -> bool:
+    return all(
+        key in metadata and value in (metadata[key], json.dumps(metadata[key]))
+        for key, value in expected.items()
+    )
