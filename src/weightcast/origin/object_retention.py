@@ -42,6 +42,7 @@ class ObjectRetention:
         self._max_pin_seconds = max_pin_seconds
         self._has_default_limit = limit_bytes is None
         self._limit_bytes = limit_bytes or MIN_DEFAULT_LIMIT_BYTES
+        self._peak_bytes = 0
         self._horizon = PinHorizon()
         self._versions: dict[str, int] = {}  # Of the committed uploads that have objects.
         self._first_kept_version = 1
@@ -122,6 +123,19 @@ class ObjectRetention:
             return version + FULL_COPY_VERSION_COUNT <= get_version(self._log.head)
         return name.order < max(head_order, self.latest_order) and self._is_unused(name)
 
+    def _update_default_limit(
+        self, version_size: int, used_bytes: int, free_bytes: int | None
+    ) -> None:
+        """What other programs write to a directory's file system only stops the growth."""
+        limit_bytes = max(MIN_DEFAULT_LIMIT_BYTES, DEFAULT_LIMIT_COPY_COUNT * version_size)
+        if free_bytes is not None:
+            # Protected versions may exceed the limit, which must not raise it.
+            self._peak_bytes = max(
+                self._peak_bytes or used_bytes, min(used_bytes, self._limit_bytes)
+            )
+            limit_bytes = min(limit_bytes, max(self._peak_bytes, (used_bytes + free_bytes) // 2))
+        self._limit_bytes = limit_bytes
+
     def _select_old_versions(
         self, head_order: tuple[int, int], free_bytes: int | None
     ) -> list[str]:
@@ -130,11 +144,7 @@ class ObjectRetention:
         manifests = (pack.summary.manifest for pack in catalog.packs.values())
         version_size = max((manifest.total_size for manifest in manifests), default=0)
         if self._has_default_limit:
-            self._limit_bytes = max(
-                MIN_DEFAULT_LIMIT_BYTES, DEFAULT_LIMIT_COPY_COUNT * version_size
-            )
-            if free_bytes is not None:
-                self._limit_bytes = min(self._limit_bytes, (used_bytes + free_bytes) // 2)
+            self._update_default_limit(version_size, used_bytes, free_bytes)
         sizes = dict.fromkeys(catalog.packs, 0)
         for name, pack in catalog.stored_packs.items():
             sizes[name.update_id] += pack.size

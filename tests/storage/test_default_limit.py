@@ -1,0 +1,29 @@
+"""The default limit of an archive in a shared directory."""
+
+from unittest.mock import Mock
+
+import weightcast
+from tests.support.storage import StoredArchive
+from weightcast.archive.objects.catalog import ObjectCatalog
+from weightcast.archive.objects.log import ArchivedLog
+from weightcast.origin.object_retention import ObjectRetention
+
+VERSION_COUNT = 12
+
+
+async def test_files_of_other_programs_do_not_shrink_the_archive(start_cluster, tmp_path):
+    url = (tmp_path / "storage").as_uri()
+    cluster = start_cluster(origin_count=1, agent_count=0, gateway_count=0, archive_url=url)
+    with weightcast.Publisher() as publisher:
+        archive = StoredArchive(cluster, publisher, tmp_path)
+        archive.publish_dense(VERSION_COUNT)
+    archive.kill_cluster()
+    entries = ArchivedLog(archive.bucket).read_entries(range(1, VERSION_COUNT + 1))
+    log = Mock(head=entries[-1], find_version={e.update_id: e.version for e in entries}.get)
+    archive.bucket.measure_free_bytes = lambda: 0
+    retention = ObjectRetention(log, ObjectCatalog(archive.bucket), 0.0, limit_bytes=None)
+
+    for _ in range(5):
+        await retention.apply_removals(await retention.plan_removals())
+
+    assert len(archive.list_objects("indexes")) == VERSION_COUNT - 1  # The next version fits.
