@@ -123,3 +123,15 @@ def test_partition_that_no_host_holds_comes_from_the_archive_after_the_learner_h
     fleet.publisher.close()
     fleet.assert_served(published, agent := fleet.add_agent("1/2", "late"))
     assert list_downloaded_sizes(agent)[-1] < len(fleet.weights) * TENSOR_SIZE
+
+
+def test_publisher_that_omits_the_partition_count_of_the_head_is_refused(start_cluster):
+    start_cluster(origin_count=1, agent_count=0, gateway_count=0)
+    weights = {name: numpy.ones(4) for name in "abc"}
+    for partition_count in (None, 2):  # Hosts of whole versions accept any count.
+        with weightcast.Publisher(partition_count=partition_count) as publisher:
+            publisher.publish(weights)
+    with weightcast.Publisher() as publisher:
+        with pytest.raises(weightcast.SchemaChangeError, match="has partition_count=2"):
+            publisher.publish(weights)
+        assert publisher.publish(weights, allow_schema_change=True).version == 3

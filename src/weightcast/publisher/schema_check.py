@@ -47,6 +47,12 @@ class SchemaCheck:
     async def check_snapshot(
         self, snapshot: Snapshot, head: LogEntry, timeout_seconds: float
     ) -> None:
+        partition_count = snapshot.data.manifest.partition_count
+        if head.partition_count not in (1, partition_count):
+            raise SchemaChangeError(
+                f"version {head.version} has partition_count={head.partition_count}, so its "
+                f"replicas cannot serve a version with {partition_count=}. {_REMEDY}"
+            )
         if self._head is None or self._head.digest != head.digest:
             try:
                 schema = await self._archive.read_schema(head.update_id, timeout_seconds)
