@@ -278,3 +278,19 @@ def test_origin_that_lacks_its_chunks_is_replaced_by_another_origin():
     for _ in range(LATE_TICK_COUNT):
         receiver.run_tick(slow=0)
     assert receiver.pending["fast"] == LAST
+
+
+@pytest.mark.parametrize(("ticks_per_chunk", "is_replaced"), [(3, False), (8, True)])
+def test_higher_rank_replaces_a_parent_below_half_the_typical_rate(ticks_per_chunk, is_replaced):
+    receiver = Receiver(publisher=EVEN, peer=ODD)
+    receiver.offer("publisher", ALL, SourceRank.PUBLISHER)
+    receiver.offer("peer", ALL, SourceRank.FALLBACK)
+    requested = 0
+    for tick in range(CHUNK_COUNT * 2):
+        periods = {"publisher": 2, "peer": ticks_per_chunk}
+        arrivals = {
+            key: 0 if tick % periods[key] else mask & -mask
+            for key, mask in receiver.pending.items()
+        }
+        requested |= receiver.run_tick(**arrivals).get("publisher", change()).requested
+    assert (receiver.received, bool(requested)) == (ALL, is_replaced)

@@ -213,3 +213,24 @@ def test_rank_encodes_its_partitions_in_proportion_to_their_sizes():
     ]
     file_indexes = [window.file_index for window in interleave_partitions(manifest, windows)]
     assert file_indexes == [0, 1, 0, 0, 1, 0]
+
+
+@pytest.mark.parametrize("is_stalled", [False, True])
+async def test_closing_rank_waits_for_its_hosts_unless_they_stall(fleet, monkeypatch, is_stalled):
+    timeout_seconds = 0.2 if is_stalled else 600.0
+    monkeypatch.setattr("weightcast.publisher.seeder.SEEDER_TIMEOUT_SECONDS", timeout_seconds)
+    node, manifest, released = fleet.ranks[2].node, fleet.upload.manifest, threading.Event()
+    fleet.encode_files(0, 1)
+    fleet.encode_files(2, source=create_blocking_source(fleet.upload, released))
+    monkeypatch.setattr(node, "set_seeded_addresses", MagicMock())  # Keeps the links open.
+    (seeder := Seeder(MagicMock(), node, 2)).seed_upload(manifest, is_sparse=False)
+    fleet.start_downloads()
+    await wait_until_async(lambda: node.is_seeding(manifest.update_id))
+    wait = asyncio.create_task(seeder.wait_for_hosts())
+    await asyncio.wait([wait], timeout=20.0 if is_stalled else 1.0)
+    assert wait.done() == is_stalled
+    released.set()
+    await asyncio.wait_for(wait, 20.0)
+    node.close()
+    await fleet.assert_downloaded()
+    assert is_stalled or fleet.origin_bytes == 0

@@ -100,15 +100,16 @@ LONG_CASES = {
     ),
 }
 if "CONVERGENCE_SEEDS" in os.environ:
-    CASES |= LONG_CASES
+    RUNS = [(name, seed) for name in CASES | LONG_CASES for seed in SEEDS]
+else:  # Seed 0 has the highest ratio.
+    RUNS = [*((name, seed) for name in CASES for seed in SEEDS), ("host_link", 0)]
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("name", CASES)
+@pytest.mark.parametrize(("name", "seed"), RUNS)
 def test_cluster_recovers_while_publishing_continues(
     start_scenario: StartScenario, name: str, seed: int
 ):
-    fields, steps = CASES[name]
+    fields, steps = (CASES | LONG_CASES)[name]
     harness = start_scenario(
         seed=seed,
         agent_count=2,

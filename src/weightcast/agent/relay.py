@@ -43,11 +43,13 @@ class Relay:
     def serve_version(self, data: VersionData) -> None:
         self.node.serve_version(self._create_store(data, None), data.compute_chunk_mask())
 
-    def start_download(self, data: VersionData, base: VersionData | None) -> Download:
+    def start_download(
+        self, data: VersionData, base: VersionData | None, version_lag: int = 0
+    ) -> Download:
         store = self._create_store(data, base)
         store.relays_compressed_chunks = not self.node.pacer.is_saturated
         download = self._downloads[store] = self.node.start_download(
-            store, data.compute_chunk_mask()
+            store, data.compute_chunk_mask(), version_lag
         )
         return download
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from weightcast.agent.host import Host
 from weightcast.agent.relay import Relay
+from weightcast.agent.reload_throttle import ReloadThrottle
 from weightcast.agent.retention import RetentionController
 from weightcast.agent.staging import StagedUploads
 from weightcast.archive.reader import ArchiveReader
@@ -24,7 +25,6 @@ from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry, get_version
-from weightcast.log.lease_table import exceeds_lag
 from weightcast.system.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
@@ -39,6 +39,7 @@ SUPERSEDED_GRACE_SECONDS = 0.3
 STAGED_IDLE_SECONDS = 30.0
 OUTDATED_IDLE_SECONDS = 1.0  # Then a stalled download yields to a newer version.
 FALLBACK_IDLE_SECONDS = 2.0  # Then a download with chunks that no relay has asks the origins.
+OUTDATED_FALLBACK_SECONDS = 0.3  # Or then, before it would yield: relays evict an outdated version.
 # After this many downloads in a row have yielded, the next does not: the origins keep its version
 # however fast others are published.
 MAX_ABANDONED_DOWNLOAD_COUNT = 2
@@ -69,9 +70,13 @@ class Updater:
         self._is_outpaced = False  # A newer version was committed during the last download.
         self._downloaded_version = 0  # The last that was started.
         self._next: _NextDownload | None = None  # Started while the previous one is in progress.
+        self._update_error = ""
+        self._reload_throttle = ReloadThrottle(lambda: self._is_behind() and not self._update_error)
         host.add_change_callback(self._changed.set)
 
     def set_head(self, entry: LogEntry) -> None:
+        if entry != self._head:
+            self._reload_throttle.record_commit()
         self._head = self._recent_entries[entry.update_id] = entry
         if len(self._commit_times) < REMEMBERED_ENTRY_COUNT and self._is_behind():
             self._commit_times.setdefault(entry.version, time.monotonic())
@@ -88,19 +93,18 @@ class Updater:
                 await self._host.discard_download(self._next.data)
 
     async def _update_forever(self, stored_versions: list[tuple[LogEntry, VersionData]]) -> None:
-        previous_error = ""
         async with asyncio.TaskGroup() as self._background_tasks:
             while True:
                 try:
                     await self._adopt_versions(stored_versions)
                     await self._run_next_step()
-                    previous_error = ""
+                    self._update_error = ""
                     self._host.set_update_error("")
                 except (WeightcastError, OSError) as error:
-                    if str(error) != previous_error:
+                    if str(error) != self._update_error:
                         logger.error("cannot update, retrying: error=%r", str(error))
-                    previous_error = str(error)
-                    self._host.set_update_error(previous_error)
+                    self._update_error = str(error)
+                    self._host.set_update_error(self._update_error)
                     await asyncio.sleep(RETRY_SECONDS * random.uniform(0.5, 1.0))
 
     async def _adopt_versions(self, stored_versions: list[tuple[LogEntry, VersionData]]) -> None:
@@ -189,10 +193,9 @@ class Updater:
         )
 
     def _start_download(self, data: VersionData) -> Download:
-        download = self._relay.start_download(data, self._select_base(data.manifest))
+        lag = get_version(self._head) - max(self._host.get_versions(), default=0)
+        download = self._relay.start_download(data, self._select_base(data.manifest), lag)
         download.on_end = self._changed.set
-        newest_version = max(self._host.get_versions(), default=0)
-        download.is_past_lag_limit = exceeds_lag(newest_version, get_version(self._head))
         return download
 
     async def _acquire_staging_slot(self, manifest: Manifest) -> VersionData | None:
@@ -258,12 +261,12 @@ class Updater:
             download.raise_if_failed()
             if entry is not None and download.ended.is_set():
                 return entry
+            active_seconds = download.progress_seconds - download.start_seconds
             if entry is None:
                 if self._staged.is_expected(update_id) and not self._is_behind():
                     expected_seconds = now_seconds
                 if now_seconds - expected_seconds > SUPERSEDED_GRACE_SECONDS:
                     return None
-                active_seconds = download.progress_seconds - download.start_seconds
                 if now_seconds - download.progress_seconds > STAGED_IDLE_SECONDS + active_seconds:
                     self._staged.dismiss(update_id)
                     return None
@@ -281,11 +284,16 @@ class Updater:
                     self._abandoned_download_count += 1
                     return None
                 outdated_seconds = OUTDATED_IDLE_SECONDS if may_yield else ORIGIN_TIMEOUT_SECONDS
+                if download.verified_share:  # Yielding discards that much work.
+                    outdated_seconds += min(active_seconds, FALLBACK_IDLE_SECONDS)
                 if entry is not self._head and idle_seconds > outdated_seconds:
                     self._abandoned_download_count += 1
                     return None
                 unsupplied_seconds = now_seconds - max(download.supplied_seconds, commit_seconds)
-                if unsupplied_seconds > FALLBACK_IDLE_SECONDS or not may_yield:
+                fallback_seconds = (
+                    FALLBACK_IDLE_SECONDS if entry is self._head else OUTDATED_FALLBACK_SECONDS
+                )
+                if unsupplied_seconds > fallback_seconds or not may_yield:
                     self._node.set_origin_fallback(True)
             deadline_seconds = compute_deadline(
                 now_seconds, self._host.current_version, self._commit_times
@@ -320,12 +328,16 @@ class Updater:
     async def _read_from_archive(self, entry: LogEntry, data: VersionData) -> None:
         try:
             deadline_seconds = time.monotonic() + MAX_UPDATE_SECONDS
+            (throttle := self._reload_throttle).start_reload()
             with self._node.pacer.track_update() as report_progress:
 
                 def handle_progress(done_bytes: int, total_bytes: int) -> None:
-                    report_progress(done_bytes / max(total_bytes, 1), deadline_seconds)
+                    done_share = done_bytes / max(total_bytes, 1)
+                    report_progress(done_share, deadline_seconds + throttle.paused_seconds)
 
-                await self._archive.read_version(entry, data, handle_progress)
+                await self._archive.read_version(
+                    entry, data, handle_progress, select_batch=throttle.select_batch
+                )
             if self._node.has_version(entry.update_id):
                 raise VersionUnavailableError(f"version={entry.version} is still being staged")
             self._host.commit(data, entry)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from functools import partial
 
 import msgspec
@@ -25,7 +25,7 @@ from weightcast.archive.messages import (
 from weightcast.broadcast.messages import LinkPurpose
 from weightcast.broadcast.node import BroadcastNode, Download, NodeKind
 from weightcast.broadcast.pacer import Pacer
-from weightcast.broadcast.state.masks import ALL_CHUNKS
+from weightcast.broadcast.state.masks import ALL_CHUNKS, create_stripe
 from weightcast.broadcast.state.topology import ORIGINS
 from weightcast.errors import (
     AuthenticationError,
@@ -34,7 +34,7 @@ from weightcast.errors import (
     VersionUnavailableError,
 )
 from weightcast.format.chunk_table import ChunkTable, UploadDigests
-from weightcast.format.manifest import ChunkRange, Manifest, validate_manifest
+from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest, validate_manifest
 from weightcast.format.safetensors import Schema
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
@@ -49,6 +49,7 @@ REPAIR_TIMEOUT_SECONDS = 60.0
 LINK_LIMIT_TIMEOUT_SECONDS = 3600.0  # For other readers to finish, each of which may take long.
 
 ProgressCallback = Callable[[int, int], None]  # Completed and total bytes.
+BatchSelector = Callable[[int], Awaitable[int]]  # Takes the missing chunks, and returns the next.
 
 
 def _select_majority(copies: Collection[bytes]) -> bytes:
@@ -153,6 +154,7 @@ class ArchiveReader:
         on_progress: ProgressCallback | None = None,
         *,
         base: VersionData | None = None,
+        select_batch: BatchSelector | None = None,
     ) -> None:
         """Fill `data`, whose manifest is that of `entry`, with verified content.
 
@@ -160,7 +162,9 @@ class ArchiveReader:
         `data.files`. Once this returns or raises, nothing writes to `data`.
         """
         assert data.update_id == entry.update_id, f"{data.update_id=} is not {entry.update_id=}"
-        read_chunks = partial(self.read_chunks, required_mask=data.compute_chunk_mask())
+        read_chunks = partial(
+            self.read_chunks, required_mask=data.compute_chunk_mask(), select_batch=select_batch
+        )
         with contextlib.suppress(VersionUnavailableError):
             return await read_chunks(ContentStore(data, base), entry.digests, on_progress)
         # Each origin may have another corrupt part of one chunk's chain.
@@ -189,25 +193,35 @@ class ArchiveReader:
         on_progress: ProgressCallback | None = None,
         *,
         required_mask: int = ALL_CHUNKS,
+        select_batch: BatchSelector | None = None,
     ) -> None:
         """Fill `sink`, taking each chunk from any origin where it is intact."""
+        missing_mask = required_mask & create_stripe(ChunkLayout(sink.manifest).chunk_count)
+        required_count, total_size = missing_mask.bit_count(), sink.manifest.total_size
+
+        def report_progress(download: Download) -> None:
+            done_count = required_count - (missing_mask & ~download.transfer.verified).bit_count()
+            if on_progress is not None:
+                on_progress(total_size * done_count // max(required_count, 1), total_size)
+
         with self._open_node() as node:
             table = await self.read_table(sink.manifest, digests)
-            try:
-                download = node.start_download(sink, required_mask)
-                download.require_table(table)
-                await self._wait_for_download(node, download, on_progress)
-            finally:
-                await node.withdraw_version(sink.manifest.update_id)
+            while missing_mask:
+                batch_mask = await select_batch(missing_mask) if select_batch else missing_mask
+                try:
+                    download = node.start_download(sink, batch_mask)
+                    download.require_table(table)
+                    await self._wait_for_download(node, download, report_progress)
+                finally:
+                    await node.withdraw_version(sink.manifest.update_id)
+                missing_mask ^= batch_mask
 
     async def _wait_for_download(
-        self, node: BroadcastNode, download: Download, on_progress: ProgressCallback | None
+        self, node: BroadcastNode, download: Download, on_progress: Callable[[Download], None]
     ) -> None:
-        total_size = download.sink.manifest.total_size
         while True:
             has_ended = await wait_for_event(download.ended, POLL_SECONDS)
-            if on_progress is not None:
-                on_progress(int(download.verified_share * total_size), total_size)
+            on_progress(download)
             if has_ended:
                 return download.raise_if_failed()
             idle_seconds = time.monotonic() - download.progress_seconds

@@ -157,6 +157,10 @@ class PublishSession:
             self._comparison, self._get_progress = None, float
             snapshot.release()
 
+    def wait_for_hosts(self) -> None:
+        if self._storage is not None:
+            self._loop.run(self._seeder.wait_for_hosts())
+
     def close(self) -> None:
         self._close_upload()
         self._replace_base(None)

@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 
 MIN_ORIGIN_CHUNK_COUNT = 8  # A sparse update can have some dense chunks.
+MIN_CHAIN_LAG = 4  # Past P5's limit. A host that is fewer versions behind stays with its parents.
+MAX_CACHED_LAG = 12  # Relays cache about this many updates of 1%.
 
 
 @dataclass(slots=True)
@@ -20,6 +22,7 @@ class PayloadTotals:
 class ChainSource:
     """Relays cache fewer deltas than the origins store, and send full chunks for the others."""
 
+    is_chain_long: bool = False  # Each parent would send full chunks before it is cancelled.
     relays: PayloadTotals = field(default_factory=PayloadTotals)
     origins: PayloadTotals = field(default_factory=PayloadTotals)
 
@@ -31,6 +34,7 @@ class ChainSource:
 
     @property
     def prefers_origins(self) -> bool:
-        """True from the relays' first full chunks, until the origins prove to have no chain."""
+        """True once relays seem to lack the chain, until the origins prove to have no chain."""
         has_sample = self.origins.chunk_count >= MIN_ORIGIN_CHUNK_COUNT
-        return self.relays.is_mostly_full and not (has_sample and self.origins.is_mostly_full)
+        is_chain_uncached = self.is_chain_long or self.relays.is_mostly_full
+        return is_chain_uncached and not (has_sample and self.origins.is_mostly_full)

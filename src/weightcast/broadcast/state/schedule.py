@@ -48,6 +48,8 @@ LEAD_COUNT_PER_SEEDER = 2
 # this share of that time, they deliver less than this share of the rate in it.
 TAIL_DELAY_SHARE = 0.1
 MIN_TAIL_RATE_SHARE = 0.7
+# Below this share of the typical parent's rate, a source of any rank may replace a parent.
+MIN_PARENT_RATE_SHARE = 0.5
 
 
 class SubscriptionChange(NamedTuple):
@@ -111,7 +113,9 @@ class Schedule(Generic[SourceT]):
         self._raw_required = 0
         self._ever_moved_mask = 0
         self._seeded_mask = 0  # The chunks that working seeders can send.
+        self._slow_mask = 0  # The chunks whose parents have them, but send too slowly.
         self._start_seconds = now_seconds
+        self._typical_seconds = TICK_SECONDS  # For which the typical parent has been sending.
         # The duration and the chunk count of the download until the seeders' assignments arrived.
         self._seeding_progress = TICK_SECONDS, 1
         self._activity_seconds = self._resubscription_seconds = self._tick_seconds = now_seconds
@@ -217,6 +221,7 @@ class Schedule(Generic[SourceT]):
         awaited = 0
         if late_groups:
             self._seeded_mask = self._compute_seeded_mask()
+            self._slow_mask = 0 if is_paced else self._find_slow_chunks()
             awaited = self._find_awaited_chunks(origin_start_seconds) & ~self._seeded_mask
             awaited |= self._find_relayed_chunks(late_start_seconds) & self._seeded_mask
         unoffered = 0
@@ -276,6 +281,22 @@ class Schedule(Generic[SourceT]):
                 awaited |= mask & (source.sent | ~source.offered)
         return awaited
 
+    def _find_slow_chunks(self) -> int:
+        """Compare with the typical parent's progress, which is extrapolated beyond its end."""
+        time_seconds, typical_share, _ = self._samples[0]
+        progress = 1 - typical_share
+        if not typical_share:
+            progress = (time_seconds - self._start_seconds) / self._typical_seconds
+        slow_mask = 0
+        for source in self._sources.values():
+            accepted = self._get_accepted_chunks(source)
+            delivered_count = (accepted & ~self._missing & ~self._ever_moved_mask).bit_count()
+            backlog_count = (accepted & source.offered).bit_count() - delivered_count
+            due_count = MIN_PARENT_RATE_SHARE * progress * accepted.bit_count()
+            if delivered_count < due_count and backlog_count > ORIGIN_LEAD_CHUNK_COUNT:
+                slow_mask |= accepted
+        return slow_mask
+
     def _compute_seeded_mask(self) -> int:
         seeded_mask = 0
         for source in self._origins.values():
@@ -325,6 +346,8 @@ class Schedule(Generic[SourceT]):
         parents.pop(0, None)
         samples, typical_share = self._samples, self._compute_typical_share(parents)
         samples.append(_Sample(now_seconds, typical_share, self._compute_available_mask()))
+        if typical_share:
+            self._typical_seconds = now_seconds + TICK_SECONDS - self._start_seconds
         while samples[1].time_seconds <= late_start_seconds:
             samples.popleft()
         is_stalled = self._activity_seconds < late_start_seconds
@@ -392,9 +415,9 @@ class Schedule(Generic[SourceT]):
                     offered &= ~awaited & (source.seeded_mask or ~self._seeded_mask)
                 if rank is not None:
                     offered &= ~source.failed if source.rank is rank and not source.is_faulty else 0
-                # A parent's own offer keeps a chunk from the origins, but not from a seeder.
+                # Unless it is slow, a parent's offer keeps a chunk from higher ranks but seeders.
                 offered_by_rank |= offered & ~(
-                    self._get_accepted_chunks(source) & self._seeded_mask
+                    self._get_accepted_chunks(source) & (self._seeded_mask | self._slow_mask)
                 )
                 free_count = min(
                     source.window - source.moved.bit_count(), count - moved.bit_count()
