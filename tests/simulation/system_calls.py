@@ -233,6 +233,7 @@ def _create_temporary_directory(parent: Path | None, prefix: str) -> Iterator[Pa
 
 
 def _import_weightcast() -> None:
+    importlib.import_module("weightcast.system.threads").ThreadPool = threads.ThreadPool
     from weightcast.agent import cpu_load
     from weightcast.agent.write_watcher import WriteWatcher
     from weightcast.archive import pack_writer

@@ -5,7 +5,6 @@ import contextlib
 import logging
 import shutil
 import stat
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -20,6 +19,7 @@ from weightcast.format.version_data import VersionData, hash_all_chunks
 from weightcast.log.entry import LogEntry
 from weightcast.system.parallel import get_thread_count
 from weightcast.system.tasks import lower_thread_priority
+from weightcast.system.threads import ThreadPool
 from weightcast.versions.layout import SLOTS_DIRECTORY, VERSIONS_DIRECTORY
 
 logger = logging.getLogger(__name__)
@@ -43,8 +43,8 @@ class SlotPool:
         self._slots: set[Slot] = set()
         self._spare_slots: list[Slot] = []
         self._selection_lock = asyncio.Lock()
-        self._file_creator = ThreadPoolExecutor(1, "slot-files")
-        self._allocators = ThreadPoolExecutor(
+        self._file_creator = ThreadPool(1, "slot-files")
+        self._allocators = ThreadPool(
             get_thread_count(), "allocator", lambda: lower_thread_priority(THREAD_NICENESS)
         )
         self._is_closed = False

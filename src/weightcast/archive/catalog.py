@@ -7,7 +7,6 @@ import logging
 import threading
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -26,6 +25,7 @@ from weightcast.format.manifest import ChunkLayout
 from weightcast.store.interface import FileRange, PayloadHeader
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import call_on_loop
+from weightcast.system.threads import ThreadPool
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +59,7 @@ class PackCatalog(ABC):
     ) -> None:
         self.packs: dict[str, StoredPack] = {}
         self.storage_error = ""  # Why storing a version failed, until the next one is stored.
-        self.executor = ThreadPoolExecutor(thread_count, thread_name_prefix="archive")
+        self.executor = ThreadPool(thread_count, thread_name_prefix="archive")
         self.rebuild_permits = threading.Semaphore(max_rebuild_count)  # Never held while sending.
         # Each reader's last rebuilt chunk, with its index. The owner clears it periodically,
         # because an idle or uncollected reader would keep the chunk's temporary file.

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import weakref
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -32,6 +31,7 @@ from weightcast.engines.transformers_decoder import (
 from weightcast.engines.transformers_loader import LoadedModel, ModelLoader
 from weightcast.engines.transformers_text import check_tool_support
 from weightcast.errors import ErrorCode, GenerationError, InvalidWeightsError
+from weightcast.system.threads import ThreadPool
 from weightcast.versions.pin import VersionPin
 
 logger = logging.getLogger(__name__)
@@ -78,7 +78,7 @@ class TransformersEngine(Engine):
         self.copies_weights = max_loaded_versions == 1
         self.loader = ModelLoader(self.copies_weights)
         self.running_limit = asyncio.Semaphore(MAX_RUNNING_REQUEST_COUNT)
-        self._thread = ThreadPoolExecutor(1, thread_name_prefix="weightcast-transformers")
+        self._thread = ThreadPool(1, thread_name_prefix="weightcast-transformers")
 
     async def run_on_thread(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         return await asyncio.get_running_loop().run_in_executor(self._thread, function, *arguments)

@@ -1,11 +1,12 @@
 """A summary of the fleet, as `weightcast status` prints it."""
 
 import asyncio
+import contextlib
 from collections import Counter
 
 import msgspec
 
-from weightcast.config import MAX_VERSION_LAG
+from weightcast.config import MAX_VERSION_LAG, parse_address
 from weightcast.errors import AuthenticationError, ConnectionFailedError, WeightcastError
 from weightcast.fleet.messages import (
     HostReport,
@@ -18,6 +19,7 @@ from weightcast.fleet.origin_selection import select_origin
 from weightcast.fleet.replica_status import ReplicaStatus, summarize_replicas
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
+from weightcast.transport.resolver import resolve_host
 from weightcast.versions.state import HostState
 
 SNAPSHOT_TIMEOUT_SECONDS = 10.0
@@ -251,6 +253,9 @@ def _summarize_origin(address: str, health: OriginHealth | WeightcastError) -> O
 async def _read_health(origin: PersistentConnection) -> OriginHealth | WeightcastError:
     if origin.connection is None and origin.last_error is not None:
         return origin.last_error
+    if origin.connection is None:  # Share the dial's lookup, which may outlast the timeout below.
+        with contextlib.suppress(OSError):
+            await resolve_host(parse_address(origin.address)[0])
     try:
         return await origin.call(
             ReadOriginHealth(), OriginHealth, timeout_seconds=ORIGIN_REPLY_TIMEOUT_SECONDS

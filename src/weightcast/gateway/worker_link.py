@@ -20,6 +20,7 @@ from weightcast.errors import (
 )
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 from weightcast.system.tasks import cancel_tasks, create_logged_task
+from weightcast.transport.http_connector import create_connector
 from weightcast.transport.websocket import CONNECTION_ERRORS, LinkChannel, dial_link
 from weightcast.worker import gateway_protocol as link
 
@@ -252,7 +253,7 @@ class LinkPool:
         self.last_connection_error = ""
         self._links: dict[WorkerRecord, WorkerLink] = {}
         self.session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout()
+            connector=create_connector(limit=0), timeout=aiohttp.ClientTimeout()
         )
 
     @property

@@ -5,7 +5,6 @@ import logging
 import random
 import secrets
 from collections.abc import Awaitable, Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -22,6 +21,7 @@ from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
 from weightcast.log.rounds import Operation, Quorum, ResultT
 from weightcast.log.storage import LogStorage
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
+from weightcast.system.threads import ThreadPool
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Reply, Role, Router
@@ -75,7 +75,7 @@ class LogService:
             evicted=storage.evicted,
             saved_leases=saved_leases,
         )
-        self._storage_thread = ThreadPoolExecutor(1, thread_name_prefix="log-storage")
+        self._storage_thread = ThreadPool(1, thread_name_prefix="log-storage")
         self._storage_lock = asyncio.Lock()
         self._saved_acceptor = storage.acceptor
         self._saved_version = self._announced_version = self._replica.head_version

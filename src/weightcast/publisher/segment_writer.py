@@ -1,5 +1,6 @@
 """Writes one rank's payloads to the archive's storage while the encoders produce them."""
 
+import contextlib
 import statistics
 import threading
 import time
@@ -13,6 +14,7 @@ from weightcast.config import MIB
 from weightcast.errors import StorageUnavailableError
 from weightcast.publisher.link_speed import MAX_SLOW_LINK_RATE
 from weightcast.store.interface import PayloadHeader
+from weightcast.system.threads import ThreadLimitError, start_daemon_thread
 
 DENSE_SEGMENT_SIZE = 16 * MIB
 SPARSE_SEGMENT_SIZE = 2 * MIB  # The commit waits for the last segment.
@@ -107,7 +109,11 @@ class SegmentWriter:
             segment.start_seconds = time.monotonic()
             self._open_segment = None
             self._pending_segments.add(segment)
-            self._start_request(segment)
+            try:
+                self._start_request(segment)
+            except ThreadLimitError as error:
+                self._pending_segments.remove(segment)
+                self.error = self.error or error
 
     def _hedge_slow_requests(self) -> None:
         if not self._latencies:
@@ -117,14 +123,12 @@ class SegmentWriter:
             if not segment.is_hedged and time.monotonic() - segment.start_seconds > delay_seconds:
                 segment.is_hedged = True
                 self._hedged_count += 1
-                self._start_request(segment)
+                with contextlib.suppress(ThreadLimitError):  # The first request continues.
+                    self._start_request(segment)
 
     def _start_request(self, segment: _Segment) -> None:
         """A daemon thread, because a stalled request must not delay the learner's exit."""
-        name = "weightcast-segment"
-        threading.Thread(
-            target=self._write_segment, args=(segment,), name=name, daemon=True
-        ).start()
+        start_daemon_thread(lambda: self._write_segment(segment), "weightcast-segment")
 
     def _write_segment(self, segment: _Segment) -> None:
         def write_once() -> None:

@@ -7,12 +7,12 @@ thread on each rank therefore exchanges the shards seen so far, in rounds.
 
 import threading
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, Self
 
 from weightcast.config import MIB
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
+from weightcast.system.threads import ThreadPool
 
 ShardKey = tuple[str, int]  # The tensor's name and the shard's index.
 
@@ -58,7 +58,7 @@ class HolderElection:
         self._undecided_bytes = 0
         self._is_finished = False
         self._condition = threading.Condition()
-        self._executor = ThreadPoolExecutor(1, "weightcast-holders")
+        self._executor = ThreadPool(1, "weightcast-holders")
 
     def __enter__(self) -> Self:
         self._rounds = self._executor.submit(self._run_rounds)

@@ -27,6 +27,7 @@ from weightcast.replica.link import (
 )
 from weightcast.system.runtime import run_until_stopped
 from weightcast.system.tasks import start_task, wait_uninterrupted
+from weightcast.transport.http_connector import create_connector
 from weightcast.transport.websocket import CONNECTION_ERRORS, dial_link
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
@@ -103,7 +104,9 @@ class Member:
     async def follow_leader(self, config: ClusterConfig, membership: Membership) -> None:
         """Redial until cancelled."""
         try:
-            async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout()) as session:
+            async with aiohttp.ClientSession(
+                connector=create_connector(), timeout=aiohttp.ClientTimeout()
+            ) as session:
                 while True:
                     try:
                         await self._run_link(session, config, membership)

@@ -7,8 +7,9 @@ largest recent allocations. See journal/soak.md.
 import contextlib
 import ctypes
 import mmap
-import threading
 import time
+
+from weightcast.system.threads import start_daemon_thread
 
 MAX_HEAP_BUFFER_LENGTH = 2 << 20
 TRIM_INTERVAL_SECONDS = 5.0
@@ -28,7 +29,7 @@ def configure_server_heap() -> None:
         mallopt(_M_ARENA_MAX, 1)
         mallopt(_M_MMAP_THRESHOLD, _SERVER_THRESHOLD_BYTES)
         mallopt(_M_TRIM_THRESHOLD, _SERVER_THRESHOLD_BYTES)
-        threading.Thread(target=_trim_heap_forever, name="heap-trim", daemon=True).start()
+        start_daemon_thread(_trim_heap_forever, "heap-trim")
 
 
 def _trim_heap_forever() -> None:

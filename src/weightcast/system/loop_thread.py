@@ -1,11 +1,11 @@
 """A private event loop, so that the synchronous API works whether or not the caller runs one."""
 
 import asyncio
-import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-import uvloop
+from weightcast.system.runtime import create_event_loop, run_on_loop
+from weightcast.system.threads import ThreadLimitError, start_daemon_thread
 
 ResultT = TypeVar("ResultT")
 
@@ -14,10 +14,13 @@ STOP_TIMEOUT_SECONDS = 10.0
 
 class LoopThread:
     def __init__(self) -> None:
-        self._loop = uvloop.new_event_loop()
+        self._loop = create_event_loop()
         self._stop = asyncio.Event()
-        self._thread = threading.Thread(target=self._run_loop, name="weightcast-loop", daemon=True)
-        self._thread.start()
+        try:
+            self._thread = start_daemon_thread(self._run_loop, "weightcast-loop")
+        except ThreadLimitError:
+            self._loop.close()
+            raise
 
     def run(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         """Wait for `coroutine`, which has its own timeout. KeyboardInterrupt cancels it."""
@@ -44,5 +47,4 @@ class LoopThread:
         self._thread.join(STOP_TIMEOUT_SECONDS)
 
     def _run_loop(self) -> None:
-        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
-            runner.run(self._stop.wait())
+        run_on_loop(self._loop, self._stop.wait())

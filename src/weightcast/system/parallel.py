@@ -9,6 +9,7 @@ from functools import cache
 from typing import TypeVar
 
 from weightcast.system.control_group import get_core_count
+from weightcast.system.threads import ThreadPool
 
 MAX_THREAD_COUNT = 8
 # Hashing and coding release the GIL every few dozen microseconds. With more threads than this,
@@ -23,9 +24,9 @@ def get_thread_count() -> int:
 
 
 @cache
-def get_thread_pool() -> ThreadPoolExecutor:
+def get_thread_pool() -> ThreadPool:
     """Return the pool. A task on it must not wait for another task on it."""
-    return ThreadPoolExecutor(get_thread_count(), thread_name_prefix="weightcast-chunk")
+    return ThreadPool(get_thread_count(), thread_name_prefix="weightcast-chunk")
 
 
 os.register_at_fork(after_in_child=get_thread_pool.cache_clear)
@@ -69,7 +70,7 @@ def run_in_parallel(
         pool, max_thread_count = get_thread_pool(), min(get_thread_count(), max_thread_count)
     futures = []
     try:
-        with contextlib.suppress(RuntimeError):  # The pool refuses work at interpreter exit.
+        with contextlib.suppress(RuntimeError):  # At interpreter exit, or without any thread.
             for _ in range(min(max_thread_count, len(pending_items)) - 1):
                 futures.append(pool.submit(process_items))
         process_items()

@@ -15,6 +15,7 @@ import uvloop
 
 from weightcast.system.diagnostics import configure_logging
 from weightcast.system.tasks import cancel_tasks
+from weightcast.system.threads import ThreadPool
 
 ResultT = TypeVar("ResultT")
 
@@ -44,6 +45,25 @@ def get_stop_signals() -> list[signal.Signals]:
     return [signal.SIGTERM, signal.SIGINT, *([] if is_hangup_ignored else [signal.SIGHUP])]
 
 
+def create_event_loop() -> asyncio.AbstractEventLoop:
+    """Return a loop on which `asyncio.to_thread` works at the thread limit too."""
+    loop = uvloop.new_event_loop()
+    loop.set_default_executor(ThreadPool(thread_name_prefix="weightcast-call"))
+    return loop
+
+
+def run_on_loop(
+    loop: asyncio.AbstractEventLoop, coroutine: Coroutine[Any, Any, ResultT]
+) -> ResultT:
+    """Like `asyncio.run`."""
+    runner = asyncio.Runner(loop_factory=lambda: loop)
+    try:
+        return runner.run(coroutine)
+    finally:
+        with contextlib.suppress(RuntimeError):  # It starts a thread to join the executor.
+            runner.close()
+
+
 def run_service(serve: Callable[[asyncio.Event], Coroutine[Any, Any, ResultT]]) -> ResultT:
     """Run `serve(stop)` on a new event loop. Each of `get_stop_signals` sets `stop`."""
     configure_logging()
@@ -55,7 +75,7 @@ def run_service(serve: Callable[[asyncio.Event], Coroutine[Any, Any, ResultT]]) 
             asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
         return await serve(stop)
 
-    return uvloop.run(run_with_signals())
+    return run_on_loop(create_event_loop(), run_with_signals())
 
 
 async def run_until_stopped(stop: asyncio.Event, *coroutines: Coroutine[Any, Any, object]) -> None:

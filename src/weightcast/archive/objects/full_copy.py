@@ -5,7 +5,6 @@ all segments present writes the index.
 """
 
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from weightcast.archive.objects.bucket import Bucket
@@ -23,6 +22,7 @@ from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import ChunkRange
 from weightcast.format.version_data import VersionData
 from weightcast.system.parallel import run_in_parallel
+from weightcast.system.threads import ThreadPool
 
 THREAD_COUNT = 4
 
@@ -59,7 +59,7 @@ def write_own_files(
             write_index(bucket, name, data.manifest, records, data.table)
 
     own_segments = [segment for segment in segments if data.files[segment.file_index].size]
-    with ThreadPoolExecutor(THREAD_COUNT, "weightcast-full-copy") as pool:
+    with ThreadPool(THREAD_COUNT, "weightcast-full-copy") as pool:
         run_in_parallel(write_segment, own_segments, THREAD_COUNT, pool)
     run_request(write_index_if_complete)
 

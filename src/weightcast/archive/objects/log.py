@@ -7,7 +7,6 @@ one can append nothing more. All functions block.
 
 import re
 from collections.abc import Iterable
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 from blake3 import blake3
@@ -16,6 +15,7 @@ from weightcast.archive.objects.bucket import Bucket
 from weightcast.errors import ChecksumMismatchError, ConfigurationError
 from weightcast.format.digest import DIGEST_SIZE
 from weightcast.log.entry import LogEntry
+from weightcast.system.threads import ThreadPool
 
 ARCHIVE_FORMAT_VERSION = 1
 LOG_PREFIX = "log"
@@ -60,7 +60,7 @@ class ArchivedLog:
             return []
         first = self._read_entry_record(versions[0])
         last = self._read_entry_record(versions[-1]) if len(versions) > 1 else first
-        with ThreadPoolExecutor(READ_THREAD_COUNT) as pool:
+        with ThreadPool(READ_THREAD_COUNT) as pool:
             later: Iterable[LogRecord] = pool.map(
                 self.read_record, range(first.number + 1, last.number + 1)
             )

@@ -11,6 +11,7 @@ import msgspec
 
 from weightcast.config import MIB
 from weightcast.errors import WeightcastError
+from weightcast.transport.http_connector import create_connector
 
 ReplyT = TypeVar("ReplyT")
 
@@ -145,7 +146,7 @@ class ServerClient:
             connector=(
                 aiohttp.UnixConnector(self.socket_path, **options)
                 if self.socket_path
-                else aiohttp.TCPConnector(**options)
+                else create_connector(**options)
             ),
             headers=self._headers,
             skip_auto_headers=("Accept-Encoding",),
