@@ -19,12 +19,14 @@ from weightcast.format.manifest import Manifest
 from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import ClusterSettings, LogEntry
-from weightcast.system.directories import lock_directory
+from weightcast.system.directories import LOCK_FILE, lock_directory
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.system.tasks import cancel_tasks, run_all, start_task
+from weightcast.versions.admission import write_admission_record
 from weightcast.versions.layout import (
     ADMISSION_FILE,
     SLOTS_DIRECTORY,
+    SOCKET_FILE,
     VERSIONS_DIRECTORY,
     RecordHeader,
     SlotState,
@@ -39,6 +41,7 @@ MIN_RESIDENT_VERSIONS = 2  # One serves while the next is downloaded.
 REVOCATION_GRACE_SECONDS = 0.25
 _EVICTION_POLL_SECONDS = 0.05
 _EXPIRY_POLL_SECONDS = 0.25
+_REPAIR_POLL_SECONDS = 0.5
 
 StoredVersions = list[tuple[LogEntry, VersionData]]
 
@@ -53,6 +56,10 @@ class _Resident:
     eviction: asyncio.Task[None] | None = None
     eviction_boot_seconds: float = math.inf
     revocation_boot_seconds: float = math.inf
+
+
+def _open_admission_file(directory: Path) -> int:
+    return os.open(directory / ADMISSION_FILE, os.O_RDWR | os.O_CREAT, 0o644)
 
 
 class Host:
@@ -106,7 +113,7 @@ class Host:
                     f"{path} was not created by an agent, which would delete its content"
                 )
         try:
-            self._admission.descriptor = os.open(admission_path, os.O_RDWR | os.O_CREAT, 0o644)
+            self._admission.descriptor = _open_admission_file(self._directory)
             self._admission.reset()
             versions = await asyncio.to_thread(self._pool.recover_versions)
             self._open_link()
@@ -137,16 +144,49 @@ class Host:
 
     async def run(self) -> None:
         """Monitor the slots and the admission deadline, until cancelled or the data is deleted."""
-        await run_all([self._monitor.run(), self._announce_expiry()])
+        await run_all([self._monitor.run(), self._announce_expiry(), self._repair_files()])
 
     async def _announce_expiry(self) -> None:
         while True:
             await asyncio.sleep(_EXPIRY_POLL_SECONDS)
-            if not os.fstat(self._admission.descriptor).st_nlink:
+            self._admission.update()
+
+    async def _repair_files(self) -> None:
+        """Cleaners such as systemd-tmpfiles delete single files that look unused."""
+        names = LOCK_FILE, ADMISSION_FILE, SOCKET_FILE, SLOTS_DIRECTORY, VERSIONS_DIRECTORY
+        previous_names: list[str] = []
+        while True:
+            await asyncio.sleep(_REPAIR_POLL_SECONDS)
+            is_unlinked = not os.fstat(self._admission.descriptor).st_nlink
+            missing_names = [name for name in names if not (self._directory / name).exists()]
+            if not self._directory.exists() or (
+                is_unlinked and ADMISSION_FILE not in missing_names
+            ):
                 raise ConfigurationError(
                     f"data directory {self._directory} was deleted; restart the agent to refill it"
                 )
-            self._admission.update()
+            if missing_names and missing_names == previous_names:  # The deletion has ended.
+                logger.warning("recreating deleted files: names=%r", missing_names)
+                self._recreate_files(missing_names)
+            previous_names = missing_names
+            for resident in list(self._residents.values()):
+                if not resident.eviction and (name := resident.slot.find_missing_metadata()):
+                    self.revoke_corrupt_version(resident.data, f"file {name!r} was deleted")
+
+    def _recreate_files(self, missing_names: list[str]) -> None:
+        if not os.fstat(self._lock_descriptor).st_nlink:  # Raises if another agent has started.
+            lock_descriptor = lock_directory(self._directory)
+            os.close(self._lock_descriptor)
+            self._lock_descriptor = lock_descriptor
+        if ADMISSION_FILE in missing_names:
+            descriptor = _open_admission_file(self._directory)
+            write_admission_record(descriptor, self._admission.record)
+            os.close(self._admission.descriptor)
+            self._admission.descriptor = descriptor
+        if SOCKET_FILE in missing_names and self._link is not None:
+            self._link.replace_socket_file()
+        self._pool.create_directories()
+        self._notify_workers()
 
     async def close(self) -> None:
         """Leave the committed versions and the admission deadline in place for the workers."""

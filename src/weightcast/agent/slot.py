@@ -15,12 +15,14 @@ from typing import NamedTuple
 
 import msgspec
 
+from weightcast.agent.memory_limit import check_slot_memory
 from weightcast.config import KIB
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError
 from weightcast.format.manifest import FileSpec, Manifest, validate_manifest
 from weightcast.format.partition import Partition
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
+from weightcast.system.available_memory import MemoryLimitError, is_in_memory
 from weightcast.system.mapped_file import LazyMappedFile, get_empty_file
 from weightcast.versions import layout
 from weightcast.versions.integrity import FileStatus, compare_with_manifest, scan_files
@@ -75,6 +77,12 @@ class Slot:
     def get_committed_files(self) -> CommittedFiles:
         return CommittedFiles(self._files_path, self._statuses.copy())
 
+    def find_missing_metadata(self) -> str | None:
+        """Return the name of a deleted file that a pin needs, beside the version's own."""
+        names = layout.RECORD_FILE, layout.MANIFEST_FILE
+        partition_names = () if self._partition.is_whole else (layout.PARTITION_FILE,)
+        return next((n for n in (*names, *partition_names) if not (self._path / n).exists()), None)
+
     def load(self, path: Path) -> tuple[LogEntry, VersionData]:
         """Map the version that an earlier agent left in `path`. The caller verifies its content."""
         self._path = path
@@ -96,10 +104,13 @@ class Slot:
         self.set_header(RecordHeader(SlotState.RESIDENT))
         return entry, data
 
-    def create_files(self, manifest: Manifest, reserved_bytes: int) -> VersionData:
+    def create_files(
+        self, manifest: Manifest, reserved_bytes: int, pending_bytes: int
+    ) -> VersionData:
         """Map the files of `manifest`, reusing pages. New pages are allocated at their first use.
 
-        `reserved_bytes` of the file system's free space are for other slots.
+        `reserved_bytes` of the file system's free space are for other slots. Those will still
+        allocate `pending_bytes`, which a memory limit must permit: exceeding it ends the process.
         """
         specs = manifest.select_files(self._partition)
         size = sum(spec.size for spec in specs)
@@ -107,7 +118,7 @@ class Slot:
             if self.is_corrupt or not self._has_only_own_files():
                 self._delete_directory()
             try:
-                self._path.mkdir(parents=True, exist_ok=True)
+                self._path.mkdir(exist_ok=True)
                 allocated_bytes = self._reuse_files(set(specs))
                 allocated_bytes += self.size - self.count_unallocated_bytes()
                 required_bytes = size - allocated_bytes + _RESERVED_RECORD_BYTES
@@ -118,15 +129,18 @@ class Slot:
                 (self._path / layout.MANIFEST_FILE).write_bytes(msgspec.json.encode(manifest))
                 (self._path / layout.PARTITION_FILE).write_text(str(self._partition))
                 self._create_record()
+                if size > allocated_bytes and is_in_memory(self._record_descriptor):
+                    check_slot_memory(size - allocated_bytes + pending_bytes, size)
                 data = self._map_files(manifest)
             except (InsufficientSpaceError, OSError) as error:
                 if isinstance(error, OSError) and error.errno not in (errno.ENOSPC, errno.EDQUOT):
                     raise
                 self._delete_directory()
+                cause = f"available_bytes={shutil.disk_usage(self._data_directory).free}"
                 raise InsufficientSpaceError(
                     f"no space in {self._data_directory} for a version: "
                     f"required_bytes={size + _RESERVED_RECORD_BYTES}, "
-                    f"available_bytes={shutil.disk_usage(self._data_directory).free}"
+                    f"{error.strerror if isinstance(error, MemoryLimitError) else cause}"
                 ) from error
             files = [self._files[spec] for spec in specs]
             self._pending_steps = [

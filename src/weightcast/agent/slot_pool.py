@@ -67,14 +67,17 @@ class SlotPool:
     def allocated_bytes(self) -> int:
         return sum(slot.size for slot in self._slots)
 
-    def recover_versions(self) -> list[tuple[Slot, LogEntry, VersionData]]:
-        """Verify what an earlier agent committed, newest first, and delete the rest. Blocks."""
-        shutil.rmtree(self._directory / SLOTS_DIRECTORY, ignore_errors=True)
+    def create_directories(self) -> None:
         # The set-group-ID bit is how an operator, or Kubernetes' fsGroup, shares a directory.
         is_shared = self._directory.stat().st_mode & stat.S_ISGID
         for name in (SLOTS_DIRECTORY, VERSIONS_DIRECTORY):
             (self._directory / name).mkdir(exist_ok=True)
             (self._directory / name).chmod(0o2750 if is_shared else 0o700)
+
+    def recover_versions(self) -> list[tuple[Slot, LogEntry, VersionData]]:
+        """Verify what an earlier agent committed, newest first, and delete the rest. Blocks."""
+        shutil.rmtree(self._directory / SLOTS_DIRECTORY, ignore_errors=True)
+        self.create_directories()
         paths = (self._directory / VERSIONS_DIRECTORY).iterdir()
         version_paths = [path for path in paths if path.name.isdecimal() and path.is_dir()]
         versions = []
@@ -165,8 +168,11 @@ class SlotPool:
         ignored_slots = [] if slot in self._spare_slots else self._spare_slots
         other_slots = self._slots.difference([slot], ignored_slots)
         reserved_bytes = sum(item.count_unallocated_bytes() for item in other_slots)
+        pending_bytes = sum(item.count_unallocated_bytes() for item in self._slots - {slot})
         try:
-            creation = self._file_creator.submit(slot.create_files, manifest, reserved_bytes)
+            creation = self._file_creator.submit(
+                slot.create_files, manifest, reserved_bytes, pending_bytes
+            )
             data = await asyncio.wrap_future(creation)
         except InsufficientSpaceError:
             self._slots.discard(slot)

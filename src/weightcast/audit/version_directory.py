@@ -9,6 +9,7 @@ from weightcast.archive.interface import VersionReader
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
+from weightcast.system.available_memory import read_available_memory_bytes
 from weightcast.system.mapped_file import close_files
 from weightcast.system.reaper import create_temporary_directory
 
@@ -52,7 +53,9 @@ class VersionDirectory:
     def _create_files(self, manifest: Manifest) -> tuple[Path, VersionData]:
         parent = self._scratch_directory
         if parent is None and SHARED_MEMORY_DIRECTORY.is_dir():
-            free_bytes = shutil.disk_usage(SHARED_MEMORY_DIRECTORY).free
+            free_bytes = min(
+                shutil.disk_usage(SHARED_MEMORY_DIRECTORY).free, read_available_memory_bytes()
+            )
             if free_bytes >= MIN_SHARED_MEMORY_RATIO * manifest.total_size:
                 parent = SHARED_MEMORY_DIRECTORY
         temporary = create_temporary_directory(parent, "weightcast-audit-")

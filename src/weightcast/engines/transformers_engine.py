@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import weakref
 from collections.abc import Callable
 from pathlib import Path
@@ -31,6 +32,7 @@ from weightcast.engines.transformers_decoder import (
 from weightcast.engines.transformers_loader import LoadedModel, ModelLoader
 from weightcast.engines.transformers_text import check_tool_support
 from weightcast.errors import ErrorCode, GenerationError, InvalidWeightsError
+from weightcast.system.directories import select_temporary_directory
 from weightcast.system.threads import ThreadPool
 from weightcast.versions.pin import VersionPin
 
@@ -74,6 +76,7 @@ class TransformersEngine(Engine):
     has_slow_load = True
 
     def __init__(self, max_loaded_versions: int | None = None) -> None:
+        os.environ["TMPDIR"] = select_temporary_directory()  # torch needs one to load a model.
         self.max_loaded_versions = max_loaded_versions
         self.copies_weights = max_loaded_versions == 1
         self.loader = ModelLoader(self.copies_weights)

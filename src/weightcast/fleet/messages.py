@@ -33,10 +33,13 @@ class HostReport(msgspec.Struct, frozen=True, array_like=True):
     state: HostState
     plan: RetentionPlan = RetentionPlan()  # The plan that the host is applying.
     failed_reload_versions: tuple[int, ...] = ()
+    link_error: str = ""  # Why it cannot exchange chunks with other hosts.
 
     def list_failures(self) -> list[tuple[str, str]]:
         """Return the name and the error of the agent and of each worker that reports one."""
-        failures = [(f"agent {self.address}", self.state.update_error)]
+        failures = [
+            (f"agent {self.address}", e) for e in (self.state.update_error, self.link_error)
+        ]
         failures += [(f"worker {w.address}", w.engine_error) for w in self.state.workers]
         return [(name, error) for name, error in failures if error]
 

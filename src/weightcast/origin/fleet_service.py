@@ -13,6 +13,8 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from weightcast.broadcast.state.topology import Topology
 from weightcast.config import ClusterConfig, parse_address
 from weightcast.errors import LimitExceededError, WeightcastError
@@ -29,7 +31,7 @@ from weightcast.fleet.messages import (
 )
 from weightcast.fleet.replicas import ReplicaPlanner
 from weightcast.fleet.roster import Roster
-from weightcast.fleet.timing import compute_heartbeat_interval
+from weightcast.fleet.timing import compute_heartbeat_interval, compute_silence_timeout
 from weightcast.log.entry import get_version
 from weightcast.origin.log_service import LogService
 from weightcast.origin.root_announcer import RootAnnouncer
@@ -59,6 +61,7 @@ EXPIRING_REQUEST_SECONDS = 0.75  # With less time left, a repeat is overdue: not
 MAX_REQUESTED_VERSION_COUNT = 1024
 UNPLACEABLE_HEARTBEAT_COUNT = 2
 MAX_WAIT_SECONDS = 1.0
+SHARED_ADDRESS_ERROR = "several agents advertise this address: give each its own --advertise"
 
 
 class _HostLink(NamedTuple):
@@ -86,6 +89,7 @@ class FleetService:
         self._links: dict[str, _HostLink] = {}
         self._addresses: dict[Connection, str] = {}
         self._push_addresses: OrderedDict[str, None] = OrderedDict()  # A queue without repeats.
+        self._shared_address_deadlines: dict[str, float] = {}
         self._request_deadlines: dict[int, float] = {}
         self._unplaceable_start_times: dict[int, float] = {}
         self._unplaceable_causes: dict[int, str] = {}
@@ -120,6 +124,8 @@ class FleetService:
 
     def _handle_heartbeat(self, connection: Connection, heartbeat: Heartbeat) -> RosterSummary:
         report, link = heartbeat.report, _HostLink(connection, heartbeat.selection_id)
+        if self._is_address_shared(report.address, connection):
+            report = replace(report, link_error=SHARED_ADDRESS_ERROR)
         previous = self.roster.reports.get(report.address)
         is_new_link = self._links.get(report.address) != link
         if is_new_link:
@@ -131,6 +137,14 @@ class FleetService:
             self._is_planning_due.set()
             self._roster_changed.set()
         return self.get_summary()
+
+    def _is_address_shared(self, address: str, connection: Connection) -> bool:
+        """A restarted agent replaces its link once, whereas two agents keep doing so."""
+        link = self._links.get(address)
+        if link is not None and link.connection is not connection and connection in self._addresses:
+            timeout_seconds = compute_silence_timeout(len(self._links))
+            self._shared_address_deadlines[address] = self._clock_seconds + timeout_seconds
+        return self._clock_seconds < self._shared_address_deadlines.get(address, 0.0)
 
     def _link_host(self, report: HostReport, link: _HostLink, previous: HostReport | None) -> None:
         connection, address = link.connection, report.address
@@ -158,6 +172,7 @@ class FleetService:
         logger.info("host left: address=%s reason=%s", address, reason)
         self.departure_counts[reason] += 1
         del self._links[address]
+        self._shared_address_deadlines.pop(address, None)
         self.roster.remove_host(address)
         self._planner.remove_host(address)
         self._topology.remove_host(address)

@@ -56,10 +56,16 @@ class DistributedPublisher(Publisher):
     `extra_files`. `ranks` defaults to the whole job. The other arguments are those of Publisher.
     """
 
-    def __init__(self, *arguments: Any, ranks: Sequence[int] | None = None, **options: Any) -> None:
-        self._group = self._gloo_group = GlooGroup(ranks)
+    def __init__(
+        self,
+        origins: str | Sequence[str] | None = None,
+        *,
+        ranks: Sequence[int] | None = None,
+        **options: Any,
+    ) -> None:
+        self._group = self._gloo_group = GlooGroup(ranks, origins)
         self._source_ranks: dict[ShardKey, int] = {}  # Of the last publish from generators.
-        super().__init__(*arguments, **options)
+        super().__init__(origins, **options)
 
     def _create_snapshot(
         self, weights: Any, extra_files: PathLike | None, request: PublishRequest

@@ -11,9 +11,12 @@ import numpy
 from weightcast.errors import InsufficientSpaceError
 from weightcast.format.manifest import MAX_CHUNK_SIZE, Manifest
 from weightcast.format.version_data import VersionData
+from weightcast.system.available_memory import check_file_memory
 from weightcast.system.huge_pages import HUGE_PAGE_SIZE, allocate_huge_pages
 from weightcast.system.mapped_file import MappedFile, close_files
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
+
+MEMORY_CHECK_INTERVAL_BYTES = 4 * MAX_CHUNK_SIZE
 
 
 def create_memory_file(size: int) -> MappedFile:
@@ -22,11 +25,16 @@ def create_memory_file(size: int) -> MappedFile:
         return MappedFile.create_in_memory(size)
 
     def allocate_block(offset: int) -> None:
+        if (
+            offset and offset % MEMORY_CHECK_INTERVAL_BYTES == 0
+        ):  # Other ranks allocate under the same limit.
+            check_file_memory(file.fileno(), size)
         allocate_huge_pages(file.fileno(), offset, min(MAX_CHUNK_SIZE, size - offset))
 
     try:
         with os.fdopen(os.memfd_create("weightcast"), "rb") as file:
             os.ftruncate(file.fileno(), size)
+            check_file_memory(file.fileno(), size)
             run_in_parallel(allocate_block, range(0, size, MAX_CHUNK_SIZE), MAX_THREAD_COUNT)
             return MappedFile(os.dup(file.fileno()), size)
     except OSError as error:

@@ -1,6 +1,7 @@
 """A RankGroup over a private Gloo process group, which leaves the trainer's own groups alone."""
 
 import contextlib
+import os
 from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
 from typing import Any
@@ -11,7 +12,9 @@ from torch import distributed
 from torch._C._distributed_c10d import AllToAllOptions  # Older releases have no `timeout=`.
 
 from weightcast import errors
+from weightcast.config import load_config, parse_address
 from weightcast.errors import ConfigurationError, RankFailedError, WeightcastError
+from weightcast.publisher.gloo_interface import INTERFACE_VARIABLE, select_gloo_interface
 from weightcast.publisher.rank_group import RankGroup, ResultT
 from weightcast.publisher.request import PublishRequest
 
@@ -29,16 +32,28 @@ class _Outcome(msgspec.Struct, frozen=True):
 class GlooGroup(RankGroup):
     """Messages are MessagePack; torch's object collectives would use pickle."""
 
-    def __init__(self, ranks: Sequence[int] | None) -> None:
+    def __init__(self, ranks: Sequence[int] | None, origins: str | Sequence[str] | None) -> None:
         if not (distributed.is_available() and distributed.is_initialized()):
             raise ConfigurationError("call torch.distributed.init_process_group first")
         self._failure: str | None = None
         self._shared_error: Exception | None = None
         self._group: Any = None
-        with self._convert_errors():
-            self._group = distributed.new_group(
-                ranks and list(ranks), backend="gloo", use_local_synchronization=ranks is not None
-            )
+        hosts = [os.environ.get("MASTER_ADDR")]
+        with contextlib.suppress(ConfigurationError):  # Raised later, when no rank waits for it.
+            hosts += [parse_address(address)[0] for address in load_config(origins).origins]
+        is_one_host = os.environ.get("LOCAL_WORLD_SIZE") == str(distributed.get_world_size())
+        try:
+            with select_gloo_interface(() if is_one_host else filter(None, hosts)):
+                self._group = distributed.new_group(
+                    ranks and list(ranks),
+                    backend="gloo",
+                    use_local_synchronization=ranks is not None,
+                )
+        except RuntimeError as error:
+            raise RankFailedError(
+                f"cannot connect the ranks; unless one has failed, set {INTERFACE_VARIABLE} to the "
+                f"network interface between their hosts: {str(error)[:300]}"
+            ) from error
         if not isinstance(self._group, distributed.ProcessGroup):
             raise ConfigurationError(f"rank {distributed.get_rank()} is not one of {ranks=}")
         self.rank = self._group.rank()

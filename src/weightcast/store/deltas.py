@@ -55,6 +55,10 @@ def join_deltas(
     return None
 
 
+def compute_cache_limit(version_size: int) -> int:
+    return max(MIN_CACHE_BYTES, version_size // CACHE_DIVISOR)
+
+
 class PayloadCache:
     """Lets a relay forward encoded chunks as it received them. After a miss it sends them raw.
 
@@ -67,7 +71,7 @@ class PayloadCache:
         self._lock = threading.Lock()
 
     def add_payload(self, index: int, held: HeldPayload, version_size: int) -> None:
-        limit_bytes = max(MIN_CACHE_BYTES, version_size // CACHE_DIVISOR)
+        limit_bytes = compute_cache_limit(version_size)
         with self._lock:
             self._remove_payload(held.manifest.update_id, index)
             self._updates.setdefault(held.manifest.update_id, OrderedDict())[index] = held

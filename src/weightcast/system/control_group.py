@@ -22,13 +22,18 @@ _MEMORY_NAMES = (
 _QUOTA_FILE_NAMES = (("cpu.max",), ("cpu.cfs_quota_us", "cpu.cfs_period_us"))
 
 
-def read_memory_headrooms() -> Iterator[int]:
-    """Yield, for each group with a memory limit, the bytes that it can still allocate."""
+def read_memory_headrooms(sufficient_bytes: float = math.inf) -> Iterator[int]:
+    """Yield, for each group with a memory limit, the bytes that it can still allocate.
+
+    It skips a group that has `sufficient_bytes` without reclaiming: `memory.stat` is slow to read.
+    """
     for directory in _find_directories("memory"):
         for limit_name, usage_name, reclaimable_keys in _MEMORY_NAMES:
             with contextlib.suppress(OSError, ValueError):  # A file is missing, or says "max".
                 limit = int((directory / limit_name).read_text())
                 usage = int((directory / usage_name).read_text())
+                if limit - usage >= sufficient_bytes:
+                    continue
                 words = (directory / "memory.stat").read_text().split()
                 counters = dict(zip(words[::2], words[1::2], strict=True))
                 reclaimable = sum(int(counters.get(key, 0)) for key in reclaimable_keys)

@@ -1,17 +1,36 @@
-"""Locking and fsync of data directories."""
+"""Locking and fsync of data directories, and the choice of a temporary one."""
 
+import contextlib
 import fcntl
+import math
 import os
+import tempfile
 from pathlib import Path
 
 from weightcast.errors import ConfigurationError
+
+LOCK_FILE = "process.lock"
+FALLBACK_TEMPORARY_DIRECTORIES = ("/tmp", "/dev/shm")
+
+
+def select_temporary_directory(max_length: float = math.inf) -> str:
+    """Return the default one, unless it is read-only or has more than `max_length` bytes."""
+    candidates = list(FALLBACK_TEMPORARY_DIRECTORIES)
+    with contextlib.suppress(FileNotFoundError):
+        candidates.insert(0, tempfile.gettempdir())
+    for path in candidates:
+        if len(os.fsencode(path)) <= max_length and os.access(path, os.W_OK):
+            return path
+    raise ConfigurationError(
+        f"no temporary directory of {candidates} is writable and within {max_length=}: set TMPDIR"
+    )
 
 
 def lock_directory(directory: Path) -> int:
     """Create and lock `directory` until the returned descriptor is closed or the process ends."""
     try:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        descriptor = os.open(directory / "process.lock", os.O_RDWR | os.O_CREAT, 0o600)
+        descriptor = os.open(directory / LOCK_FILE, os.O_RDWR | os.O_CREAT, 0o600)
     except OSError as error:
         raise ConfigurationError(
             f"cannot use data directory {directory}: {error.strerror}"

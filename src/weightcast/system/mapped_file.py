@@ -12,11 +12,11 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from weightcast.errors import InsufficientSpaceError
+from weightcast.system.available_memory import STAT_BLOCK_SIZE, MemoryLimitError, check_file_memory
 from weightcast.system.huge_pages import allocate_huge_pages
 
 NO_DESCRIPTOR = -1
 ALLOCATION_STEP_BYTES = 4 << 20
-_STAT_BLOCK_SIZE = 512
 _MAP_FIXED = 0x10
 _MADV_POPULATE_WRITE = 23
 _call_mmap = ctypes.CFUNCTYPE(
@@ -93,6 +93,8 @@ class MappedFile:
         """Create or resize `path` and map it. Existing content is kept."""
         try:
             return cls(_create_file(path), size)
+        except MemoryLimitError as error:
+            raise InsufficientSpaceError(f"no memory for {path}: {error.strerror}") from error
         except OSError as error:
             if error.errno not in (errno.ENOSPC, errno.EDQUOT):
                 raise
@@ -125,6 +127,7 @@ class MappedFile:
         self._close_descriptor()
 
     def _reserve_file(self) -> None:
+        check_file_memory(self.descriptor, self.size)
         for offset in range(0, self.size, ALLOCATION_STEP_BYTES):
             self._reserve_step(offset)
 
@@ -158,7 +161,7 @@ class LazyMappedFile(MappedFile):
     def count_unallocated_bytes(self) -> int:
         if not self._step_locks:
             return 0
-        return max(self.size - os.fstat(self.descriptor).st_blocks * _STAT_BLOCK_SIZE, 0)
+        return max(self.size - os.fstat(self.descriptor).st_blocks * STAT_BLOCK_SIZE, 0)
 
     def get_range(self, offset: int, length: int) -> memoryview:
         first_offset = offset - offset % ALLOCATION_STEP_BYTES

@@ -8,7 +8,7 @@ weights once, and the result is recorded as views, so that a publish copies noth
 import json
 import logging
 import math
-import tempfile
+import os
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -109,10 +109,13 @@ def _create_empty_model(fields: dict[str, Any]) -> Any:
     import torch
     import transformers
 
-    with tempfile.NamedTemporaryFile("w") as file:  # `from_dict` does not decode infinities.
+    # `from_dict` does not decode infinities, and no directory need be writable.
+    with open(os.memfd_create("config"), "w") as file:
         json.dump(fields, file)
         file.flush()
-        config: Any = transformers.CONFIG_MAPPING[fields["model_type"]].from_json_file(file.name)
+        config: Any = transformers.CONFIG_MAPPING[fields["model_type"]].from_json_file(
+            f"/proc/self/fd/{file.fileno()}"
+        )
     if config.architectures:
         model_class = getattr(transformers, config.architectures[0].removeprefix("FSDP"))
     else:

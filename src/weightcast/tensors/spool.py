@@ -9,12 +9,14 @@ from weightcast.config import MIB
 from weightcast.errors import InsufficientSpaceError
 from weightcast.format.manifest import ChunkRange
 from weightcast.format.version_data import VersionData
+from weightcast.system.available_memory import check_file_memory
 from weightcast.system.mapped_file import MappedFile
 from weightcast.tensors.flat_tensor import FlatTensor
 from weightcast.tensors.source import FileSegment, MemorySegment, Segment
 from weightcast.tensors.torch_tensors import HostSegment
 
 _BLOCK_SIZE = 1 * MIB
+_MEMORY_CHECK_INTERVAL_BYTES = 16 * MIB
 
 
 class Spool:
@@ -23,6 +25,7 @@ class Spool:
     def __init__(self, directory: str | None) -> None:
         self._directory = directory
         self._descriptor: int | None = None  # Kept across publishes, to reuse its cached pages.
+        self._checked_length = 0  # Against the memory limit, which applies on a tmpfs.
         self._length = 0
 
     def rewind(self) -> None:
@@ -32,11 +35,14 @@ class Spool:
     def store(self, tensor: FlatTensor) -> Segment:
         offset = self._length
         self._length += tensor.content.length
-        if self._descriptor is None:
-            try:
+        try:
+            if self._descriptor is None:
                 self._descriptor = self._open_file()
-            except OSError as error:
-                raise self._create_space_error(self._length, error) from error
+            if self._length > self._checked_length + _MEMORY_CHECK_INTERVAL_BYTES:
+                check_file_memory(self._descriptor, self._length)
+                self._checked_length = self._length
+        except OSError as error:
+            raise self._create_space_error(self._length, error) from error
         return self.write_segment(tensor.content, self._descriptor, offset)
 
     def write_segment(self, segment: Segment, descriptor: int, offset: int) -> Segment:
@@ -68,9 +74,10 @@ class Spool:
             return os.dup(file.fileno())
 
     def _create_space_error(self, required_bytes: int, error: OSError) -> InsufficientSpaceError:
+        directory = self._directory or tempfile.tempdir  # None if no default is writable.
         return InsufficientSpaceError(
             f"cannot store {required_bytes=} of tensors in "
-            f"spool_directory={self._directory or tempfile.gettempdir()}: {error.strerror}"
+            f"spool_directory={directory}: {error.strerror}"
         )
 
 

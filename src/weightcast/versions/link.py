@@ -102,13 +102,14 @@ class LinkServer:
         self._on_report = on_report
         self._loop = asyncio.get_running_loop()
         self._socket_path = directory / SOCKET_FILE
-        self._socket_path.unlink(missing_ok=True)
-        self._listener = _create_socket()
-        with _open_socket_path(directory) as path:
-            self._listener.bind(path)
-        self._listener.listen(socket.SOMAXCONN)
-        self._loop.add_reader(self._listener, self._accept_worker)
+        self._listener = self._open_listener()
         self._timer = self._loop.call_later(_KEEPALIVE_SECONDS, self._mark_silent_workers)
+
+    def replace_socket_file(self) -> None:
+        """Connected workers stay connected."""
+        previous_listener, self._listener = self._listener, self._open_listener()
+        self._loop.remove_reader(previous_listener)
+        previous_listener.close()
 
     def get_process_ids(self) -> list[int]:
         """Return the workers' process IDs; 0 stands for one in another PID namespace."""
@@ -128,6 +129,15 @@ class LinkServer:
             connection.close()
         self.reports.clear()
         self._socket_path.unlink(missing_ok=True)
+
+    def _open_listener(self) -> socket.socket:
+        self._socket_path.unlink(missing_ok=True)
+        listener = _create_socket()
+        with _open_socket_path(self._socket_path.parent) as path:
+            listener.bind(path)
+        listener.listen(socket.SOMAXCONN)
+        self._loop.add_reader(listener, self._accept_worker)
+        return listener
 
     def _accept_worker(self) -> None:
         with contextlib.suppress(OSError):

@@ -1,0 +1,18 @@
+"""`status` reports the hosts whose advertised address does not lead to them."""
+
+import json
+
+from tests.support.cluster import wait_until
+
+
+def list_errors(cluster):
+    status = json.loads(cluster.run_command("status", "--json").stdout)
+    return [failure["error"] for failure in status["failures"]]
+
+
+def test_address_of_two_agents_is_reported_until_one_leaves(start_cluster):
+    cluster = start_cluster(origin_count=1, agent_count=1, workers_per_agent=0, gateway_count=0)
+    second_agent = cluster.add_agent("--advertise", cluster.agents[0].address)
+    assert "several agents" in wait_until(lambda: list_errors(cluster))[0]
+    second_agent.kill()
+    wait_until(lambda: not list_errors(cluster))

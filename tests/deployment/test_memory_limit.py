@@ -1,0 +1,71 @@
+"""A version that exceeds a control group's memory limit is refused before it is allocated."""
+
+import os
+import tempfile
+from pathlib import Path
+
+import numpy
+import pytest
+
+from tests.support.host import create_files, create_manifest, install_version, open_host
+from weightcast import InsufficientSpaceError, Publisher
+from weightcast.agent import memory_limit
+from weightcast.config import GIB, MIB
+from weightcast.system import available_memory
+from weightcast.system.mapped_file import MappedFile
+
+
+@pytest.fixture
+def tmpfs_directory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield Path(directory)
+
+
+@pytest.fixture
+def limit_memory(monkeypatch, tmpfs_directory):
+    """Only the files in `tmpfs_directory` count as the group's usage."""
+
+    def set_limit(limit_bytes):
+        def read_headrooms(*arguments):
+            used_bytes = sum(path.stat().st_blocks * 512 for path in tmpfs_directory.rglob("*"))
+            yield limit_bytes - used_bytes
+
+        monkeypatch.setattr(available_memory, "read_memory_headrooms", read_headrooms)
+
+    monkeypatch.setattr(memory_limit, "read_private_memory_bytes", lambda: GIB)
+    return set_limit
+
+
+async def test_host_keeps_updating_with_the_slots_that_fit(tmpfs_directory, limit_memory):
+    limit_memory(20 * MIB)
+    async with open_host(tmpfs_directory) as host:
+        await host.prepare_free_slots(create_manifest(create_files(0, 8 * MIB)))
+        for version in (1, 2):
+            await install_version(host, version, create_files(version, 8 * MIB))
+        with pytest.raises(InsufficientSpaceError, match="memory limit"):
+            await install_version(host, 3, create_files(3, 8 * MIB))
+        assert not host.has_free_slot
+        await host.evict(1, 0.0)
+        await install_version(host, 3, create_files(3, 8 * MIB))
+        assert host.get_versions() == [2, 3]
+        assert host.get_state().resident_bytes < 17 * MIB
+
+
+def test_limit_applies_only_to_files_in_memory(tmpfs_directory, limit_memory):
+    limit_memory(MIB)
+    with pytest.raises(InsufficientSpaceError, match="memory limit"):
+        MappedFile.open_path(tmpfs_directory / "weights", 2 * MIB)
+    with open("/proc/self/status") as file:
+        available_memory.check_file_memory(file.fileno(), 2 * MIB)
+
+
+def test_learner_gets_an_error_and_can_publish_later(start_cluster, tmpfs_directory, limit_memory):
+    start_cluster(agent_count=0, gateway_count=0)
+    weights = {"weight": numpy.frombuffer(os.urandom(24 * MIB), numpy.uint8)}
+    with Publisher(spool_directory=tmpfs_directory) as publisher:
+        limit_memory(16 * MIB)
+        for source in (weights, iter(weights.items())):
+            with pytest.raises(InsufficientSpaceError, match="memory limit"):
+                publisher.publish(source)
+        limit_memory(64 * MIB)
+        assert publisher.publish(weights).version == 1
