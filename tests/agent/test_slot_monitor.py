@@ -186,7 +186,7 @@ async def test_corrupt_chunk_revokes_the_version_before_any_write(host, versions
 
 
 async def test_failure_to_prepare_a_spare_slot_only_delays_its_allocation(host, monkeypatch):
-    def fail_allocation(slot, manifest, reserved_bytes):
+    def fail_allocation(slot, manifest, reserved_bytes, pending_bytes):
         raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
 
     with monkeypatch.context() as patch:

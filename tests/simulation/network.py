@@ -160,6 +160,8 @@ class Socket:
     def bind(self, address: Any) -> None:
         if self._get_listener_key(address) in network.listeners:
             raise _create_error(errno.EADDRINUSE)
+        if self.family == socket.AF_UNIX:
+            os.mknod(address)  # The agent recreates a socket whose file is missing.
         self._address = address
 
     def listen(self, backlog: int = 0) -> None:

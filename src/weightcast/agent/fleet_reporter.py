@@ -24,7 +24,7 @@ from weightcast.fleet.timing import (
 from weightcast.system.runtime import wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
-from weightcast.versions.state import HostState
+from weightcast.versions.state import HostState, truncate_cause
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +47,7 @@ class FleetReporter:
         on_plan: Callable[[RetentionPlan], object],
         get_failed_reload_versions: Callable[[], tuple[int, ...]] = tuple,
         on_leader_address: Callable[[str], object] = lambda address: None,
+        get_link_error: Callable[[], str] = str,
     ) -> None:
         self._origins = origins
         self._address = address
@@ -56,6 +57,7 @@ class FleetReporter:
         self._on_plan = on_plan
         self._on_leader_address = on_leader_address
         self._get_failed_reload_versions = get_failed_reload_versions
+        self._get_link_error = get_link_error
         self._parents: tuple[str, ...] | None = None
         self._plan = RetentionPlan()
         self._summaries: list[RosterSummary | None] = [None] * len(origins)
@@ -139,7 +141,8 @@ class FleetReporter:
 
     def _build_report(self) -> HostReport:
         state, failed_versions = self._host.get_state(), self._get_failed_reload_versions()
-        return HostReport(self._address, self._zone, state, self._plan, failed_versions)
+        link_error = truncate_cause(self._get_link_error())
+        return HostReport(self._address, self._zone, state, self._plan, failed_versions, link_error)
 
     def _build_heartbeat(self, report: HostReport, index: int) -> Heartbeat:
         return Heartbeat(report, self._selection_id if index == self._selected_index else 0)

@@ -67,7 +67,7 @@ async def serve_agent(
     )
     server = Server(config, listen_address, Router())
     node.attach_server(server)
-    server.http_routes["/health"] = lambda: report_health(host)
+    server.http_routes["/health"] = lambda: report_health(host, node.describe_link_failure())
     config.require_origins()
 
     async def follow_log(origins: OriginConnections, stored_versions: StoredVersions) -> None:
@@ -106,6 +106,7 @@ async def serve_agent(
             apply_plan,
             updater.retention.get_failed_reload_versions,
             host.set_leader_address,
+            node.describe_link_failure,
         )
         server.http_routes["/metrics"] = lambda: report_metrics(
             origins, node, host, follower, updater.retention

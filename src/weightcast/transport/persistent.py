@@ -36,6 +36,7 @@ class PersistentConnection:
             config.tls.client_context  # noqa: B018  Raises now if the CA file is unreadable.
         self.address = address
         self.last_error: WeightcastError | None = None  # Of the last dial, if it failed.
+        self._disconnection_seconds = time.monotonic()
         self._connection: Connection | None = None
         self._connect_callbacks: list[Callable[[Connection], object]] = []
         self._dial_finished = asyncio.Event()
@@ -45,6 +46,11 @@ class PersistentConnection:
     def connection(self) -> Connection | None:
         connection = self._connection
         return None if connection is None or connection.is_closed else connection
+
+    def get_lasting_error(self, min_seconds: float) -> WeightcastError | None:
+        """Return `last_error` if there has been no connection for `min_seconds`."""
+        is_lasting = time.monotonic() - self._disconnection_seconds >= min_seconds
+        return self.last_error if is_lasting else None
 
     def add_connect_callback(self, callback: Callable[[Connection], object]) -> None:
         """Call `callback` with each new connection, and now if one is open."""
@@ -113,6 +119,7 @@ class PersistentConnection:
                     connection.close()
                 connect_time = time.monotonic()
                 await closed.wait()
+                self._disconnection_seconds = time.monotonic()
                 if time.monotonic() - connect_time > MAX_REDIAL_DELAY_SECONDS:
                     delay_seconds = MIN_REDIAL_DELAY_SECONDS
             await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
