@@ -44,13 +44,18 @@ so that campaign uses small chunks. And one of its chunks exceeds P7's budget fo
 | On a full link, a chunk was requested from a third source once the second had withdrawn, and took 16 s instead of 6 | While the link is full, a chunk moves once |
 | Relays had evicted the start of a late host's chain, and sent full chunks in every round | A host past the lag limit that gets mostly full chunks asks the origins, until they prove to have no chain either |
 | A busy host needed 3.1 s for a dense update of 0.84 s, because its streams had niceness 10 | An overdue update's streams run at normal priority |
+| At ratios of 28 and 30, a host caught up and was told to reload an old version. That copy took its link, and it passed the lag limit again, in 3 of 4 real runs | A reload asks for batches of half a publish interval, and pauses while the host is behind. Three runs at ratios of 25 to 30 passed. Merely not reading was rejected on paper: the sockets of three origins buffer about 3 s of that link |
 
-Two remain:
+A host without a link to the origins failed one of 14 simulated runs, at a ratio of 25, where a full copy takes 6 s:
 
-- A host without a link to the origins abandons two downloads whose version the relays have evicted, and so
-  lost 12 s in one of 14 runs, at a ratio of 25. With 18 chunks, the full ones in transit from its 8 parents are also half a copy per round.
-- On real processes at ratios of 28 and 30, a host caught up and was then told to reload an old version for a session. That copy
-  took its link, and it passed the lag limit again, in 3 of 4 runs. Reloads do not yield to updates.
+| Change | First version at | Next chain: bytes; seconds | Caught up at |
+|---|---|---|---|
+| None: it abandoned two downloads whose version the relays had evicted | 21.8 s | 4.3 MB; 5.7 | Not within 29 s |
+| It dials the origins after 0.3 s if the version is outdated | 17.2 s | 3.9 MB; 5.2 | Not within 29 s |
+| Also, a download with verified chunks waits up to 2 s longer, and beyond 12 versions the relays are asked only if the origins fail | 11.9 s | 1.4 MB; 1.8 | 14.0 s |
+
+The first guess, that the abandoned downloads were the whole cause, was wrong. In every round, each of 8 parents sent a full
+chunk or two before the host could tell that they lacked the chain.
 
 ## The fleet model
 

@@ -78,5 +78,6 @@ With the seeders' late chunks as one group it takes 0.5, 7 and 32 ms, and the in
 
 Hosts finished with the slowest origin, because its lag was compared with the backlog of all origins, its own included. With 256 MiB, links of
 600 Mbit/s and one origin that receives at 150, activation followed the commit by 3.8 and 2.1 s. Compared with the fastest origin, it follows by
-1.2, 0.5 and 0.5 s. An origin that *sends* at 100 Mbit/s still delays the commit, from 4 s to 12-15 s: a parent that has a chunk and keeps sending is
-never replaced by a source of higher rank.
+1.2, 0.5 and 0.5 s. An origin that *sends* at 100 Mbit/s delayed the commit, from 4 s to 12-15 s: a parent that had a chunk and kept sending was
+never replaced by a source of higher rank. Now it is, below half the typical parent's rate. In one run each of `benchmarks/dense_path.py` at a
+load average of 200, a first version committed after 16.5 s before and 6.8 s after, against 6.2 s without the fault. The publisher sent 1.45 copies instead of 1.13.

@@ -291,8 +291,8 @@ SIMULATED_DEFECTS = {
         [
             Defect(
                 RetentionPlanner.update_plans,
-                "RetentionPlan(sequence, retained, released,",
-                "RetentionPlan(sequence, reloads, tuple(host.pin_counts),",
+                "standby = tuple(",
+                "retained, released = reloads, tuple(host.pin_counts); standby = tuple(",
             )
         ],
     ),

@@ -72,7 +72,7 @@ def test_forced_interleavings_violate_nothing():
         (0, ["busy_host_recovery", "documented_archive_limit", "damaged_payload"]),
         (1, ["origin_recovery"]),
         (7, ["origin_recovery", "host_recovery", "damaged_payload"]),
-        (13, ["host_recovery"]),
+        (13, ["host_recovery", "relayed_host_recovery"]),
         (34, ["relayed_host_recovery"]),
     ],
 )
