@@ -1,13 +1,13 @@
 """The publisher's encoder threads, and their buffers."""
 
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 
 from weightcast.format.manifest import ChunkRange
 from weightcast.kernels.loader import get_kernels
 from weightcast.publisher.window_encoder import ChunkResult, WindowEncoder, WindowJob
 from weightcast.system.control_group import get_core_count
 from weightcast.system.parallel import MAX_CODING_THREAD_COUNT, run_in_parallel
+from weightcast.system.threads import ThreadPool
 
 MAX_ENCODER_COUNT = 32
 
@@ -18,7 +18,7 @@ class EncoderPool:
     def __init__(self) -> None:
         self._idle_encoders: list[WindowEncoder] = []
         # Threads that wait for the network must leave enough for a comparison.
-        self._threads = ThreadPoolExecutor(2 * MAX_ENCODER_COUNT, "weightcast-encoder")
+        self._threads = ThreadPool(2 * MAX_ENCODER_COUNT, "weightcast-encoder")
 
     def run_in_parallel(
         self,

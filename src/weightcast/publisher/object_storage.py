@@ -19,6 +19,7 @@ from weightcast.log.entry import LogEntry
 from weightcast.publisher.base import Base
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
+from weightcast.system.threads import start_daemon_thread
 from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections
 
@@ -60,10 +61,8 @@ class ObjectStorage:
             self._copied_upload_index = self._name.upload_index
             self._is_copy_awaited.clear()
             write = partial(self._write_full_copy, self._name._replace(is_full_copy=True), base)
-            thread = threading.Thread(target=write, name="weightcast-full-copy", daemon=True)
             with contextlib.suppress(RuntimeError):  # At the thread limit, or at exit.
-                thread.start()
-                self._copy_thread = thread
+                self._copy_thread = start_daemon_thread(write, "weightcast-full-copy")
 
     def wait_for_full_copy(self, timeout_seconds: float | None = None) -> bool:
         """Return whether none is in progress. The timeouts of its own requests bound the wait."""
