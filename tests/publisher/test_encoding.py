@@ -130,7 +130,7 @@ def test_large_model_takes_one_copy(fetch_version):
 def test_corrupt_base_costs_only_bytes(publisher, publish_model, caplog, has_new_layout):
     model = make_model()
     publish_model(model)
-    publisher._session._base.data.files[0].view[5 * MIB] ^= 1
+    publisher._session._bases.base.data.files[0].view[5 * MIB] ^= 1
     model = apply_sparse_step(model, seed=1) | ({"new": numpy.ones(9)} if has_new_layout else {})
     encoded_size = publish_model(model, allow_schema_change=True)
     if not has_new_layout:

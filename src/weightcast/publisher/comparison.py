@@ -8,10 +8,9 @@ import threading
 import msgspec
 
 from weightcast.errors import WeightcastError
-from weightcast.format.manifest import ChunkRange
+from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.publisher.base import Base
 from weightcast.publisher.encoder_pool import EncoderPool
-from weightcast.publisher.planning import UploadPlan
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.window_encoder import ChunkResult
@@ -24,13 +23,13 @@ class Comparison:
         self,
         snapshot: Snapshot,
         base: Base,
-        plan: UploadPlan,
+        manifest: Manifest,
         windows: list[ChunkRange],
         encoders: EncoderPool,
         *,
         allows_dense_deltas: bool,
     ) -> None:
-        self.plan = plan
+        self.manifest = manifest
         self._snapshot = snapshot
         self._base = base
         self._encoders = encoders
@@ -75,7 +74,7 @@ class Comparison:
     def _compare_window(self, window: ChunkRange) -> None:
         if self._is_stopped:
             return
-        manifest = self.plan.manifest
+        manifest = self.manifest
         job = self._snapshot.create_job(window, manifest, self._base, self._allows_dense_deltas)
         results = self._encoders.run_job(msgspec.structs.replace(job, defers_full_chunks=True))
         self._base.add_uncommitted_deltas(window, manifest.chunk_size, results)

@@ -30,8 +30,6 @@ class UploadPipeline:
         upload: OriginUpload,
         encoders: EncoderPool,
         request: PublishRequest,
-        *,
-        is_sparse: bool,
     ) -> None:
         self.was_limited_by_link = False
         self._snapshot = snapshot
@@ -40,7 +38,7 @@ class UploadPipeline:
         self._upload = upload
         self._encoders = encoders
         self._request = request
-        self._is_sparse = is_sparse
+        self._is_sparse = snapshot.data.manifest.is_sparse
         self._rejected_indexes: list[int] = []
         self._is_stopped = False
 

@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Iterator, Mapping
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 import msgspec
 import numpy
@@ -44,21 +44,12 @@ class NewVersion(Protocol):
     def read_range(self, byte_range: ChunkRange, destination: memoryview) -> None: ...
 
 
-class UploadPlan(NamedTuple):
-    manifest: Manifest
-    is_sparse: bool = False
-
-
 def plan_dense_upload(files: tuple[FileSpec, ...]) -> Manifest:
     total_size = sum(file.size for file in files)
     chunk_size = _choose_chunk_size(total_size, MIN_CHUNK_SIZE, DENSE_CHUNK_COUNT)
     update_id = secrets.token_hex(UPDATE_ID_LENGTH // 2)
     partition_count = max(file.partition or 0 for file in files) + 1
     return Manifest(update_id, files, chunk_size, partition_count=partition_count)
-
-
-def get_sparse_chunk_size(manifest: Manifest) -> int:
-    return _choose_chunk_size(manifest.total_size, SPARSE_CHUNK_SIZE, SPARSE_CHUNK_COUNT)
 
 
 def add_base(
@@ -74,15 +65,12 @@ def add_base(
     )
 
 
-def plan_delta_upload(
-    version: NewVersion, manifest: Manifest, read_base: RangeReader
-) -> UploadPlan:
+def plan_delta_upload(version: NewVersion, manifest: Manifest, read_base: RangeReader) -> Manifest:
     """`manifest` has a base. Its chunks are enlarged if the update is sparse."""
     if not is_sparse_update(version, manifest, read_base):
-        return UploadPlan(manifest)
-    chunk_size = get_sparse_chunk_size(manifest)
-    manifest = msgspec.structs.replace(manifest, chunk_size=chunk_size, is_sparse=True)
-    return UploadPlan(manifest, is_sparse=True)
+        return manifest
+    chunk_size = _choose_chunk_size(manifest.total_size, SPARSE_CHUNK_SIZE, SPARSE_CHUNK_COUNT)
+    return msgspec.structs.replace(manifest, chunk_size=chunk_size, is_sparse=True)
 
 
 def is_sparse_update(

@@ -1,8 +1,6 @@
 """The steps of a publish, from a snapshot to a committed entry. One publish runs at a time."""
 
-import dataclasses
 import logging
-import time
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
@@ -17,13 +15,12 @@ from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.errors import PublishOutcomeUnknownError, RankFailedError
 from weightcast.format.chunk_table import UploadDigests
-from weightcast.format.encoding import Encoding
+from weightcast.format.encoding import EncodedChunk
+from weightcast.format.manifest import Manifest
 from weightcast.format.safetensors import Header, Schema
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
-from weightcast.publisher.base import Base
-from weightcast.publisher.base_download import BaseDownload
-from weightcast.publisher.base_proof import BaseProof, SentUpload
+from weightcast.publisher.base_keeper import BaseKeeper
 from weightcast.publisher.comparison import Comparison
 from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_speed import LinkSpeed
@@ -32,7 +29,6 @@ from weightcast.publisher.object_storage import ObjectStorage
 from weightcast.publisher.object_upload import ObjectUpload
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.pipeline import UploadPipeline
-from weightcast.publisher.planning import UploadPlan, add_base, plan_delta_upload
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.seeder import Seeder, interleave_partitions
@@ -46,9 +42,6 @@ from weightcast.transport.router import Role
 logger = logging.getLogger(__name__)
 
 RANK_CHECK_SECONDS = 0.5  # How soon the ranks notice that one has died with chunks unsent.
-# `publish_async` waits about as long for the base's readers as a second copy would take.
-MIN_BASE_WAIT_SECONDS = 0.5
-ALLOCATED_BYTES_PER_SECOND = 2e9
 
 
 class _RankChunks(NamedTuple):
@@ -67,10 +60,8 @@ class PublishSession:
     def __init__(self, config: ClusterConfig, group: RankGroup) -> None:
         self.encoded_bytes = 0
         self._group = group
-        self._base: Base | None = None
         self._headers_and_schema: tuple[dict[str, Header], Schema] | None = None  # The last ones.
         self._upload: OriginUpload | None = None  # It outlasts its publish, for a slow origin.
-        self._sent = SentUpload(None)
         self._has_settings = False
         self._storage: ObjectStorage | None = None  # If the cluster has an archive URL.
         self._get_progress: Callable[[], float] = float
@@ -90,7 +81,7 @@ class PublishSession:
 
     @property
     def has_base(self) -> bool:
-        return self._base is not None
+        return self._bases.base is not None
 
     def get_uploaded_fraction(self) -> float:
         return self._get_progress()
@@ -100,18 +91,20 @@ class PublishSession:
 
         It does not ask the log, so the deltas are lost if the base turns out not to be the head.
         """
-        plan_locally = partial(self._plan_overwrite, snapshot, request)
-        plans = self._group.run_on_all(plan_locally, UploadPlan | None, request)
-        base_ids = {plan.manifest.base_update_id if plan else None for plan in plans}
-        if len(base_ids) > 1 or (plan := plans[0]) is None or (base := self._base) is None:
+        plan_locally = partial(self._bases.plan_overwrite, snapshot, request)
+        manifests = self._group.run_on_all(plan_locally, Manifest | None, request)
+        base_ids = {item.base_update_id if item else None for item in manifests}
+        manifest, base = manifests[0], self._bases.base
+        if len(base_ids) > 1 or manifest is None or base is None:
             return None
+        self._close_upload()
         snapshot.allocate_files(base)
-        windows = snapshot.list_windows(plan.manifest, base)
+        windows = snapshot.list_windows(manifest, base)
         self._comparison = Comparison(
             snapshot,
             base,
-            plan,
-            interleave_partitions(plan.manifest, windows) if self._storage else windows,
+            manifest,
+            interleave_partitions(manifest, windows) if self._storage else windows,
             self._encoders,
             allows_dense_deltas=self._was_limited_by_link,
         )
@@ -143,12 +136,13 @@ class PublishSession:
                 entry, full_copy_need = self._commit_snapshot(snapshot, request, state, digests)
             self._log_phases(entry, request)
             self._headers_and_schema = snapshot.headers, snapshot.schema
-            self._adopt_committed_base(snapshot.convert_to_base(entry.digest), entry)
-            if self._storage and self._base and full_copy_need is FullCopyNeed.AFTER_COMMIT:
-                self._storage.start_full_copy(self._base)
+            base = self._bases.adopt_committed_upload(snapshot, self._copy_payloads(), entry)
+            if self._storage and full_copy_need is FullCopyNeed.AFTER_COMMIT:
+                self._storage.start_full_copy(base)
             return entry
         except BaseException:
-            self._record_uncommitted_deltas(snapshot)
+            if self._upload and not self._comparison:  # A comparison records its own deltas.
+                self._bases.record_failed_upload(snapshot, self._copy_payloads())
             self._close_upload()
             raise
         finally:
@@ -163,7 +157,7 @@ class PublishSession:
 
     def close(self) -> None:
         self._close_upload()
-        self._replace_base(None)
+        self._bases.replace_base(None)
         self._loop.call(self._origins.close)
         self._loop.call(self._node.close)
         self._loop.close()
@@ -180,9 +174,8 @@ class PublishSession:
         self._link_speed = LinkSpeed(self._node.list_sending_sockets)
 
     def _set_archive(self, archive: VersionReader) -> None:
-        self._archive = archive
         self._log = LogWriter(self._origins, archive)
-        self._proof = BaseProof(archive)
+        self._bases = BaseKeeper(archive, self._loop, self._storage)
 
     async def _open_archive(self, request: PublishRequest) -> None:
         log = LogClient(self._origins)
@@ -203,46 +196,57 @@ class PublishSession:
         self, snapshot: Snapshot, request: PublishRequest, entry: LogEntry, head: LogEntry | None
     ) -> None:
         """Raise unless `entry` has this content. If it is the head, it becomes the base."""
-        is_new_base = entry == head and (self._base is None or self._base.digest != entry.digest)
+        is_new_base = entry == head and not self._bases.has_content_of(entry)
 
         def hash_chunks() -> None:
             if self._comparison is not None:
                 self._comparison.wait_until_complete(request)
             if is_new_base:
-                self._drop_base(snapshot, request)
+                self._discard_comparison(snapshot, request)
+                self._bases.replace_base(None)
                 snapshot.copy_all()
             snapshot.hash_all_chunks()
 
         digest = self._compute_digests(snapshot, hash_chunks, request).digest
         self._group.run_on_all(lambda: check_retry_digest(entry, digest), None, request)
         if is_new_base:
-            self._replace_base(snapshot.convert_to_base(digest))
+            self._bases.replace_base(snapshot.convert_to_base(digest))
+
+    def _plan_upload(
+        self, snapshot: Snapshot, request: PublishRequest, head: LogEntry | None
+    ) -> Manifest:
+        def plan_locally() -> Manifest:
+            if self._comparison and head and self._bases.has_content_of(head):
+                manifest = self._comparison.manifest
+                return msgspec.structs.replace(manifest, base_update_id=head.update_id)
+            self._discard_comparison(snapshot, request)
+            return self._bases.plan_upload(snapshot, request, head, self._group.size)
+
+        may_use_head = partial(self._bases.may_use_head, head, request)
+        head = head if all(self._group.run_on_all(may_use_head, bool, request)) else None
+        return self._group.run_on_all(plan_locally, Manifest, request)[0]
+
+    def _discard_comparison(self, snapshot: Snapshot, request: PublishRequest) -> None:
+        """Its deltas are useless, but it has made an ordinary copy of the weights."""
+        if self._comparison is not None:
+            self._comparison.wait_until_complete(request)
+            self._comparison = None
+            self._bases.transfer_files_to(snapshot)
 
     def _upload_snapshot(
         self, snapshot: Snapshot, request: PublishRequest, state: LogState
     ) -> UploadDigests:
         """Return the digests once the storage, or a majority of the origins, has the payloads."""
-        may_use_head = partial(self._may_be_base, state.head, request)
-        head = state.head if all(self._group.run_on_all(may_use_head, bool, request)) else None
-        plan = self._group.run_on_all(
-            lambda: self._plan_upload(snapshot, request, head), UploadPlan, request
-        )[0]
-        snapshot.set_manifest(plan.manifest)
-        base = self._base if plan.manifest.base_update_id else None
-        snapshot.allocate_files(base if plan.manifest.base_extents is None else None)
-        upload = self._loop.call(lambda: self._begin_upload(snapshot, request, state.epoch, plan))
+        snapshot.set_manifest(manifest := self._plan_upload(snapshot, request, state.head))
+        base = self._bases.base if manifest.base_update_id else None
+        snapshot.allocate_files(base if manifest.base_extents is None else None)
+        upload = self._loop.call(lambda: self._begin_upload(snapshot, request, state.epoch))
         request.end_phase("plan")
         try:
-            chunk_count = max(1, len(snapshot.list_ranges(plan.manifest.chunk_size)))
+            chunk_count = max(1, len(snapshot.list_ranges(manifest.chunk_size)))
             self._get_progress = lambda: upload.buffer.sent_count / chunk_count
             pipeline = UploadPipeline(
-                snapshot,
-                base,
-                self._comparison,
-                upload,
-                self._encoders,
-                request,
-                is_sparse=plan.is_sparse,
+                snapshot, base, self._comparison, upload, self._encoders, request
             )
             digests = self._compute_digests(snapshot, pipeline.add_all_chunks, request)
             self._was_limited_by_link = pipeline.was_limited_by_link
@@ -330,84 +334,13 @@ class PublishSession:
             level, "published: version=%d rank=%d %s", entry.version, self._group.rank, fields
         )
 
-    def _may_be_base(self, head: LogEntry | None, request: PublishRequest) -> bool:
-        """Return False if this rank holds the head, and cannot prove that it rebuilds."""
-        if head is None or (base := self._base) is None or base.digest != head.digest:
-            return True  # It would have to download the head.
-        return self._loop.run(self._proof.finish_proof(base, head, request.remaining_seconds / 2))
-
-    def _plan_overwrite(self, snapshot: Snapshot, request: PublishRequest) -> UploadPlan | None:
-        """The base's proof and its full copy may depend on the network, so the wait is short."""
-        base = self._base
-        if (
-            snapshot.data.files
-            or not base
-            or base.pool is not snapshot.pool
-            or not snapshot.has_layout_of(base)
-        ):
-            return None
-        copy_seconds = snapshot.local_manifest.total_size / ALLOCATED_BYTES_PER_SECOND
-        deadline = time.monotonic() + min(
-            MIN_BASE_WAIT_SECONDS + copy_seconds, request.remaining_seconds / 2
-        )
-        if self._storage and not self._storage.wait_for_full_copy(deadline - time.monotonic()):
-            return None
-        if not self._loop.run(self._proof.wait_until_idle(deadline - time.monotonic())):
-            return None
-        self._close_upload()
-        base.revert_uncommitted_deltas()
-        manifest = add_base(snapshot, base.data.manifest, base.headers)
-        return plan_delta_upload(snapshot, manifest, base.read_range)
-
-    def _plan_upload(
-        self, snapshot: Snapshot, request: PublishRequest, head: LogEntry | None
-    ) -> UploadPlan:
-        """Make the base the head, which is what origins and agents hold, or drop it."""
-        overwrites_base = not snapshot.data.files
-        if (
-            overwrites_base
-            and self._storage
-            and not self._storage.wait_for_full_copy(request.remaining_seconds)
-        ):
-            raise request.create_timeout_error(
-                "the previous version's full copy is still being written to the archive"
-            )
-        base = self._base
-        if base is not None and (
-            head is None
-            or base.digest != head.digest
-            or (self._group.size > 1 and not snapshot.has_layout_of(base))
-        ):
-            self._drop_base(snapshot, request)
-        if head is not None and self._comparison is not None:
-            manifest, is_sparse = self._comparison.plan
-            return UploadPlan(
-                msgspec.structs.replace(manifest, base_update_id=head.update_id), is_sparse
-            )
-        if head is not None and self._base is None:
-            # The other half of the time suffices to upload the same number of bytes.
-            download = BaseDownload(self._archive, self._loop, head, request.remaining_seconds / 2)
-            self._base = download.fetch_base(snapshot)
-            self._proof.proved_update_id = head.update_id if self._base else ""
-        if head is None or (base := self._base) is None:
-            return UploadPlan(snapshot.data.manifest)
-        base.revert_uncommitted_deltas()
-        # Another upload of the same content may have become the head.
-        base_manifest = msgspec.structs.replace(base.data.manifest, update_id=head.update_id)
-        manifest = add_base(snapshot, base_manifest, base.headers)
-        if manifest.base_extents is not None and not base.is_intact():
-            self._replace_base(None)
-            return UploadPlan(snapshot.data.manifest)
-        return plan_delta_upload(snapshot, manifest, base.read_range)
-
     def _begin_upload(
-        self, snapshot: Snapshot, request: PublishRequest, epoch: int, plan: UploadPlan
+        self, snapshot: Snapshot, request: PublishRequest, epoch: int
     ) -> OriginUpload:
         self._link_speed.start_upload()
         buffer = UploadBuffer(snapshot.data, self._link_speed, is_spooled=snapshot.is_spooled)
-        base = self._base
-        self._sent = SentUpload((base.data.layout, base.data.table) if base else None)
-        buffer.on_eviction = partial(self._sent.prove_evicted_payload, snapshot.data)
+        manifest, sent = snapshot.data.manifest, self._bases.start_upload()
+        buffer.on_eviction = partial(sent.prove_evicted_payload, snapshot.data)
         if (storage := self._storage) is None:
             self._upload = OriginUpload(self._origins, self._node, buffer)
         else:
@@ -420,9 +353,9 @@ class PublishSession:
                 name,
                 self._group,
                 request,
-                is_sparse=plan.is_sparse,
+                is_sparse=manifest.is_sparse,
             )
-            self._seeder.seed_upload(plan.manifest, is_sparse=plan.is_sparse)
+            self._seeder.seed_upload(manifest, is_sparse=manifest.is_sparse)
         self._upload.begin(epoch, request)
         return self._upload
 
@@ -435,37 +368,6 @@ class PublishSession:
         if self._upload is not None:
             self._loop.run(self._withdraw_upload())
 
-    def _record_uncommitted_deltas(self, snapshot: Snapshot) -> None:
-        """The next publish reverts them, so that it needs no download to be sparse."""
-        if self._comparison is not None:  # It has recorded its own.
-            return
-        if self._base and self._upload and self._base.data.files is snapshot.data.files:
-            self._base.uncommitted_deltas = [
-                (snapshot.data.layout.locate_chunk(index), chunk.payload)
-                for index, chunk in list(self._upload.buffer.payloads.items())
-                if chunk.encoding is Encoding.DELTA
-            ]
-
-    def _adopt_committed_base(self, base: Base, entry: LogEntry) -> None:
-        assert self._upload is not None, f"version {entry.version} has no upload"
-        self._replace_base(base)
-        sent = dataclasses.replace(self._sent, payloads=self._upload.buffer.payloads.copy())
-        self._loop.call_soon(self._proof.start_proof, base, entry, sent)
-
-    def _drop_base(self, snapshot: Snapshot, request: PublishRequest) -> None:
-        """If a comparison is overwriting it, its files become an ordinary copy of `snapshot`."""
-        if self._comparison is None:
-            self._replace_base(None)
-        else:
-            self._comparison.wait_until_complete(request)
-            self._base = self._comparison = None
-            snapshot.keep_borrowed_files()
-
-    def _replace_base(self, base: Base | None) -> None:
-        if base is None and self._base is not None:  # A successor has awaited its proof.
-            self._loop.run(self._proof.cancel_proof())
-        if self._storage:
-            self._storage.wait_for_full_copy()
-        previous, self._base = self._base, base
-        if previous is not None and not (base and base.data.files is previous.data.files):
-            previous.release()
+    def _copy_payloads(self) -> dict[int, EncodedChunk]:
+        assert self._upload is not None, "the publish has no upload"
+        return self._upload.buffer.payloads.copy()

@@ -1,0 +1,134 @@
+"""Decides what the next deltas refer to, and keeps that base from one publish to the next."""
+
+import dataclasses
+import time
+from collections.abc import Mapping
+
+import msgspec
+
+from weightcast.archive.interface import VersionReader
+from weightcast.format.encoding import EncodedChunk, Encoding
+from weightcast.format.manifest import Manifest
+from weightcast.log.entry import LogEntry
+from weightcast.publisher.base import Base
+from weightcast.publisher.base_download import BaseDownload
+from weightcast.publisher.base_proof import BaseProof, SentUpload
+from weightcast.publisher.object_storage import ObjectStorage
+from weightcast.publisher.planning import add_base, plan_delta_upload
+from weightcast.publisher.request import PublishRequest
+from weightcast.publisher.snapshot import Snapshot
+from weightcast.system.loop_thread import LoopThread
+
+# `publish_async` waits about as long for the base's readers as a second copy would take.
+MIN_BASE_WAIT_SECONDS = 0.5
+ALLOCATED_BYTES_PER_SECOND = 2e9
+
+
+class BaseKeeper:
+    """After a commit, the base's proof and its full copy in `storage` read it in the background."""
+
+    def __init__(
+        self, archive: VersionReader, loop: LoopThread, storage: ObjectStorage | None
+    ) -> None:
+        self.base: Base | None = None
+        self._archive = archive
+        self._loop = loop
+        self._storage = storage
+        self._proof = BaseProof(archive)
+        self._sent = SentUpload(None)
+
+    def plan_overwrite(self, snapshot: Snapshot, request: PublishRequest) -> Manifest | None:
+        """Assume that the base is the head. Return None unless `snapshot` may overwrite it now."""
+        base = self.base
+        if snapshot.data.files or not base or base.pool is not snapshot.pool:
+            return None
+        copy_seconds = snapshot.local_manifest.total_size / ALLOCATED_BYTES_PER_SECOND
+        timeout_seconds = min(MIN_BASE_WAIT_SECONDS + copy_seconds, request.remaining_seconds / 2)
+        if not snapshot.has_layout_of(base) or not self._wait_for_readers(timeout_seconds):
+            return None
+        base.revert_uncommitted_deltas()
+        manifest = add_base(snapshot, base.data.manifest, base.headers)
+        return plan_delta_upload(snapshot, manifest, base.read_range)
+
+    def may_use_head(self, head: LogEntry | None, request: PublishRequest) -> bool:
+        """Return False if this rank holds the head, and cannot prove that it rebuilds."""
+        if head is None or (base := self.base) is None or base.digest != head.digest:
+            return True  # It would have to download the head.
+        return self._loop.run(self._proof.finish_proof(base, head, request.remaining_seconds / 2))
+
+    def has_content_of(self, entry: LogEntry | None) -> bool:
+        return entry is not None and self.base is not None and self.base.digest == entry.digest
+
+    def plan_upload(
+        self, snapshot: Snapshot, request: PublishRequest, head: LogEntry | None, rank_count: int
+    ) -> Manifest:
+        """Make the base the head, which is what origins and agents hold, or drop it."""
+        overwrites_base = not snapshot.data.files
+        if overwrites_base and not self._wait_for_full_copy(request.remaining_seconds):
+            raise request.create_timeout_error(
+                "the previous version's full copy is still being written to the archive"
+            )
+        is_usable = self.base and (rank_count == 1 or snapshot.has_layout_of(self.base))
+        if self.base and not (is_usable and self.has_content_of(head)):
+            self.replace_base(None)
+        if head is not None and self.base is None:
+            # The other half of the time suffices to upload the same number of bytes.
+            download = BaseDownload(self._archive, self._loop, head, request.remaining_seconds / 2)
+            self.base = download.fetch_base(snapshot)
+            self._proof.proved_update_id = head.update_id if self.base else ""
+        if head is None or (base := self.base) is None:
+            return snapshot.data.manifest
+        base.revert_uncommitted_deltas()
+        # Another upload of the same content may have become the head.
+        base_manifest = msgspec.structs.replace(base.data.manifest, update_id=head.update_id)
+        manifest = add_base(snapshot, base_manifest, base.headers)
+        if manifest.base_extents is not None and not base.is_intact():
+            self.replace_base(None)
+            return snapshot.data.manifest
+        return plan_delta_upload(snapshot, manifest, base.read_range)
+
+    def start_upload(self) -> SentUpload:
+        base = self.base
+        self._sent = SentUpload((base.data.layout, base.data.table) if base else None)
+        return self._sent
+
+    def record_failed_upload(
+        self, snapshot: Snapshot, payloads: Mapping[int, EncodedChunk]
+    ) -> None:
+        """The next publish reverts its deltas, so that it needs no download to be sparse."""
+        if self.base and self.base.data.files is snapshot.data.files:
+            self.base.uncommitted_deltas = [
+                (snapshot.data.layout.locate_chunk(index), chunk.payload)
+                for index, chunk in payloads.items()
+                if chunk.encoding is Encoding.DELTA
+            ]
+
+    def adopt_committed_upload(
+        self, snapshot: Snapshot, payloads: Mapping[int, EncodedChunk], entry: LogEntry
+    ) -> Base:
+        self.replace_base(base := snapshot.convert_to_base(entry.digest))
+        sent = dataclasses.replace(self._sent, payloads=payloads)
+        self._loop.call_soon(self._proof.start_proof, base, entry, sent)
+        return base
+
+    def transfer_files_to(self, snapshot: Snapshot) -> None:
+        """Drop the base, which `snapshot` has overwritten."""
+        self.base = None
+        snapshot.keep_borrowed_files()
+
+    def replace_base(self, base: Base | None) -> None:
+        if base is None and self.base is not None:  # A successor has awaited its proof.
+            self._loop.run(self._proof.cancel_proof())
+        self._wait_for_full_copy(None)
+        previous, self.base = self.base, base
+        if previous is not None and not (base and base.data.files is previous.data.files):
+            previous.release()
+
+    def _wait_for_readers(self, timeout_seconds: float) -> bool:
+        deadline = time.monotonic() + timeout_seconds
+        if not self._wait_for_full_copy(timeout_seconds):
+            return False
+        return self._loop.run(self._proof.wait_until_idle(deadline - time.monotonic()))
+
+    def _wait_for_full_copy(self, timeout_seconds: float | None) -> bool:
+        return self._storage is None or self._storage.wait_for_full_copy(timeout_seconds)
