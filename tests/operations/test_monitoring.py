@@ -25,6 +25,8 @@ def test_metrics_count_real_work_and_match_the_documentation(start_cluster):
         "weightcast_origin_fleet_workers": 1,
         "weightcast_agent_current_version": 1,
         "weightcast_agent_connected_origins": 1,
+        "weightcast_agent_activation_seconds": 1,
+        "weightcast_gateway_first_token_seconds": 1,
         "weightcast_worker_steps_total": 7,
         "weightcast_worker_completed_total": 1,
         "weightcast_gateway_tokens_total": 7,

@@ -45,15 +45,16 @@ def is_healthy(cluster: LocalCluster, server: ServerProcess) -> bool:
 
 
 def read_metrics(cluster, server):
-    """Return each metric's sum over its labels, by the name that a query uses."""
+    """Return each metric's sum over its labels, or a histogram's count, by its name."""
     status, text = send_request(cluster, server, "/metrics")
     assert status == 200
     metrics = {}
     for family in text_string_to_metric_families(text):
-        assert family.documentation and family.type in ("counter", "gauge")
+        assert family.documentation and family.type in ("counter", "gauge", "histogram")
         name = family.name + "_total" * (family.type == "counter")
         assert name not in metrics
-        metrics[name] = sum(sample.value for sample in family.samples)
+        counted_names = (name, f"{name}_count")
+        metrics[name] = sum(item.value for item in family.samples if item.name in counted_names)
     return metrics
 
 

@@ -2,7 +2,7 @@
 
 from weightcast.agent.host import Host
 from weightcast.agent.log_follower import LogFollower
-from weightcast.agent.retention import RetentionController
+from weightcast.agent.updater import Updater
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.log.entry import get_version
 from weightcast.transport.metrics import METRICS_CONTENT_TYPE, Metric, format_metrics
@@ -15,14 +15,15 @@ def report_metrics(
     node: BroadcastNode,
     host: Host,
     follower: LogFollower,
-    retention: RetentionController,
+    updater: Updater,
 ) -> HttpResponse:
-    state = host.get_state()
+    state, retention = host.get_state(), updater.retention
     connected_count = sum(origin.connection is not None for origin in origins)
     pin_count = sum(resident.pin_count for resident in state.versions)
     metrics = [
         Metric("head_version", "Newest known committed version.", get_version(follower.head)),
         Metric("current_version", "Version of new requests.", state.current_version),
+        Metric("activation_seconds", "From commit to activation.", updater.activation_durations),
         Metric("admitting", "1 if the host's lease admits requests.", int(state.is_admitting)),
         Metric("update_failing", "1 while the host cannot update.", int(bool(state.update_error))),
         Metric("connected_origins", "Origins with an open connection.", connected_count),

@@ -109,7 +109,7 @@ async def serve_agent(
             node.describe_link_failure,
         )
         server.http_routes["/metrics"] = lambda: report_metrics(
-            origins, node, host, follower, updater.retention
+            origins, node, host, follower, updater
         )
         await run_all([follower.run(), reporter.run(), run_updater(), updater.retention.run()])
 

@@ -26,6 +26,7 @@ from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.system.runtime import wait_for_event
+from weightcast.transport.metrics import DurationHistogram
 from weightcast.transport.persistent import OriginConnections
 
 logger = logging.getLogger(__name__)
@@ -56,6 +57,7 @@ class Updater:
 
     def __init__(self, origins: OriginConnections, relay: Relay, host: Host) -> None:
         self.retention = RetentionController(host, self._reload_version)
+        self.activation_durations = DurationHistogram()
         self._relay = relay
         self._node = relay.node
         self._host = host
@@ -306,6 +308,8 @@ class Updater:
 
     def _activate(self, entry: LogEntry) -> None:
         self._host.activate(entry.version)
+        if (commit_seconds := self._commit_times.get(entry.version)) is not None:
+            self.activation_durations.add_duration(time.monotonic() - commit_seconds)
         self._is_outpaced = entry is not self._head
         commit_times = self._commit_times if self._is_behind() else {}
         self._commit_times = {v: s for v, s in commit_times.items() if v >= entry.version}

@@ -45,7 +45,12 @@ from weightcast.errors import (
 )
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.listener import accept_connections
-from weightcast.transport.metrics import METRICS_CONTENT_TYPE, Metric, format_metrics
+from weightcast.transport.metrics import (
+    METRICS_CONTENT_TYPE,
+    DurationHistogram,
+    Metric,
+    format_metrics,
+)
 
 SESSION_HEADER = "X-Weightcast-Session"
 MIN_VERSION_HEADER = "X-Weightcast-Min-Version"
@@ -100,6 +105,7 @@ class ApiServer:
     def __init__(self, config: ClusterConfig, start_generation: StartGeneration) -> None:
         # Every outcome starts at zero, because a rate needs a sample before the first increase.
         self.outcome_counts = Counter(dict.fromkeys(("finished", "cancelled", *ERROR_CODES), 0))
+        self.first_token_durations = DurationHistogram()
         self._stall_monitor = StallMonitor()
         self._config = config
         self._api_key = config.require_secret("api_key").encode(errors="surrogateescape")
@@ -215,6 +221,8 @@ class ApiServer:
     ) -> web.StreamResponse:
         check_query_and_headers(http_request, (SESSION_HEADER, MIN_VERSION_HEADER))
         group = SampleGroup(request, self._signing_key)
+        start_time, add_duration = time.monotonic(), self.first_token_durations.add_duration
+        group.trajectories[0].on_first_token = lambda: add_duration(time.monotonic() - start_time)
         self._active_groups.add(group)
         try:
             await group.start(

@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 from array import array
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
@@ -99,6 +99,7 @@ class Trajectory:
         self.prompt_details: PromptDetails | None = None
         self.token_ids = array("I", request.resume.token_ids if request.resume else ())
         self.is_done = False
+        self.on_first_token: Callable[[], None] | None = None
         self._finish_reason: str | None = None
         self._error: GenerationError | None = None
         self._read_index = len(self.token_ids)
@@ -165,6 +166,9 @@ class Trajectory:
     ) -> None:
         if self.is_done:
             return
+        if self.on_first_token and token_ids:
+            self.on_first_token()
+            self.on_first_token = None
         self.token_ids.extend(token_ids)
         self._unread.append(
             _UnreadTokens(len(token_ids), text, logprobs, top_logprobs, self.worker_id)

@@ -117,6 +117,9 @@ class _GatewayRoutes:
         dispatcher, table = self._dispatcher, self._dispatcher.table
         metrics = [
             Metric("requests_total", "HTTP requests.", self.server.outcome_counts, "outcome"),
+            Metric(
+                "first_token_seconds", "Time to first token.", self.server.first_token_durations
+            ),
             Metric("resumes_total", "Attempts cut short.", dispatcher.resume_counts, "code"),
             Metric(
                 "affinity_total",

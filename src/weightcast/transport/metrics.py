@@ -1,38 +1,69 @@
-"""Prometheus exposition of counters that their owners keep as plain integers."""
+"""Prometheus exposition of values that their owners keep as plain numbers.
 
+`prometheus_client` is imported at the first scrape, to keep an unmonitored process small.
+"""
+
+from bisect import bisect_left
 from collections.abc import Iterable, Mapping
+from itertools import accumulate
 from typing import TYPE_CHECKING, NamedTuple
 
 if TYPE_CHECKING:
     from prometheus_client.core import Metric as MetricFamily
 
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+# From 1 ms to 500 s.
+BUCKET_BOUNDS_SECONDS = [float(f"{n}e{power}") for power in range(-3, 3) for n in (1, 2, 3, 5)]
+
+
+class DurationHistogram:
+    def __init__(self) -> None:
+        self.total_seconds = 0.0
+        self._bucket_counts = [0] * (len(BUCKET_BOUNDS_SECONDS) + 1)
+
+    def add_duration(self, seconds: float) -> None:
+        self.total_seconds += seconds
+        self._bucket_counts[bisect_left(BUCKET_BOUNDS_SECONDS, seconds)] += 1
+
+    def list_buckets(self) -> list[tuple[str, float]]:
+        """Return each upper bound with the number of durations up to it."""
+        bounds = [*map(str, BUCKET_BOUNDS_SECONDS), "+Inf"]
+        return list(zip(bounds, accumulate(self._bucket_counts), strict=True))
 
 
 class Metric(NamedTuple):
-    name: str  # A counter's ends in `_total`; anything else is a gauge.
+    name: str  # A counter's ends in `_total`.
     description: str
-    value: float | Mapping[str, int]  # A mapping is keyed by the value of `label`.
+    value: float | Mapping[str, float] | DurationHistogram  # A mapping is keyed by `label`'s value.
     label: str = ""
+
+
+def create_families(prefix: str, metrics: Iterable[Metric]) -> Iterable["MetricFamily"]:
+    from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
+
+    for short_name, description, value, label in metrics:
+        name = f"{prefix}_{short_name}"
+        family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+        if isinstance(value, DurationHistogram):
+            yield HistogramMetricFamily(
+                name, description, value.list_buckets(), value.total_seconds
+            )
+        elif isinstance(value, Mapping):
+            family = family_type(name, description, labels=[label])
+            for label_value, count in sorted(value.items()):
+                family.add_metric([label_value], count)
+            yield family
+        else:
+            yield family_type(name, description, value=value)
 
 
 def format_metrics(prefix: str, metrics: Iterable[Metric]) -> bytes:
     """Return `metrics`, after this process's CPU, memory and descriptor metrics."""
-    # Imported at the first scrape, to keep an unmonitored process small.
     from prometheus_client import PROCESS_COLLECTOR, generate_latest
-    from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
     class Collector:
         def collect(self) -> Iterable["MetricFamily"]:
             yield from PROCESS_COLLECTOR.collect()
-            for name, description, value, label in metrics:
-                family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
-                if isinstance(value, Mapping):
-                    family = family_type(f"{prefix}_{name}", description, labels=[label])
-                    for label_value, count in sorted(value.items()):
-                        family.add_metric([label_value], count)
-                    yield family
-                else:
-                    yield family_type(f"{prefix}_{name}", description, value=value)
+            yield from create_families(prefix, metrics)
 
     return generate_latest(Collector())

@@ -169,6 +169,9 @@ class _WorkerRoutes:
         abort_counts = dict.fromkeys(ABORT_CODES, 0) | state.abort_counts
         metrics = [
             Metric("requests_total", "Direct requests.", self.server.outcome_counts, "outcome"),
+            Metric(
+                "first_token_seconds", "Time to first token.", self.server.first_token_durations
+            ),
             Metric("steps_total", "Generation steps.", state.step_count),
             Metric("completed_total", "Finished generations.", state.completed_count),
             Metric("handoffs_total", "Generations handed off.", state.handoff_count),
