@@ -122,6 +122,7 @@ class LogClient:
             metadata=normalize_metadata(metadata),
             table_digest=table_digest,
             partition_digests=partition_digests,
+            published_unix_seconds=time.time(),
         )
         start_time = time.monotonic()
         quorum = Quorum(await self.read_settings(timeout_seconds=timeout_seconds))

@@ -33,6 +33,7 @@ class LogEntry(msgspec.Struct, frozen=True):
     table_digest: str = ""  # Of the upload's chunk table.
     # Of the files that each partition's hosts hold. Empty for an unpartitioned version.
     partition_digests: tuple[UploadDigests, ...] = ()
+    published_unix_seconds: float = 0.0  # On the publisher's clock, so it orders nothing.
 
     @property
     def digests(self) -> UploadDigests:
