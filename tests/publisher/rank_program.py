@@ -158,6 +158,12 @@ with weightcast.DistributedPublisher() as publisher:
     elif scenario == "generators":
         publish_generators()
         publish(publisher, generate_until_error() if rank == 1 else {})
+    elif scenario == "cast":
+        options = {"keep_dtype": "col*", "allow_schema_change": True}
+        publish(publisher, weights, dtype="float16", **options)
+        publish(publisher, iter(weights.items()), dtype="float16", **options)
+        publish(publisher, weights, dtype="float16" if rank else None, **options)
+        save_expected_weights()
     elif scenario == "skipped_call":
         if rank == 1:
             with suppress(weightcast.ConfigurationError):

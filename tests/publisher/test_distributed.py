@@ -95,6 +95,22 @@ def test_sharded_model_and_adapter_have_the_tensors_that_loaders_read(fetch_vers
     assert list_values(adapter) == list_values(ADAPTER)
 
 
+def test_each_rank_casts_its_own_shards(fetch_version, tmp_path):
+    results = run_ranks("cast", tmp_path)
+    assert len(results) == RANK_COUNT
+    for _, mapping, generator, unequal in results:
+        assert (mapping["outcome"], generator["outcome"]) == (2, 3)
+        assert "dtype or keep_dtype differs" in unequal["outcome"]
+    expected = {
+        name: tensor.half() if tensor.is_floating_point() and name != "columns" else tensor
+        for name, tensor in load_tensors(tmp_path).items()
+    }
+    for version in (2, 3):
+        actual = load_tensors(fetch_version(version))
+        actual.setdefault("11.weight", actual["0.weight"])
+        torch.testing.assert_close(actual, expected, rtol=0, atol=0)
+
+
 def test_an_error_on_one_rank_reaches_every_rank(cluster, tmp_path):
     results = run_ranks("errors", tmp_path)
     assert len(results) == RANK_COUNT

@@ -2,6 +2,8 @@ import json
 import os
 import shutil
 import subprocess
+import time
+from datetime import datetime
 
 import numpy
 import pytest
@@ -40,6 +42,18 @@ def test_publish_prints_json_and_reports_errors_without_a_traceback(cluster, tmp
         assert expected_message in result.stderr
         assert "Traceback" not in result.stderr
     assert "version 2" in cluster.run_command("publish", renamed, "--allow-schema-change").stdout
+
+
+def test_versions_distinguishes_two_publishes_of_one_step(cluster, tmp_path):
+    directory, start_time = write_checkpoint(tmp_path / "run", 1), time.time()
+    for _ in range(2):
+        assert cluster.run_command("publish", directory, "--metadata=step=5").returncode == 0
+    first, second = entries = json.loads(cluster.run_command("versions", "--json").stdout)
+    assert 0 < first["publisher_epoch"] < second["publisher_epoch"]
+    first_time, second_time = (datetime.fromisoformat(item["published_at"]) for item in entries)
+    assert start_time < first_time.timestamp() < second_time.timestamp() < time.time()
+    row = cluster.run_command("versions").stdout.splitlines()[2].split()
+    assert row[2:4] == [second["published_at"], str(second["publisher_epoch"])]
 
 
 def test_dry_run_needs_no_cluster_and_lists_the_files_that_are_published(cluster, tmp_path):

@@ -45,6 +45,14 @@ def run_publish(
         list[str] | None,
         typer.Option(metavar="PATTERN", help="Omit the matching files. Repeatable."),
     ] = None,
+    dtype: Annotated[
+        str | None,
+        typer.Option(help="Cast floating-point tensors to bfloat16, float16 or float32."),
+    ] = None,
+    keep_dtype: Annotated[
+        list[str] | None,
+        typer.Option(metavar="PATTERN", help="Do not cast the matching tensors. Repeatable."),
+    ] = None,
     partition_count: Annotated[
         int, typer.Option(min=1, help="Spread the tensors over this many hosts of each replica.")
     ] = 1,
@@ -72,6 +80,7 @@ def run_publish(
     from weightcast.publisher.request import PublishedVersion
     from weightcast.publisher.watch import CheckpointWatcher, read_log_entries
     from weightcast.system.diagnostics import configure_logging
+    from weightcast.tensors.cast import TensorCast
     from weightcast.tensors.file_selection import FilePatterns
 
     given_metadata = parse_metadata(metadata or [])
@@ -84,8 +93,9 @@ def run_publish(
     if watch and marker and not Path(marker).is_absolute():
         exclude = [*(exclude or []), glob.escape(marker)]
     patterns = FilePatterns.from_arguments(include, exclude)
+    cast = TensorCast.from_arguments(dtype, keep_dtype)
     if dry_run:
-        print_selected_files(path, patterns, json_output=json_output)
+        print_selected_files(path, patterns, cast, partition_count, json_output=json_output)
         return
 
     def publish_path(path: Path | str, request_id: str | None, **metadata: str) -> PublishedVersion:
@@ -98,6 +108,8 @@ def run_publish(
                 request_id=request_id,
                 include=include,
                 exclude=exclude,
+                dtype=dtype,
+                keep_dtype=keep_dtype,
             )
 
     def publish_checkpoint(checkpoint: Checkpoint, request_id: str) -> PublishedVersion:

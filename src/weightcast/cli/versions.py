@@ -8,7 +8,7 @@ import typer
 from weightcast.cli.options import ArchiveUrlOption, JsonOption, OriginsOption, parse_metadata
 from weightcast.system.diagnostics import escape_unprintable
 
-SHORT_DIGEST_LENGTH = 16
+ROW_FORMAT = "{:>7}  {:16.16}  {:24}  {:>15}  {}"
 
 
 def run_versions(
@@ -34,15 +34,23 @@ def run_versions(
     )
     if json_output:
         records = [
-            {"version": entry.version, "digest": entry.digest, "metadata": entry.metadata}
+            {
+                "version": entry.version,
+                "digest": entry.digest,
+                "metadata": entry.metadata,
+                "publisher_epoch": entry.publisher_epoch,
+                "published_at": entry.published_at,
+            }
             for entry in entries
         ]
         print(json.dumps(records))
     elif not entries:
         print("No version has that metadata." if metadata else "No version is published.")
     else:
-        print(f"VERSION  {'DIGEST':{SHORT_DIGEST_LENGTH}}  METADATA")
+        print(ROW_FORMAT.format("VERSION", "DIGEST", "PUBLISHED", "PUBLISHER EPOCH", "METADATA"))
         for entry in entries:
             text = json.dumps(entry.metadata, ensure_ascii=False) if entry.metadata else ""
-            row = f"{entry.version:7}  {entry.digest[:SHORT_DIGEST_LENGTH]}  {text}"
+            row = ROW_FORMAT.format(
+                entry.version, entry.digest, entry.published_at or "-", entry.publisher_epoch, text
+            )
             print(escape_unprintable(row.rstrip()))

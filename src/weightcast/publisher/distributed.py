@@ -28,11 +28,11 @@ from weightcast.publisher.shard_plan import (
 )
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import build_source
+from weightcast.tensors.cast import TensorCast
 from weightcast.tensors.flat_tensor import FlatTensor
 from weightcast.tensors.input_files import InputFiles, PathLike
 from weightcast.tensors.model_format import ModelFormat
 from weightcast.tensors.source import SkippedSegment, SourceFile
-from weightcast.tensors.torch_tensors import view_as_bytes
 
 _TRANSFER_BATCH_SIZE = 1 * GIB  # Of whole tensors; bounds the host copies of accelerator shards.
 
@@ -46,6 +46,7 @@ class _Arguments(NamedTuple):
     is_generator: bool
     extra_specs: list[FileSpec]  # Only those of rank 0 count.
     model_format: ModelFormat
+    cast: TensorCast
 
 
 class DistributedPublisher(Publisher):
@@ -82,10 +83,11 @@ class DistributedPublisher(Publisher):
 
         def open_arguments() -> _Arguments:
             if group.rank == 0:
-                extra_source_files[:] = input_files.open_files(None, extra_files)
+                files = input_files.open_files(None, extra_files)
+                extra_source_files[:] = request.cast.update_configuration(files)
             specs = [file.spec for file in extra_source_files]
             model_format = ModelFormat.from_files(extra_source_files)
-            return _Arguments(_is_generator(weights), specs, model_format)
+            return _Arguments(_is_generator(weights), specs, model_format, request.cast)
 
         def open_inputs() -> _Inputs:
             if holder_ranks is None:
@@ -108,6 +110,7 @@ class DistributedPublisher(Publisher):
                 ),
                 partitioning=self._snapshots.partitioning,
             )
+            request.cast.check_names([plan.name for plan in plans], aliases)
             if holder_ranks is not None:
                 source_ranks.update(
                     ((plan.name, index), rank)
@@ -133,8 +136,10 @@ class DistributedPublisher(Publisher):
 
         try:
             arguments = group.run_on_all(open_arguments, _Arguments, request)
-            _, extra_specs, model_format = arguments[0]
-            local_shards = LocalShards(model_format)
+            _, extra_specs, model_format, cast = arguments[0]
+            if any(item.cast != cast for item in arguments):
+                raise ConfigurationError("dtype or keep_dtype differs between the ranks")
+            local_shards = LocalShards(model_format, cast)
             if any(item.is_generator for item in arguments):
                 election = HolderElection(group, request, previous_ranks)
                 local_shards.add_generator(weights, election)
@@ -203,8 +208,7 @@ def _transfer_shards(
         for rank, length in plan.sources:
             if length and rank != plan.owner_rank:
                 if group.rank == rank:
-                    content = view_as_bytes(local_shards.values[plan.name])
-                    sends.append((plan.owner_rank, content.cpu()))
+                    sends.append((plan.owner_rank, local_shards.read_shard(plan.name)))
                 elif group.rank == plan.owner_rank:
                     destination = view[offset : offset + length]
                     receives.append((rank, torch.frombuffer(destination, dtype=torch.uint8)))

@@ -15,6 +15,7 @@ from weightcast.format.manifest import MAX_CHUNK_SIZE
 from weightcast.publisher.shard_holders import HolderElection
 from weightcast.publisher.shard_plan import TensorShard
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
+from weightcast.tensors.cast import CastSegment, TensorCast
 from weightcast.tensors.checkpoint_layout import TensorConversion
 from weightcast.tensors.flat_tensor import flatten_tensor
 from weightcast.tensors.model_format import ModelFormat, get_shape
@@ -22,6 +23,7 @@ from weightcast.tensors.source import MemorySegment, Segment
 from weightcast.tensors.spool import iterate_blocks
 from weightcast.tensors.tensor_files import iterate_named_tensors
 from weightcast.tensors.tied_tensors import find_aliases
+from weightcast.tensors.torch_tensors import view_as_bytes
 
 _RowShard = tuple[Any, int, int]  # Consecutive rows, their index among the shards, the shard count.
 
@@ -29,13 +31,14 @@ _RowShard = tuple[Any, int, int]  # Consecutive rows, their index among the shar
 class LocalShards:
     """After `add_generator`, `values` and `segments` have only the shards that this rank holds."""
 
-    def __init__(self, model_format: ModelFormat) -> None:
+    def __init__(self, model_format: ModelFormat, cast: TensorCast) -> None:
         self.shards: dict[str, TensorShard] = {}
         self.values: dict[str, Any] = {}
         self.segments: dict[str, Segment] = {}
         self.required_names: list[str] = []  # Of tensors that only other ranks may hold.
         self.item_error: InvalidWeightsError | None = None
         self._model_format = model_format
+        self._cast = cast
         self._digests: dict[str, bytes] = {}
 
     def add_collection(self, weights: Any) -> None:
@@ -66,6 +69,12 @@ class LocalShards:
         remaining_names = [name for name in names if name not in self._digests]
         run_in_parallel(self._hash_shard, remaining_names, MAX_THREAD_COUNT)
         return {name: self._digests[name] for name in names}
+
+    def read_shard(self, name: str) -> Any:
+        """Return the published bytes as a tensor in host memory; a copy only where needed."""
+        if isinstance(segment := self.segments[name], CastSegment):
+            return torch.from_numpy(_copy_segment(segment).content)
+        return view_as_bytes(self.values[name]).cpu()
 
     def _add_item(self, name: str, value: Any, election: HolderElection) -> None:
         for shard in self._describe_shards(*self._redistribute_tensor(name, value)):
@@ -99,7 +108,7 @@ class LocalShards:
         for name, value in conversion.convert_rows(rows, first_row):
             if name in self.shards:
                 raise InvalidWeightsError(f"tensor {name=} occurs twice")
-            tensor = flatten_tensor(name, value)
+            tensor = self._cast.cast_tensor(flatten_tensor(name, value))
             self.values[name], self.segments[name] = value, tensor.content
             shape = tensor.shape if count == 1 else (conversion.shape[0], *tensor.shape[1:])
             length = tensor.content.length
@@ -107,15 +116,8 @@ class LocalShards:
             yield self.shards[name]
 
     def _copy_shard(self, name: str) -> None:
-        segment = self.segments[name]
-        content = numpy.empty(segment.length, numpy.uint8)
-
-        def copy_block(start: int) -> None:
-            segment.copy_to(start, content.data[start : start + MAX_CHUNK_SIZE])
-
-        run_in_parallel(copy_block, range(0, segment.length, MAX_CHUNK_SIZE), MAX_THREAD_COUNT)
-        self.values[name] = torch.from_numpy(content)
-        self.segments[name] = MemorySegment(content, segment.length)
+        self.segments[name] = segment = _copy_segment(self.segments[name])
+        self.values[name] = torch.from_numpy(segment.content)
 
     def _drop_shard(self, name: str) -> None:
         self._hash_shard(name, blake3.AUTO)
@@ -126,6 +128,16 @@ class LocalShards:
         for block in iterate_blocks(self.segments[name]):
             hasher.update(block)
         self._digests[name] = hasher.digest()
+
+
+def _copy_segment(segment: Segment) -> MemorySegment:
+    content = numpy.empty(segment.length, numpy.uint8)
+
+    def copy_block(start: int) -> None:
+        segment.copy_to(start, content.data[start : start + MAX_CHUNK_SIZE])
+
+    run_in_parallel(copy_block, range(0, segment.length, MAX_CHUNK_SIZE), MAX_THREAD_COUNT)
+    return MemorySegment(content, segment.length)
 
 
 def _get_row_shard(value: Any, *, needs_all_rows: bool) -> _RowShard:

@@ -15,6 +15,7 @@ from weightcast.fleet.readiness import wait_for_fleet
 from weightcast.format.manifest import Manifest
 from weightcast.kernels.loader import start_loading_kernels
 from weightcast.publisher.comparison import Comparison
+from weightcast.publisher.metrics import PublisherMetrics
 from weightcast.publisher.publish_future import PublishFuture
 from weightcast.publisher.rank_group import RankGroup
 from weightcast.publisher.request import PublishedVersion, PublishRequest
@@ -22,6 +23,7 @@ from weightcast.publisher.session import PublishSession
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import SnapshotFactory
 from weightcast.system.loop_thread import LoopThread
+from weightcast.tensors.cast import TensorCast
 from weightcast.tensors.file_selection import FilePatterns, Patterns
 from weightcast.tensors.input_files import PathLike
 from weightcast.tensors.partitioning import Partitioning
@@ -66,6 +68,7 @@ class Publisher:
             raise ConfigurationError(f"spool_directory={spool_directory} is not a directory")
         self._config = config
         self._session = PublishSession(config, self._group)
+        self.metrics = PublisherMetrics(self._session)
         self._snapshots = SnapshotFactory(
             None if spool_directory is None else os.fspath(spool_directory),
             partitioning=partitioning,
@@ -110,14 +113,17 @@ class Publisher:
         extra_files: PathLike | None = None,
         include: Patterns = None,
         exclude: Patterns = None,
+        dtype: object = None,
+        keep_dtype: Patterns = None,
     ) -> PublishedVersion:
         """Return once a majority of the origins has stored the version durably.
 
         `weights` is a path, or a mapping or iterable of name and tensor; it must not change until
         this returns. `extra_files` is a directory whose configuration and tokenizer join the
         version. Of a directory, only a model's files are published; `include` patterns add others,
-        and `exclude` patterns remove files. Every error but PublishOutcomeUnknownError means that
-        this call published nothing; a retry with the same `request_id` publishes once.
+        and `exclude` patterns remove files. `dtype` casts the floating-point tensors, except those
+        whose names match a `keep_dtype` pattern. Every error but PublishOutcomeUnknownError means
+        that this call published nothing; a retry with the same `request_id` publishes once.
         """
         request = PublishRequest(
             next(self._call_indexes),
@@ -126,9 +132,13 @@ class Publisher:
             timeout_seconds,
             request_id,
             FilePatterns.from_arguments(include, exclude),
+            TensorCast.from_arguments(dtype, keep_dtype),
         )
         snapshot, _ = self._start_publish(weights, extra_files, request, is_async=False)
-        return self._finish_publish(snapshot, request)
+        try:
+            return self._finish_publish(snapshot, request)
+        finally:
+            self.metrics.record_call(request)
 
     def publish_async(
         self,
@@ -141,6 +151,8 @@ class Publisher:
         extra_files: PathLike | None = None,
         include: Patterns = None,
         exclude: Patterns = None,
+        dtype: object = None,
+        keep_dtype: Patterns = None,
     ) -> Future[PublishedVersion]:
         """Like `publish`, but return as soon as the weights are read and may change again.
 
@@ -155,6 +167,7 @@ class Publisher:
             timeout_seconds,
             request_id,
             FilePatterns.from_arguments(include, exclude),
+            TensorCast.from_arguments(dtype, keep_dtype),
         )
         snapshot, comparison = self._start_publish(weights, extra_files, request, is_async=True)
         future = PublishFuture(request)
@@ -180,6 +193,7 @@ class Publisher:
             except BaseException:
                 future.add_done_callback(lambda _: future.exception())  # This call reports it.
                 raise
+        self.metrics.record_call(request)
         return future
 
     def wait_for_fleet(
@@ -280,14 +294,22 @@ class Publisher:
     def _create_snapshot(
         self, weights: Weights, extra_files: PathLike | None, request: PublishRequest
     ) -> Snapshot:
-        snapshot = self._snapshots.create_snapshot(weights, extra_files, request.file_patterns)
+        snapshot = self._snapshots.create_snapshot(
+            weights, extra_files, request.file_patterns, request.cast
+        )
         request.scale_default_timeout(snapshot.data.manifest.total_size)
         return snapshot
 
     def _finish_publish(self, snapshot: Snapshot, request: PublishRequest) -> PublishedVersion:
         try:
             with self._group.disconnect_on_local_error():
-                return PublishedVersion.from_entry(self._session.publish(snapshot, request))
+                entry = self._session.publish(snapshot, request)
+        except BaseException:
+            self.metrics.record_failure()
+            raise
+        else:
+            self.metrics.record_commit(request, entry.version)
+            return PublishedVersion.from_entry(entry)
         finally:
             self._publish_lock.release()
 

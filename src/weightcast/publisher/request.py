@@ -4,10 +4,12 @@ import time
 import uuid
 from collections.abc import Mapping
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from typing import Any, Self
 
 from weightcast.errors import ConfigurationError, OperationTimeoutError
 from weightcast.log.entry import LogEntry, normalize_metadata, validate_request_id
+from weightcast.tensors.cast import NO_CAST, TensorCast
 from weightcast.tensors.file_selection import FilePatterns
 
 # Without `timeout_seconds`, a publish may wait out leases and then upload at a slow rate, but an
@@ -23,10 +25,21 @@ class PublishedVersion:
     digest: str
     request_id: str
     metadata: dict[str, Any]
+    publisher_epoch: int = 0  # It rises whenever a new publisher takes over.
+    published_at: str | None = None  # RFC 3339, on the publisher's clock. Old entries have none.
 
     @classmethod
     def from_entry(cls, entry: LogEntry) -> Self:
-        return cls(entry.version, entry.digest, entry.request_id, entry.metadata)
+        published_time = datetime.fromtimestamp(entry.published_unix_seconds, UTC)
+        published_at = published_time.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+        return cls(
+            entry.version,
+            entry.digest,
+            entry.request_id,
+            entry.metadata,
+            entry.publisher_epoch,
+            published_at if entry.published_unix_seconds else None,
+        )
 
 
 class PublishRequest:
@@ -40,6 +53,7 @@ class PublishRequest:
         timeout_seconds: float | None,
         request_id: str | None,
         file_patterns: FilePatterns | None = None,
+        cast: TensorCast = NO_CAST,
     ) -> None:
         if timeout_seconds is not None and not (
             isinstance(timeout_seconds, int | float) and timeout_seconds > 0
@@ -48,13 +62,18 @@ class PublishRequest:
         self.call_index = call_index
         self.metadata = metadata
         self.file_patterns = file_patterns
+        self.cast = cast
         self.allow_schema_change = allow_schema_change
         self.may_be_retry = request_id is not None
         self.request_id = uuid.uuid4().hex if request_id is None else request_id
         self._start_time = time.monotonic()
-        self._phase_seconds: dict[str, float] = {}
+        self.phase_seconds: dict[str, float] = {}
         self._has_default_timeout = timeout_seconds is None
         self.timeout_seconds = min(timeout_seconds or DEFAULT_TIMEOUT_SECONDS, 1e9)
+
+    @property
+    def elapsed_seconds(self) -> float:
+        return time.monotonic() - self._start_time
 
     @property
     def remaining_seconds(self) -> float:
@@ -69,12 +88,12 @@ class PublishRequest:
 
     def end_phase(self, name: str) -> None:
         """Attribute the time since the previous phase ended to `name`."""
-        phases = self._phase_seconds
-        seconds = time.monotonic() - self._start_time - sum(phases.values())
+        phases = self.phase_seconds
+        seconds = self.elapsed_seconds - sum(phases.values())
         phases[name] = phases.get(name, 0.0) + seconds
 
     def describe_phases(self) -> str:
-        return " ".join(f"{name}_seconds={s:.3f}" for name, s in self._phase_seconds.items())
+        return " ".join(f"{name}_seconds={s:.3f}" for name, s in self.phase_seconds.items())
 
     def validate_arguments(self) -> None:
         """Raise unless the log can store them. Afterward `metadata` is a private copy."""

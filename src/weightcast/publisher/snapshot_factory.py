@@ -1,6 +1,7 @@
 """Turns each kind of input into a snapshot, reusing the previous one's layout and files."""
 
 import contextlib
+import operator
 import os
 from collections.abc import ItemsView, Mapping, Sequence
 from typing import Any
@@ -10,6 +11,7 @@ from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, ADAPTER_ST
 from weightcast.format.safetensors import Header
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.snapshot import Snapshot
+from weightcast.tensors.cast import NO_CAST, TensorCast
 from weightcast.tensors.file_selection import FilePatterns
 from weightcast.tensors.flat_tensor import FlatTensor
 from weightcast.tensors.input_files import InputFiles
@@ -41,31 +43,49 @@ class SnapshotFactory:
         self._spooled_layout: tuple[Manifest, Mapping[str, Header]] | None = None
 
     def create_snapshot(
-        self, weights: Any, extra_files: Any, patterns: FilePatterns | None = None
+        self,
+        weights: Any,
+        extra_files: Any,
+        patterns: FilePatterns | None = None,
+        cast: TensorCast = NO_CAST,
     ) -> Snapshot:
         """Validate the input. Only an iterator's tensors are read now, as it yields them once."""
         with contextlib.ExitStack() as cleanup:
             input_files = cleanup.enter_context(contextlib.closing(InputFiles(patterns)))
             if isinstance(weights, str | os.PathLike):
-                source = Source(input_files.open_files(weights, extra_files))
-                check_model_layout(source)
-                if self.partitioning.is_enabled:
-                    tensors, aliases, other_files = unpack_checkpoint(source)
-                    model_format = ModelFormat.from_files(other_files)
-                    files = self.lay_out_tensors(tensors, aliases, model_format)
-                    source = build_source(files, other_files)
+                source = self.lay_out_checkpoint(input_files.open_files(weights, extra_files), cast)
                 snapshot = self.allocate_snapshot(source, input_files)
             # Another kind of collection may refill one buffer as it is iterated.
             elif isinstance(weights, Mapping | Sequence | ItemsView):
-                other_files = input_files.open_files(None, extra_files)
+                other_files = cast.update_configuration(input_files.open_files(None, extra_files))
                 model_format = ModelFormat.from_files(other_files)
-                files = self._layout_cache.build_files(weights, model_format)
+                if cast.dtype is None:
+                    files = self._layout_cache.build_files(weights, model_format)
+                else:  # The cache's segments read the caller's bytes as they are.
+                    tensors, aliases = collect_tensors(
+                        model_format.convert_tensors(weights), None, model_format.may_tie, cast
+                    )
+                    files = self.lay_out_tensors(tensors, aliases, model_format)
                 snapshot = self.allocate_snapshot(build_source(files, other_files), input_files)
             else:
-                other_files = input_files.open_files(None, extra_files)
-                snapshot = self._spool_tensors(weights, other_files, input_files)
+                other_files = cast.update_configuration(input_files.open_files(None, extra_files))
+                snapshot = self._spool_tensors(weights, other_files, input_files, cast)
             cleanup.pop_all()
         return snapshot
+
+    def lay_out_checkpoint(self, files: list[SourceFile], cast: TensorCast) -> Source:
+        """Validate saved files. They stay as they are, unless tensors are partitioned or cast."""
+        source = Source(files)
+        check_model_layout(source)
+        if not self.partitioning.is_enabled and cast.dtype is None:
+            return source
+        stored_tensors, aliases, other_files = unpack_checkpoint(source)
+        cast.check_names([tensor.name for tensor in stored_tensors], aliases)
+        tensors = list(map(cast.cast_tensor, stored_tensors))
+        if not self.partitioning.is_enabled and all(map(operator.is_, tensors, stored_tensors)):
+            return Source(cast.update_configuration(files))
+        tensor_files = self.lay_out_tensors(tensors, aliases, ModelFormat.from_files(other_files))
+        return build_source(tensor_files, cast.update_configuration(other_files))
 
     def lay_out_tensors(
         self, tensors: Sequence[FlatTensor], aliases: Mapping[str, str], model_format: ModelFormat
@@ -83,7 +103,7 @@ class SnapshotFactory:
             resource.close()
 
     def _spool_tensors(
-        self, weights: Any, extra_files: list[SourceFile], input_files: InputFiles
+        self, weights: Any, extra_files: list[SourceFile], input_files: InputFiles, cast: TensorCast
     ) -> Snapshot:
         model_format = ModelFormat.from_files(extra_files)
         pool, reused_layout = self._spool_pool, None
@@ -97,6 +117,7 @@ class SnapshotFactory:
                 model_format.convert_tensors(weights),
                 (reused_layout or self._spool).store,
                 model_format.may_tie,
+                cast,
             )
             files = self.lay_out_tensors(tensors, aliases, model_format)
             source = build_source(files, extra_files, is_spooled=True)

@@ -74,12 +74,18 @@ class FilePatterns:
                 raise InvalidWeightsError(f"include={pattern!r} selects no file")
 
 
-def _normalize_patterns(parameter: str, patterns: Patterns) -> tuple[str, ...]:
+def list_patterns(patterns: Patterns) -> list[str]:
+    """Accept one pattern or several. The caller validates each."""
     if patterns is None:
-        return ()
-    is_single = isinstance(patterns, str) or not isinstance(patterns, Iterable)
+        return []
+    if isinstance(patterns, str) or not isinstance(patterns, Iterable):
+        return [patterns]
+    return list(patterns)
+
+
+def _normalize_patterns(parameter: str, patterns: Patterns) -> tuple[str, ...]:
     normalized = []
-    for pattern in [patterns] if is_single else patterns:
+    for pattern in list_patterns(patterns):
         if not isinstance(pattern, str) or not pattern or pattern.startswith(("/", "../")):
             raise ConfigurationError(
                 f"{parameter}={pattern!r} is not a pattern relative to the published directory"

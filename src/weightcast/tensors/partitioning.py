@@ -104,10 +104,12 @@ NO_PARTITIONING = Partitioning()
 def unpack_checkpoint(source: Source) -> tuple[list[FlatTensor], dict[str, str], list[SourceFile]]:
     """Return the tensors of saved files, their aliases, and the files that are not weights."""
     if not source.headers:
-        raise InvalidWeightsError("only safetensors files can be partitioned, and there is none")
+        raise InvalidWeightsError(
+            "only safetensors files can be partitioned or cast, and there is none"
+        )
     if nested_names := [name for name in source.headers if "/" in name]:
         raise InvalidWeightsError(
-            f"cannot partition the tensors of a subdirectory: {format_names(nested_names)}"
+            f"cannot partition or cast the tensors of a subdirectory: {format_names(nested_names)}"
         )
     tensors = [
         FlatTensor(spec.name, spec.dtype, spec.shape, SegmentSlice(file, spec.offset, spec.length))

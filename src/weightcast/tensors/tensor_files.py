@@ -22,6 +22,7 @@ from weightcast.format.safetensors import (
     compute_tensor_length,
     encode_header,
 )
+from weightcast.tensors.cast import NO_CAST, TensorCast
 from weightcast.tensors.flat_tensor import FlatTensor, flatten_tensor
 from weightcast.tensors.source import MemorySegment, Segment, SourceFile, are_segments_equal
 from weightcast.tensors.tied_tensors import (
@@ -64,6 +65,7 @@ def collect_tensors(
     weights: Any,
     store: Callable[[FlatTensor], Segment] | None = None,
     may_tie: Callable[[str], bool] = lambda name: True,
+    cast: TensorCast = NO_CAST,
 ) -> tuple[list[FlatTensor], dict[str, str]]:
     """Return the distinct tensors, and the stored name for each other name of a tied tensor.
 
@@ -73,14 +75,15 @@ def collect_tensors(
     first_names = {}
     tied_tensors = TiedTensorIndex(may_keep_tensors=store is None)
     for name, value in iterate_named_tensors(weights):
-        tensor = flatten_tensor(name, value)
+        tensor = cast.cast_tensor(flatten_tensor(name, value))
         first_name = tied_tensors.find_stored_name(name, value) if may_tie(name) else name
         is_tied = first_name != name
         if is_tied and store is not None:
             # torch does not count every write, so a buffer that was refilled with equal values
             # looks like a tied tensor. Only the names distinguish them.
-            is_tied = are_tied_by_convention(first_name, name) and are_segments_equal(
-                tensor.content, tensors[first_name].content
+            is_tied = are_tied_by_convention(first_name, name) and (
+                tensor.dtype != tensors[first_name].dtype  # `check_names` refuses it.
+                or are_segments_equal(tensor.content, tensors[first_name].content)
             )
         if is_tied:
             first_names[name] = first_name
@@ -88,6 +91,7 @@ def collect_tensors(
             tensor.content = store(tensor) if store else tensor.content
             tensors[name] = tensor
     aliases = select_stored_names(first_names)
+    cast.check_names(tensors, aliases)
     for name in aliases.keys() & tensors.keys():
         tensors[name].name = aliases[name]
     return list(tensors.values()), aliases

@@ -1,0 +1,158 @@
+"""Casts floating-point tensors block by block as they are read, so that no copy of one exists.
+
+The rounding is that of `torch.Tensor.to`: to nearest even, and through float32.
+"""
+
+import fnmatch
+import json
+import logging
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from functools import cache
+from typing import Any, Self
+
+import msgspec
+import numpy
+from numpy.typing import NDArray
+
+from weightcast.errors import ConfigurationError, InvalidWeightsError
+from weightcast.format.model_files import CONFIGURATION_NAME
+from weightcast.format.safetensors import DTYPE_BITS, DTYPE_NAMES
+from weightcast.tensors.file_selection import Patterns, list_patterns
+from weightcast.tensors.flat_tensor import FlatTensor
+from weightcast.tensors.source import MemorySegment, Segment, SourceFile
+from weightcast.tensors.validation import read_configuration
+
+logger = logging.getLogger(__name__)
+
+BLOCK_ELEMENT_COUNT = 1 << 17  # A block's intermediate values stay in the L2 cache.
+_STORED_TYPES = {"F64": "<f8", "F32": "<f4", "F16": "<f2", "BF16": "<u2"}
+_TARGET_DTYPES = {DTYPE_NAMES[dtype]: dtype for dtype in ("BF16", "F16", "F32")}
+_BFLOAT16_NAN = 0x7FC0
+
+
+@dataclass(frozen=True)
+class TensorCast:
+    dtype: str | None = None  # A safetensors dtype. None casts nothing.
+    keep_patterns: tuple[str, ...] = ()
+
+    @classmethod
+    def from_arguments(cls, dtype: object, keep_dtype: Patterns) -> Self:
+        """`dtype` is a name, or a dtype of torch or numpy."""
+        patterns = list_patterns(keep_dtype)
+        if not all(isinstance(pattern, str) and pattern for pattern in patterns):
+            raise ConfigurationError(f"keep_dtype={patterns!r} are not patterns of tensor names")
+        if dtype is None:
+            return cls()
+        name = getattr(dtype, "__name__", None) or str(dtype).removeprefix("torch.")
+        if name not in _TARGET_DTYPES:
+            raise ConfigurationError(f"{dtype=} is not one of {', '.join(_TARGET_DTYPES)}")
+        return cls(_TARGET_DTYPES[name], tuple(sorted(patterns)))
+
+    def cast_tensor(self, tensor: FlatTensor) -> FlatTensor:
+        """No content is read. Returns `tensor` itself if its dtype stays."""
+        dtype = self.dtype or tensor.dtype
+        if dtype == tensor.dtype or tensor.dtype not in _STORED_TYPES or self._is_kept(tensor.name):
+            return tensor
+        length = tensor.content.length * DTYPE_BITS[dtype] // DTYPE_BITS[tensor.dtype]
+        content = CastSegment(tensor.content, tensor.dtype, dtype, length)
+        return msgspec.structs.replace(tensor, dtype=dtype, content=content)
+
+    def check_names(self, names: Collection[str], aliases: Mapping[str, str]) -> None:
+        """Refuse to give a tied tensor two dtypes, and warn of a pattern without a match."""
+        for alias, stored_name in aliases.items():
+            if self._is_kept(alias) != self._is_kept(stored_name):
+                raise InvalidWeightsError(
+                    f"{alias!r} and {stored_name!r} are one tied tensor, but "
+                    f"keep_dtype={list(self.keep_patterns)} matches only one of the names"
+                )
+        for pattern in self.keep_patterns:
+            if not fnmatch.filter([*names, *aliases], pattern):
+                _warn_of_unused_pattern(pattern)
+
+    def update_configuration(self, files: list[SourceFile]) -> list[SourceFile]:
+        """Return `files` with the new dtype in config.json, from which servers take theirs."""
+        if self.dtype is None:
+            return files
+        return [
+            _replace_dtype(file, DTYPE_NAMES[self.dtype])
+            if file.name == CONFIGURATION_NAME
+            else file
+            for file in files
+        ]
+
+    def _is_kept(self, name: str) -> bool:
+        return any(fnmatch.fnmatchcase(name, pattern) for pattern in self.keep_patterns)
+
+
+NO_CAST = TensorCast()
+
+
+class CastSegment(msgspec.Struct, gc=False):
+    source: Segment
+    source_dtype: str
+    dtype: str
+    length: int
+
+    def copy_to(self, start: int, destination: memoryview) -> None:
+        element_size, end = DTYPE_BITS[self.dtype] // 8, start + len(destination)
+        end_index = -(-end // element_size)  # The range may begin or end within an element.
+        for index in range(start // element_size, end_index, BLOCK_ELEMENT_COUNT):
+            with numpy.errstate(all="ignore"):
+                values = self._read_float32(index, min(BLOCK_ELEMENT_COUNT, end_index - index))
+                content = _round_float32(values, self.dtype).view(numpy.uint8)
+            offset = index * element_size
+            part = content[max(0, start - offset) : end - offset]
+            position = max(0, offset - start)
+            destination[position : position + len(part)] = part.data
+
+    def _read_float32(self, index: int, element_count: int) -> NDArray[numpy.float32]:
+        element_size = DTYPE_BITS[self.source_dtype] // 8
+        start, length = index * element_size, element_count * element_size
+        if get_view := getattr(self.source, "get_view", None):
+            content = get_view()[start : start + length]
+        else:
+            self.source.copy_to(start, content := numpy.empty(length, numpy.uint8).data)
+        values = numpy.frombuffer(content, _STORED_TYPES[self.source_dtype])
+        if self.source_dtype == "BF16":
+            return (values.astype(numpy.uint32) << 16).view(numpy.float32)
+        return values.astype(numpy.float32, copy=False)
+
+
+def _round_float32(values: NDArray[numpy.float32], dtype: str) -> NDArray[Any]:
+    if dtype != "BF16":
+        return values.astype(_STORED_TYPES[dtype], copy=False)
+    bits = values.view(numpy.uint32)
+    rounded = bits >> 16
+    rounded &= 1
+    rounded += 0x7FFF
+    rounded += bits
+    rounded >>= 16
+    result = rounded.astype(numpy.uint16)
+    if numpy.isnan(values.max()):  # The carry may have turned a NaN into infinity or zero.
+        result[numpy.isnan(values)] = _BFLOAT16_NAN
+    return result
+
+
+def _replace_dtype(file: SourceFile, dtype_name: str) -> SourceFile:
+    fields = read_configuration(file)
+    models = [fields]
+    for model in models:  # A multimodal model nests the configurations of its parts.
+        models += [item for item in model.values() if type(item) is dict and "model_type" in item]
+    outdated_keys = [
+        (model, key)
+        for model in models
+        for key in ("dtype", "torch_dtype")
+        if model.get(key) not in (None, dtype_name)
+    ]
+    if not outdated_keys:
+        return file
+    for model, key in outdated_keys:
+        model[key] = dtype_name
+    content = f"{json.dumps(fields, indent=2)}\n".encode()
+    return file.replace_segments([MemorySegment.from_buffer(content)])
+
+
+@cache  # Once per process, not once per publish.
+def _warn_of_unused_pattern(pattern: str) -> None:
+    logger.warning("keep_dtype matches no tensor: pattern=%r", pattern)
