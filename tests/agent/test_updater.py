@@ -1,6 +1,7 @@
 """The updater, with a real host and broadcast node, and a mock origin."""
 
 import asyncio
+import math
 from unittest.mock import MagicMock
 
 from tests.support.cluster import wait_until_async
@@ -8,11 +9,12 @@ from tests.support.host import create_files, create_manifest, install_version, o
 from tests.support.swarm import FLEET_TOKEN, PUBLISH_TOKEN
 from weightcast.agent.relay import Relay
 from weightcast.agent.staging import StagedUploads
-from weightcast.agent.updater import Updater
+from weightcast.agent.updater import REMEMBERED_ENTRY_COUNT, Updater
 from weightcast.archive.messages import UploadStaged, WatchUploads
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.devtools.cluster.network import LoopbackNetwork
+from weightcast.log.entry import LogEntry
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
@@ -49,6 +51,29 @@ async def test_lagging_origin_announces_a_resident_version_as_staged(tmp_path):
                 1
             )
             await cancel_tasks([task])
+
+
+async def test_download_outlasts_the_remembered_entries(tmp_path):
+    def create_entry(version):
+        return LogEntry(version, "", f"update-{version}", "", 1, "", {})
+
+    async with open_host(tmp_path) as host:
+        origins = MagicMock(router=Router())
+        updater = Updater(origins, create_relay(ClusterConfig((), FLEET_TOKEN)), host)
+        updater.set_head(create_entry(1))
+        download = MagicMock(
+            update_id="update-1",
+            ended=asyncio.Event(),
+            start_seconds=0.0,
+            progress_seconds=math.inf,
+            supplied_seconds=math.inf,
+        )
+        task = asyncio.create_task(updater._wait_for_content_and_commit(download, MagicMock()))
+        await asyncio.sleep(0)
+        for version in range(2, 2 * REMEMBERED_ENTRY_COUNT):
+            updater.set_head(create_entry(version))
+        download.ended.set()
+        assert await task == create_entry(1)
 
 
 def test_staged_upload_is_dismissed_when_the_head_skips_it():

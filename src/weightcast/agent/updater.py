@@ -256,10 +256,11 @@ class Updater:
         update_id = download.update_id
         expected_seconds = time.monotonic()
         commit_seconds = 0.0
+        entry: LogEntry | None = None  # A download may outlast REMEMBERED_ENTRY_COUNT commits.
         while True:
             self._changed.clear()
             now_seconds = time.monotonic()
-            entry = self._recent_entries.get(update_id)
+            entry = entry or self._recent_entries.get(update_id)
             download.raise_if_failed()
             if entry is not None and download.ended.is_set():
                 return entry
