@@ -1,19 +1,21 @@
 """The learner's API."""
 
 import contextlib
+import functools
 import itertools
 import os
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future
-from typing import Any, Self
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from weightcast.config import MIB, TlsConfig, load_config
 from weightcast.errors import ConfigurationError, WeightcastError
 from weightcast.fleet.readiness import wait_for_fleet
 from weightcast.format.manifest import Manifest
 from weightcast.kernels.loader import start_loading_kernels
+from weightcast.publisher.call_guard import CallGuard
 from weightcast.publisher.comparison import Comparison
 from weightcast.publisher.metrics import PublisherMetrics
 from weightcast.publisher.publish_future import PublishFuture
@@ -29,9 +31,24 @@ from weightcast.tensors.input_files import PathLike
 from weightcast.tensors.partitioning import Partitioning
 
 Weights = PathLike | Mapping[str, Any] | Iterable[tuple[str, Any]]
+ParametersT = ParamSpec("ParametersT")
+ResultT = TypeVar("ResultT")
 
 MIN_SIZE_FOR_KERNELS = 64 * MIB
 MIN_SPOOLED_SIZE_FOR_KERNELS = 1024 * MIB  # That caller is short of memory.
+
+
+def _guard_call(
+    method: Callable[Concatenate["Publisher", ParametersT], ResultT],
+) -> Callable[Concatenate["Publisher", ParametersT], ResultT]:
+    @functools.wraps(method)
+    def call_method(
+        self: "Publisher", /, *arguments: ParametersT.args, **options: ParametersT.kwargs
+    ) -> ResultT:
+        with self._call_guard.enter_call(lambda: self._close(is_normal_end=False)):
+            return method(self, *arguments, **options)
+
+    return call_method
 
 
 class Publisher:
@@ -75,6 +92,7 @@ class Publisher:
         )
         self._snapshots.memory_pool.max_free_versions = 0
         self._publish_lock = threading.Lock()  # Held from the snapshot until the outcome.
+        self._call_guard = CallGuard()
         self._call_indexes = itertools.count()
         self._async_publishes: dict[PublishFuture, threading.Thread] = {}  # Until checked.
         self._should_preallocate = preallocate
@@ -102,6 +120,7 @@ class Publisher:
         """Return how much of the publish in progress the origins have taken, from 0 to 1."""
         return self._session.get_uploaded_fraction()
 
+    @_guard_call
     def publish(
         self,
         weights: Weights,
@@ -140,6 +159,7 @@ class Publisher:
         finally:
             self.metrics.record_call(request)
 
+    @_guard_call
     def publish_async(
         self,
         weights: Weights,
@@ -187,12 +207,9 @@ class Publisher:
                 thread.start()
             except RuntimeError:  # The process is at its thread limit, or is exiting.
                 afterward.callback(finish_publish)
-            try:
+            finally:  # The thread waits for it, even if a signal handler has raised in `start`.
                 if comparison is not None:
-                    comparison.run()
-            except BaseException:
-                future.add_done_callback(lambda _: future.exception())  # This call reports it.
-                raise
+                    _run_comparison(comparison, future)
         self.metrics.record_call(request)
         return future
 
@@ -210,28 +227,30 @@ class Publisher:
     def close(self) -> None:
         """Wait for the publish in progress, then free the connections and the copies.
 
-        Raises the error of a `publish_async` if the caller has not retrieved it.
+        Raises the error of a `publish_async` if the caller has not retrieved it. In a signal
+        handler that has interrupted a publish call, it returns at once, and that call closes.
         """
-        self._close(raises_unretrieved_error=True)
+        self._close(is_normal_end=True)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *exception_info: object) -> None:
-        self._close(raises_unretrieved_error=error_type in (None, SystemExit))
+        self._close(is_normal_end=error_type in (None, SystemExit))
 
-    def _close(self, *, raises_unretrieved_error: bool) -> None:
-        if os.getpid() != self._process_id:
+    def _close(self, *, is_normal_end: bool) -> None:
+        if os.getpid() != self._process_id or self._call_guard.defer_close():
             return
-        with self._publish_lock:
+        with self._call_guard.enter_call(close=lambda: None), self._publish_lock:
             if not self._is_closed:
                 self._is_closed = True
                 self._wait_for_preallocation()
                 self._finalizer.detach()
-                self._resources.close()
-                self._group.close()
+                with contextlib.closing(self._group), self._resources:
+                    if is_normal_end:
+                        self._session.wait_for_hosts()
         self._wait_for_futures(timeout_seconds=None)
-        if raises_unretrieved_error:
+        if is_normal_end:
             _raise_unretrieved_error(list(self._async_publishes))
 
     def _start_publish(
@@ -337,6 +356,14 @@ class Publisher:
     def _wait_for_preallocation(self) -> None:
         if self._preallocation is not None:
             self._preallocation.join()
+
+
+def _run_comparison(comparison: Comparison, future: PublishFuture) -> None:
+    try:
+        comparison.run()
+    except BaseException:
+        future.add_done_callback(lambda _: future.exception())  # The caller gets the error now.
+        raise
 
 
 def _raise_unretrieved_error(futures: list[PublishFuture]) -> None:
