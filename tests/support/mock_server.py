@@ -26,6 +26,8 @@ from typing import Any
 
 from aiohttp import web
 
+from weightcast.engines.external.expected_weights import map_stored_tensors
+from weightcast.engines.vllm_plugin.protocol import PluginRequest, RankReport, write_report
 from weightcast.format.safetensors import encode_header
 from weightcast.tensors.base_model import compute_base_digest
 from weightcast.versions.tensors import map_tensors
@@ -176,7 +178,8 @@ class MockServer:
         self.settings: dict[str, Any] = {"lora_strict_loading": True}  # SGLang's options.
         self.reports_original_logprobs = True  # As the documentation says to start SGLang.
         self.name_prefix = ""  # vLLM puts "language_model." before a multimodal model's names.
-        self.empty_names: list[str] = []  # vLLM's placeholders, and weights that a kernel hides.
+        self.has_plugin = True
+        self.update_requests: list[PluginRequest] = []
         # One of: nothing, uninitialized, partial, partial_tensor, error, hang.
         self.reload_fault: str | None = None
         self.can_clear_cache = True
@@ -310,22 +313,41 @@ class MockServer:
                 self._pause_generation(query.get("mode", "abort"))
             case "POST /resume", _:
                 self._is_resumed.set()
-            case "POST /collective_rpc", _ if body["method"] == "reload_weights":
-                if not await self._reload_weights(body["kwargs"]["weights_path"]):
-                    raise web.HTTPInternalServerError(text="reload_weights failed")
             case "POST /reset_prefix_cache", _:
                 return {"success": self._clear_cache()}
-            case "POST /weight_checker", "reset":
-                self.weights = {name: bytes(len(data)) for name, data in self.weights.items()}
-            case "POST /weight_checker", "checksum":
-                checksums = _hash_tensors(self.weights | dict.fromkeys(self.empty_names, b""))
-                prefix = f"dp0:pp0:pcp0:tp0:{self.name_prefix}"
-                return {"checksums": {prefix + name: c for name, c in checksums.items()}}
+            case "GET /get_world_size", _:
+                return {"world_size": 1}
+            case "POST /init_weight_transfer_engine", _:
+                if not self.has_plugin:
+                    raise web.HTTPInternalServerError(text="Weight transfer not configured.")
+                self._write_report(PluginRequest(**body["init_info"]))
+            case "POST /start_weight_update", _:
+                pass
+            case "POST /update_weights", _:
+                self.update_requests.append(PluginRequest(**body["update_info"]))
+            case "POST /finish_weight_update", _:
+                request = self.update_requests[-1]
+                if not await self._reload_weights(request.directory):
+                    raise web.HTTPInternalServerError(text="finish_weight_update failed")
+                self._write_report(request)
             case "POST /v1/load_lora_adapter" | "POST /v1/unload_lora_adapter", _:
                 self._update_adapters(body)
             case _:
                 raise web.HTTPNotFound
         return {"success": True}
+
+    def _write_report(self, request: PluginRequest) -> None:
+        """Answer as the plugin does. tests/real_vllm runs the plugin itself."""
+        report = RankReport(0, parameter_names=[self.name_prefix + name for name in self.weights])
+        if request.directory is not None:
+            tensors = map_stored_tensors(Path(request.directory))
+            report.missing_names = sorted(self.weights.keys() - tensors)
+            report.unused_names = sorted(tensors.keys() - self.weights)
+            for name in self.weights.keys() & tensors:
+                report.verified_bytes += len(self.weights[name])
+                if self.weights[name] != tensors[name].data:
+                    report.different_names.append(self.name_prefix + name)
+        write_report(request.report_prefix, report)
 
     async def _run_sglang_route(self, route: str, body: Any) -> Any:
         match route, body.get("action"):

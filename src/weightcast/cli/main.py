@@ -24,6 +24,7 @@ COMMAND_PANELS = {
     "agent": "Servers",
     "worker": "Servers",
     "gateway": "Servers",
+    "vllm": "Servers",
     "init": "Clients",
     "publish": "Clients",
     "versions": "Clients",

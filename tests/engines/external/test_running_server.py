@@ -22,7 +22,7 @@ from weightcast.errors import InvalidRequestError, RequestRefusedError
 
 PROMPT = [index % 251 for index in range(300)]
 PROBE_COUNT = 3  # Requests after each load.
-FIRST_RELOAD_COUNT = 2  # A worker's first version on a server is loaded twice.
+FIRST_RELOAD_COUNTS = {"vllm": 1, "sglang": 2}  # Loads of a worker's first version on a server.
 
 
 async def install_weights(host, version: int, seed: int | None = None) -> None:
@@ -109,17 +109,21 @@ async def test_a_b_a_reproduces_a_and_equal_weights_reload(host, open_executor):
 
 
 @pytest.mark.parametrize(
-    ("fault", "cause"),
+    ("server_type", "fault", "cause"),
     [
-        ("nothing", "loaded nothing"),
-        ("partial", "did not load tensors lm_head.weight, model.layers.0.mlp.up.weight:"),
-        ("uninitialized", "other values in tensors model.layers.0.input_layernorm.weight"),
+        ("sglang", "nothing", "loaded nothing"),
+        ("sglang", "partial", "did not load tensors lm_head.weight, model.layers.0.mlp.up.weight:"),
+        ("sglang", "uninitialized", "values in tensors model.layers.0.input_layernorm.weight"),
+        ("vllm", "nothing", f"other values in tensors {', '.join(sorted(TENSOR_NAMES))}"),
+        ("vllm", "partial", "other values in tensors lm_head.weight, model.layers.0.mlp.up.weight"),
+        ("vllm", "uninitialized", f"other values in tensors {', '.join(sorted(TENSOR_NAMES))}"),
     ],
 )
 async def test_acknowledged_reload_is_verified(host, server, open_executor, fault, cause):
     async with open_executor() as executor:
         await serve_weights(host, executor, 1)
         server.reload_fault = fault
+        server.weights = create_weights(9)  # Otherwise version 1 is verified, and serves again.
         await install_weights(host, 2)
         await wait_for_refusal(executor, cause)
         assert len(server.completion_bodies) == PROBE_COUNT  # Those of version 1.
@@ -161,7 +165,9 @@ async def test_restart_between_health_checks_yields_no_token(
         later = [start_request(executor, PROMPT, 4)[1] for _ in range(8)]
         assert {await sink.wait_for_outcome() for sink in running + later} == {"worker_lost"}
         assert not any(sink.token_ids for sink in later)
-        await wait_until_async(lambda: server.reload_count == 2 * FIRST_RELOAD_COUNT)
+        await wait_until_async(
+            lambda: server.reload_count == 2 * FIRST_RELOAD_COUNTS[server.server_type]
+        )
         await wait_for_serving_version(executor, 5)
         await check_output(executor, 5)
 
@@ -187,7 +193,7 @@ async def test_restart_after_the_weight_check_fails_the_load(host, server, open_
     server._clear_cache = restart_once
     async with open_executor() as executor:
         await serve_weights(host, executor, 5)
-        assert server.reload_count == 2 * FIRST_RELOAD_COUNT
+        assert server.reload_count == 2 * FIRST_RELOAD_COUNTS[server.server_type]
         await check_output(executor, 5)
 
 
@@ -291,7 +297,7 @@ async def test_keeper_serves_its_version_without_a_slot(host, server, open_execu
         await install_weights(host, 6)
         await assign_engine(host, executor, "reload", 1)
         await wait_for_serving_version(executor, 6)
-        assert server.reload_count == FIRST_RELOAD_COUNT + 1
+        assert server.reload_count == FIRST_RELOAD_COUNTS[server.server_type] + 1
 
 
 async def test_resumed_output_equals_the_uninterrupted_one(host, server, open_executor):
@@ -326,4 +332,4 @@ async def test_invalid_requests_leave_the_server_in_service(host, server, open_e
         sink = await complete_request(executor, [1 << 20], 4)
         assert sink.outcome == "invalid_request"
         await check_output(executor, 1, echo=False, best_of=1)
-        assert server.reload_count == FIRST_RELOAD_COUNT
+        assert server.reload_count == FIRST_RELOAD_COUNTS[server.server_type]

@@ -1,10 +1,11 @@
-"""Checkpoint names against the names that vLLM and SGLang give the same tensors."""
+"""Checkpoint names against the names that a server gives the same tensors."""
 
 import pytest
 
 from tests.support.mock_server import encode_tensors
+from weightcast.engines.external.expected_weights import ExpectedWeights
+from weightcast.engines.external.sglang_checksums import check_names
 from weightcast.engines.external.tensor_names import find_buffer_names
-from weightcast.engines.external.verification import ExpectedWeights
 from weightcast.errors import InvalidWeightsError
 
 QKV = "attn.q_proj.weight attn.k_proj.weight attn.v_proj.weight"
@@ -16,7 +17,7 @@ def check_layer(directory, file_names: str, server_names: str) -> None:
     weights = {f"model.language_model.layers.0.{name}": b"1234" for name in file_names.split()}
     (directory / "model.safetensors").write_bytes(encode_tensors(weights))
     checksums = {("0", f"language_model.model.layers.0.{n}"): "1" for n in server_names.split()}
-    ExpectedWeights(directory, ()).check_names(checksums, ())
+    check_names(ExpectedWeights(directory, ()), checksums, ())
 
 
 @pytest.mark.parametrize(

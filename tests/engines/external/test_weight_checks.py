@@ -88,13 +88,27 @@ async def test_checkpoint_and_its_state_dict_have_one_configuration(host, server
         await check_served(executor, WEIGHTS)
         await install_version(host, 2, encode_files(create_weights(2)))
         await check_served(executor, create_weights(2), version=2)
-    assert server.reload_count == 4  # Other names are loaded twice, as the first ones are.
+    # SGLang loads other names twice, as it does the first ones.
+    assert server.reload_count == {"vllm": 2, "sglang": 4}[server.server_type]
 
 
 @on_vllm
-async def test_missing_tensor_that_the_server_hides_is_named(server, check_refused):
-    server.empty_names = [name := "model.layers.0.self_attn.o_proj.weight"]
-    await check_refused(encode_files(WEIGHTS), name)
+async def test_server_without_the_plugin_is_refused_untouched(server, check_refused):
+    server.has_plugin = False
+    await check_refused(encode_files(WEIGHTS), "start vLLM with --load-format weightcast")
+    assert server.pause_count == 0
+
+
+@on_vllm
+async def test_patch_has_a_base_only_while_the_server_has_that_version(host, server, open_executor):
+    async with open_executor() as executor:
+        for version in (1, 2):
+            await install_version(host, version, encode_files(create_weights(version)))
+            await check_served(executor, create_weights(version), version)
+        server.restart()
+        await wait_until_async(lambda: server.reload_count == 3)
+    bases = [request.base_directory for request in server.update_requests]
+    assert bases == [None, server.update_requests[0].directory, None]
 
 
 @with_tied_model
@@ -113,23 +127,6 @@ async def test_embedding_that_is_only_an_alias_is_named(check_refused):
 
 
 @on_vllm
-@with_tied_model
-async def test_tied_output_head_that_the_server_repacks_is_refused_untouched(server, check_refused):
-    server.empty_names = [MLP_NAME]
-    await check_refused(encode_files(TIED_WEIGHTS), "tie_word_embeddings=false")
-    assert server.pause_count == 0
-
-
-@on_vllm
-@with_tied_model
-async def test_tied_model_with_an_empty_zero_point_is_served(host, server, open_executor):
-    server.empty_names = ["model.layers.0.mlp.up.w_zp"]
-    await install_version(host, 1, encode_files(TIED_WEIGHTS))
-    async with open_executor() as executor:
-        await check_served(executor, TIED_WEIGHTS)
-
-
-@on_vllm
 async def test_content_of_renamed_tensors_is_compared(host, server, open_executor):
     server.name_prefix = "language_model."
     async with open_executor() as executor:
@@ -140,6 +137,7 @@ async def test_content_of_renamed_tensors_is_compared(host, server, open_executo
         await wait_for_engine_error(executor, f"language_model.{NORM_NAME}")
 
 
+@on_sglang
 @pytest.mark.parametrize("initial_weights", [remove_tensor(create_weights(0), NORM_NAME)])
 async def test_content_check_that_compares_nothing_fails(check_refused):
     await check_refused(encode_files(remove_tensor(WEIGHTS, NORM_NAME)), "no normalization weight")
@@ -151,7 +149,8 @@ async def test_partly_loaded_tensor_is_refused_until_the_server_restarts(
     server.reload_fault = "partial_tensor"
     await install_version(host, 1, encode_files(WEIGHTS))
     async with open_executor() as executor:
-        assert MLP_NAME in await wait_for_engine_error(executor, "restart the server")
+        cause = {"vllm": "other values", "sglang": "restart the server"}[server.server_type]
+        assert MLP_NAME in await wait_for_engine_error(executor, cause)
         server.reload_fault = None
         server.restart()
         await check_served(executor, WEIGHTS)

@@ -38,7 +38,7 @@ class AdapterEngine(Engine):
         modules = await asyncio.to_thread(read_adapter_modules, directory, api, patterns)
         await api.check_settings(loads_adapters=True)
         if self.open_names.isdisjoint(await api.list_models()):  # It may have restarted.
-            self._base_names = {name for _, name in await api.read_checksums()}
+            self._base_names = await api.create_weight_control().list_tensor_names()
         await asyncio.to_thread(check_adapter_modules, modules, self._base_names, api, patterns)
 
     async def check_base(self, name: str, directory: Path) -> None:

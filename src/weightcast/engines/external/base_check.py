@@ -5,10 +5,9 @@ from collections.abc import Container
 from pathlib import Path
 
 from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.expected_weights import ExpectedWeights
 from weightcast.engines.external.initial_checkpoint import check_initial_checkpoint
 from weightcast.engines.external.server_api import ReloadableServerApi
-from weightcast.engines.external.verification import ExpectedWeights
-from weightcast.engines.external.weight_check import WeightCheck
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import BASE_MODEL_NAME, decode_configuration
 from weightcast.tensors.base_model import DIGEST_FIELD, compute_base_digest, find_model_directory
@@ -48,5 +47,4 @@ async def _check_base_weights(
             f"{expected_digest=}"
         )
     expected = await asyncio.to_thread(ExpectedWeights, base_directory, ())
-    checksums = await api.read_checksums()
-    await WeightCheck(api, expected, checksums).check_content(checksums)
+    await api.create_weight_control().check_values(expected)

@@ -10,8 +10,8 @@ from pathlib import Path
 from typing import Any
 
 from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.expected_weights import ExpectedWeights
 from weightcast.engines.external.server_api import ReloadableServerApi
-from weightcast.engines.external.verification import ExpectedWeights
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import decode_configuration, format_names
 from weightcast.tensors.base_model import find_model_directory

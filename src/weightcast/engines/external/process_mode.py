@@ -17,11 +17,10 @@ from pathlib import Path
 from typing import IO
 
 from weightcast.engines.external.client import UNIX_SOCKET_URL, ServerClient, ServerError
+from weightcast.engines.external.expected_weights import ExpectedWeights
 from weightcast.engines.external.llama_cpp import LlamaCppApi
 from weightcast.engines.external.model import ExternalModel
 from weightcast.engines.external.server_api import ReloadableServerApi, ServerApi
-from weightcast.engines.external.verification import ExpectedWeights
-from weightcast.engines.external.weight_check import WeightCheck, pause_server
 from weightcast.engines.interface import Engine, Model
 from weightcast.engines.registry import ServerOptions
 from weightcast.errors import ConfigurationError
@@ -154,17 +153,10 @@ class _ProcessModel(ExternalModel):
         expected = await asyncio.to_thread(
             ExpectedWeights, self.pin.directory, engine.options.ignored_weights
         )
-        checksums = await api.read_checksums()
-        check = WeightCheck(api, expected, checksums)
-        await check.check_names()
-        is_verified = expected.loader_input == engine.verified_loader_input
-        if api.skips_unknown_tensors and not is_verified:
-            self._served_names.add(str(self.pin.directory))  # SGLang's name after a reload.
-            async with pause_server(api):
-                await check.reset_and_reload(checksums)
-            engine.verified_loader_input = expected.loader_input
-        else:
-            await check.check_content(checksums)
+        self._served_names.add(str(self.pin.directory))  # SGLang's name after a reload.
+        is_known_input = expected.loader_input == engine.verified_loader_input
+        await api.create_weight_control().check_new_server(expected, is_known_input)
+        engine.verified_loader_input = expected.loader_input
 
     def _start_server(self) -> subprocess.Popen[bytes]:
         options = self._engine.options

@@ -6,16 +6,14 @@ The executor has ended every request on the previous version before a reload beg
 import asyncio
 import contextlib
 import re
-from collections import deque
 
 from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.expected_weights import ExpectedWeights
 from weightcast.engines.external.initial_checkpoint import ConfigurationCheck
 from weightcast.engines.external.model import ExternalModel, create_load_name
-from weightcast.engines.external.server_api import Checksums, ReloadableServerApi
-from weightcast.engines.external.verification import ExpectedWeights, check_output_head
-from weightcast.engines.external.weight_check import (
+from weightcast.engines.external.server_api import ReloadableServerApi
+from weightcast.engines.external.weight_control import (
     UnrepeatableLoadError,
-    WeightCheck,
     pause_server,
 )
 from weightcast.engines.interface import Engine, Model
@@ -42,10 +40,10 @@ class ReloadEngine(Engine):
         self.max_loaded_versions = 1
         self._configuration_check = ConfigurationCheck(api)
         self._reload_task: asyncio.Task[str] | None = None
-        self._initial_checksums: Checksums | None = None  # Set by the first verified reload.
-        self._verified_loader_inputs: deque[object] = deque(maxlen=2)
-        # SGLang answers a failed reload by reading the previous directory again.
-        self._rollback_pin: VersionPin | None = None
+        self._weights = api.create_weight_control()
+        self._previous_label = ""  # The server has it until the next reload or restart.
+        # The base of vLLM's patches. SGLang answers a failed reload by reading it again.
+        self._previous_pin: VersionPin | None = None
 
     def open_model(self, pin: VersionPin) -> Model:
         return _ReloadedModel(self, pin)
@@ -62,8 +60,9 @@ class ReloadEngine(Engine):
         self._reload_task.add_done_callback(lambda task: task.cancelled() or task.exception())
         label = await asyncio.shield(self._reload_task)
         self.release_files()
+        self._previous_label = label
         with contextlib.suppress(RequestRefusedError):  # The host is already evicting it.
-            self._rollback_pin = pin.duplicate()
+            self._previous_pin = pin.duplicate()
         return label
 
     async def close(self) -> None:
@@ -74,9 +73,9 @@ class ReloadEngine(Engine):
         await self.api.client.close()
 
     def release_files(self) -> None:
-        if self._rollback_pin is not None:
-            self._rollback_pin.release()
-            self._rollback_pin = None
+        if self._previous_pin is not None:
+            self._previous_pin.release()
+            self._previous_pin = None
 
     async def _run_reload(self, pin: VersionPin, name: str) -> str:
         api = self.api
@@ -84,22 +83,17 @@ class ReloadEngine(Engine):
             ExpectedWeights, pin.directory, self.options.ignored_weights
         )
         pin.check()
-        is_known_server = await self._check_server(expected)
-        checksums = self._initial_checksums or await api.read_checksums()
-        check_output_head(checksums)
-        check = WeightCheck(api, expected, checksums)
-        await check.check_names()
-        check.check_buffers_constant()
+        server_label = await self._check_server(expected)
+        is_known_server = _LABEL_PATTERN.fullmatch(server_label) is not None
+        await self._weights.check_reloadable(expected, is_known_server)
         # The label precedes the weights: a restart at any later point then removes it.
         label = _format_label(name, expected.configuration_digest)
         await api.write_label(label)
         try:
             async with pause_server(api):
-                first_checksums = None
-                if expected.loader_input not in self._verified_loader_inputs:
-                    await api.reload_weights(pin.directory)
-                    first_checksums = await api.read_checksums()
-                await check.reset_and_reload(first_checksums)
+                base = self._previous_pin if server_label == self._previous_label else None
+                base_directory = base.directory if base and base.is_valid() else None
+                await self._weights.replace_weights(expected, base_directory)
         except ServerError as error:
             with contextlib.suppress(ServerError):
                 if isinstance(error, UnrepeatableLoadError):
@@ -108,22 +102,17 @@ class ReloadEngine(Engine):
                     # A version that never ran must not determine the configuration.
                     await api.write_label(create_load_name(0))
             raise
-        self._initial_checksums = checksums
-        if first_checksums is not None:
-            self._verified_loader_inputs.append(expected.loader_input)
         return label
 
-    async def _check_server(self, expected: ExpectedWeights) -> bool:
-        """Change nothing on the server, and return whether it has run a version since its start."""
+    async def _check_server(self, expected: ExpectedWeights) -> str:
+        """Change nothing on the server, and return its label."""
         await self.api.check_settings()
         label = await self.api.read_label()
         if label.startswith(_DAMAGE_PREFIX):
             raise ServerError(f"{label.removeprefix(_DAMAGE_PREFIX)}; restart the server")
-        if (match := _LABEL_PATTERN.fullmatch(label)) is None:
-            self._initial_checksums = None
-            self._verified_loader_inputs.clear()
+        match = _LABEL_PATTERN.fullmatch(label)
         await self._configuration_check.check_version(expected, match[1] if match else None)
-        return match is not None
+        return label
 
 
 class _ReloadedModel(ExternalModel):

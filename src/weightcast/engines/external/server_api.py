@@ -3,7 +3,7 @@
 import contextlib
 import re
 from abc import ABC, abstractmethod
-from collections.abc import AsyncGenerator, Awaitable, Callable, Collection, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -11,10 +11,9 @@ import msgspec
 
 from weightcast.engines.chat import check_tools_rendered
 from weightcast.engines.external.client import ServerClient, ServerError
+from weightcast.engines.external.weight_control import WeightControl
 from weightcast.engines.interface import PromptDetails, TopLogprobs
 from weightcast.errors import ConfigurationError
-
-Checksums = dict[tuple[str, str], str]  # By rank and tensor name.
 
 # Servers fill an omitted field from the checkpoint or their own defaults, which mostly truncate
 # the distribution. That would bias a policy gradient.
@@ -230,20 +229,20 @@ class ReloadableServerApi(ServerApi, ABC):
     lora_settings: ClassVar[frozenset[str]] = frozenset()
     # It finds an adapter's modules by their whole path, not by the layer index and the module.
     matches_adapter_prefixes: ClassVar[bool] = False
-    # Its loaders skip a tensor name that they do not know, instead of failing.
-    skips_unknown_tensors: ClassVar[bool] = False
+
+    @abstractmethod
+    def create_weight_control(self) -> WeightControl: ...
 
     @abstractmethod
     async def check_settings(self, *, loads_adapters: bool = False) -> None:
         """Raise ServerError for a release or a setting that would give wrong results."""
 
-    def check_release(self, release: str) -> None:
+    @classmethod
+    def check_release(cls, release: str) -> None:
         numbers = tuple(map(int, re.findall(r"\d+", release)[:3]))
-        if numbers < self.minimum_release:
-            minimum = ".".join(map(str, self.minimum_release))
-            raise ServerError(
-                f"{self.server_name} has {release=}; upgrade it to {minimum} or later"
-            )
+        if numbers < cls.minimum_release:
+            minimum = ".".join(map(str, cls.minimum_release))
+            raise ServerError(f"{cls.server_name} has {release=}; upgrade it to {minimum} or later")
 
     @abstractmethod
     async def score_prompt(self, completion: ServerRequest) -> PromptDetails:
@@ -268,25 +267,7 @@ class ReloadableServerApi(ServerApi, ABC):
     async def resume_generation(self) -> None: ...
 
     @abstractmethod
-    async def reload_weights(self, directory: Path) -> None: ...
-
-    @abstractmethod
     async def clear_prefix_cache(self) -> None: ...
-
-    @abstractmethod
-    async def reset_weights(self, constant_names: Collection[str]) -> None:
-        """Overwrite each tensor with zeros or random values, except `constant_names`."""
-
-    @abstractmethod
-    async def read_checksums(self) -> Checksums: ...
-
-    async def read_sha256_digests(self, checksums: Checksums, names: set[str]) -> Checksums:
-        """Return the SHA-256 digests of at least `names`, given the current `checksums`."""
-        return checksums
-
-    def find_buffer_names(self, checksums: Checksums) -> set[str]:
-        """Return the tensors in `checksums` that are not parameters."""
-        return set()
 
     async def load_adapter(self, name: str, directory: Path) -> None:
         body = {"lora_name": name, "lora_path": str(directory)}

@@ -9,12 +9,12 @@ import msgspec
 
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.server_api import (
-    Checksums,
     Delta,
     ReloadableServerApi,
     ServerApi,
     ServerRequest,
 )
+from weightcast.engines.external.sglang_checksums import Checksums
 from weightcast.engines.external.sglang_generate import (
     GENERATE_PATH,
     DeltaExtractor,
@@ -22,6 +22,7 @@ from weightcast.engines.external.sglang_generate import (
     create_generate_body,
     event_decoder,
 )
+from weightcast.engines.external.sglang_weights import SglangWeightControl
 from weightcast.engines.external.tensor_names import find_buffer_names
 from weightcast.engines.interface import PromptDetails
 
@@ -53,7 +54,6 @@ class SglangApi(ReloadableServerApi):
     server_name = "SGLang"
     minimum_release = (1, 0, 1)
     adapter_route_prefix = ""
-    skips_unknown_tensors = True
     logprobs_setting = "SGLANG_RETURN_ORIGINAL_LOGPROB=1"
     grammar_fields = frozenset({"ebnf", "json_schema", "regex", "response_format"})
     stateful_fields = ServerApi.stateful_fields | {"repetition_penalty", "stop_regex"}
@@ -68,6 +68,9 @@ class SglangApi(ReloadableServerApi):
     }
 
     _is_output_incremental = False
+
+    def create_weight_control(self) -> SglangWeightControl:
+        return SglangWeightControl(self)
 
     async def stream_completion(
         self, completion: ServerRequest, confirm_identity: Callable[[], Awaitable[None]]

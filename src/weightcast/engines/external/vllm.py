@@ -1,21 +1,21 @@
 """vLLM's routes. Those that check or reload weights need VLLM_SERVER_DEV_MODE=1."""
 
 import contextlib
-from collections.abc import Collection, Iterator
-from pathlib import Path
+from collections.abc import Iterator
 from typing import Any
 
 import msgspec
 
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.server_api import (
-    Checksums,
     ReloadableServerApi,
     ServerApi,
     ServerRequest,
 )
+from weightcast.engines.external.vllm_weights import VllmWeightControl
 from weightcast.engines.interface import PromptDetails
 from weightcast.engines.logprobs import select_top_logprobs
+from weightcast.engines.vllm_plugin.protocol import MINIMUM_VLLM_RELEASE
 
 
 class _Release(msgspec.Struct):
@@ -36,10 +36,6 @@ class _WeightInfo(msgspec.Struct):
 
 class _ResetReply(msgspec.Struct):
     success: bool
-
-
-class _ChecksumReply(msgspec.Struct):
-    checksums: dict[str, str]
 
 
 class _Logprob(msgspec.Struct, gc=False):
@@ -66,7 +62,7 @@ def _explain_missing_route() -> Iterator[None]:
 
 class VllmApi(ReloadableServerApi):
     server_name = "vLLM"
-    minimum_release = (0, 32, 0)
+    minimum_release = MINIMUM_VLLM_RELEASE
     adapter_route_prefix = "/v1"
     lora_settings = frozenset({"alpha_pattern", "rank_pattern", "use_rslora"})
     matches_adapter_prefixes = True
@@ -86,6 +82,9 @@ class VllmApi(ReloadableServerApi):
         "spaces_between_special_tokens",
         "stop_token_ids",
     }
+
+    def create_weight_control(self) -> VllmWeightControl:
+        return VllmWeightControl(self.client)
 
     def create_stop_fields(
         self, stop_texts: list[str], parameters: dict[str, Any]
@@ -133,20 +132,7 @@ class VllmApi(ReloadableServerApi):
     async def resume_generation(self) -> None:
         await self.client.run_command("/resume")
 
-    async def reload_weights(self, directory: Path) -> None:
-        body = {"method": "reload_weights", "kwargs": {"weights_path": str(directory)}}
-        await self.client.run_command("/collective_rpc", body)
-
     async def clear_prefix_cache(self) -> None:
         path = "/reset_prefix_cache?reset_external=true"
         if not (await self.client.post(path, None, _ResetReply)).success:
             raise ServerError(f"{path} returned success=false")
-
-    async def reset_weights(self, constant_names: Collection[str]) -> None:
-        await self.client.run_command("/weight_checker", {"action": "reset"})
-
-    async def read_checksums(self) -> Checksums:
-        path, body = "/weight_checker", {"action": "checksum"}
-        with _explain_missing_route():
-            reply = await self.client.post(path, body, _ChecksumReply, has_timeout=False)
-        return {key.rpartition(":")[::2]: checksum for key, checksum in reply.checksums.items()}

@@ -1,0 +1,177 @@
+"""The relation between a checkpoint's tensors and one rank's parameters. It needs only torch."""
+
+import contextlib
+import math
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
+
+import torch
+
+from weightcast.engines.external.expected_weights import map_stored_tensors
+from weightcast.engines.external.tensor_names import remove_wrappers
+from weightcast.engines.vllm_plugin.patches import apply_patch, compute_checksums, has_equal_values
+from weightcast.engines.vllm_plugin.tracing import LoadTracer, RegionCopy, get_region
+from weightcast.errors import InvalidWeightsError
+from weightcast.format.model_files import format_names
+
+Tensors = Mapping[str, torch.Tensor]
+
+
+def map_torch_tensors(directory: str | Path) -> dict[str, torch.Tensor]:
+    views = map_stored_tensors(Path(directory), is_copy_on_write=True)
+    return {name: view.to_torch() for name, view in sorted(views.items())}
+
+
+def _list_parameters(model: torch.nn.Module) -> dict[str, torch.Tensor]:
+    """Includes buffers, which a checkpoint may also fill."""
+    return {**dict(model.named_buffers()), **dict(model.named_parameters())}
+
+
+def _get_layout(tensor: torch.Tensor | None) -> object:
+    return None if tensor is None else (tensor.dtype, get_region(tensor))
+
+
+def _select_source(copy: RegionCopy, tensors: Tensors) -> torch.Tensor:
+    return copy.source.select_view(tensors[copy.tensor_name])
+
+
+class WeightMapping:
+    """Creating it loads `tensors` into `model`, with the model's `load_weights`."""
+
+    def __init__(
+        self,
+        model: torch.nn.Module,
+        load_weights: Callable[[Iterable[tuple[str, torch.Tensor]]], object],
+        tensors: Tensors,
+    ) -> None:
+        # LoRA later wraps modules, which changes their paths in the model.
+        self._modules = dict(model.named_modules())
+        self._layouts = {name: _get_layout(p) for name, p in _list_parameters(model).items()}
+        element_counts = {
+            name: getattr(parameter, "weight_loader_numel", parameter.numel())  # Without padding.
+            for name, parameter in model.named_parameters()
+        }
+        tracer = LoadTracer(tensors, _list_parameters(model))
+        with tracer, torch.no_grad():
+            load_weights((name, tensor) for name, tensor in tensors.items() if "/" not in name)
+        regions = tracer.written_regions
+        self.parameter_names = list(element_counts)
+        self.incomplete_names = {
+            name
+            for name, element_count in element_counts.items()
+            if sum(math.prod(region.shape) for region in regions.get(name, ())) < element_count
+        }
+        self.unverified_names = tracer.computed_names | (tracer.read_parameter_names & set(regions))
+        self._shapes = {name: tensors[name].shape for name in sorted(tracer.read_tensor_names)}
+        self.is_reload_checked = self._is_processing_traced = False
+        self._copies = list(tracer.copies.values())
+        self._exclude_parameters(tracer.computed_names | self._find_replaced_names())
+        if names := self.find_different_names(tensors):
+            raise InvalidWeightsError(f"the loader left other values in {format_names(names)}")
+
+    @property
+    def verified_bytes(self) -> int:
+        return sum(self._select_destination(copy).nbytes for copy in self._copies)
+
+    @property
+    def is_patchable(self) -> bool:
+        """Whether the plain copies are all the state that depends on the checkpoint."""
+        return self._is_processing_traced and not self.unverified_names
+
+    @contextlib.contextmanager
+    def trace_processing(self) -> Iterator[None]:
+        """Mark the parameters from which the enclosed code derives state, such as a packed copy."""
+        tracer = LoadTracer({}, {name: self._get_parameter(name) for name in self._list_copied()})
+        with tracer:
+            yield
+        self._is_processing_traced = True
+        self.unverified_names |= tracer.read_parameter_names
+        self._exclude_parameters(tracer.computed_names)
+
+    def finish_processing(self, tensors: Tensors) -> None:
+        """Exclude the parameters that the engine has tied, repacked or quantized after the load."""
+        self._exclude_parameters(self._find_replaced_names())
+        first_names: dict[int, str] = {}
+        for name in filter(self._list_copied().__contains__, self.parameter_names):
+            if first_names.setdefault(id(self._get_parameter(name)), name) != name:
+                for copy in [copy for copy in self._copies if copy.parameter_name == name]:
+                    self._copies.remove(copy)
+                    self._shapes.pop(copy.tensor_name, None)
+        self._exclude_parameters(self.find_different_names(tensors))
+
+    def check_reload(self, reload_model: Callable[[], None]) -> None:
+        """Require that a reload of the initial tensors restores the bits of every parameter."""
+        expected = self._compute_all_checksums()
+        for name in self.unverified_names:
+            if (parameter := self._find_parameter(name)) is not None:
+                parameter.detach().zero_()
+        reload_model()
+        actual = self._compute_all_checksums()
+        if names := [name for name in expected if actual.get(name) != expected[name]]:
+            raise InvalidWeightsError(
+                f"vLLM's reload gives other values than its first load in {format_names(names)}: "
+                "use --server-command"
+            )
+        self.is_reload_checked = True
+
+    def match_tensors(self, tensors: Tensors) -> tuple[Tensors, list[str], list[str]]:
+        """Return `tensors` under their names at the start, the missing names and the unused ones.
+
+        A checkpoint and the `state_dict` of its model can differ in a prefix.
+        """
+        new_names = {remove_wrappers(name): name for name in tensors if name not in self._shapes}
+        matched, unused_names = {}, set(tensors)
+        for name, shape in self._shapes.items():
+            new_name = name if name in tensors else new_names.get(remove_wrappers(name), name)
+            if new_name in unused_names and tensors[new_name].shape == shape:
+                matched[name] = tensors[new_name]
+            unused_names.discard(new_name)
+        return matched, sorted(self._shapes.keys() - matched), sorted(unused_names)
+
+    def update_parameters(self, tensors: Tensors, base_tensors: Tensors | None) -> int:
+        """Patch from `base_tensors`, or copy each region that differs. Return the bytes sent."""
+        written_bytes = 0
+        for copy in self._copies:
+            destination, source = self._select_destination(copy), _select_source(copy, tensors)
+            if base_tensors is not None:
+                base = _select_source(copy, base_tensors)
+                written_bytes += apply_patch(destination, source, base)
+            elif not has_equal_values(destination, source):
+                written_bytes += destination.copy_(source).nbytes
+        return written_bytes
+
+    def find_different_names(self, tensors: Tensors) -> set[str]:
+        return {
+            copy.parameter_name
+            for copy in self._copies
+            if not has_equal_values(self._select_destination(copy), _select_source(copy, tensors))
+        }
+
+    def _compute_all_checksums(self) -> dict[str, list[int]]:
+        parameters = self._modules[""].named_parameters()
+        return {name: compute_checksums(p.detach(), p.dtype) for name, p in parameters if p.numel()}
+
+    def _list_copied(self) -> set[str]:
+        return {copy.parameter_name for copy in self._copies}
+
+    def _find_parameter(self, name: str) -> torch.Tensor | None:
+        path, _, attribute = name.rpartition(".")
+        return getattr(self._modules[path], attribute, None)
+
+    def _get_parameter(self, name: str) -> torch.Tensor:
+        if (parameter := self._find_parameter(name)) is None or self._is_replaced(name):
+            raise InvalidWeightsError(f"the engine has changed the layout of parameter {name}")
+        return parameter
+
+    def _is_replaced(self, name: str) -> bool:
+        return _get_layout(self._find_parameter(name)) != self._layouts[name]
+
+    def _find_replaced_names(self) -> set[str]:
+        return set(filter(self._is_replaced, self._list_copied()))
+
+    def _select_destination(self, copy: RegionCopy) -> torch.Tensor:
+        return copy.destination.select_view(self._get_parameter(copy.parameter_name))
+
+    def _exclude_parameters(self, names: set[str]) -> None:
+        self.unverified_names |= names
+        self._copies = [copy for copy in self._copies if copy.parameter_name not in names]

@@ -1,0 +1,98 @@
+"""The weight-transfer backend: updates one rank from the host's slots, and verifies its memory."""
+
+import logging
+
+import torch
+import torch._inductor.config
+from vllm.distributed.weight_transfer.base import WeightTransferEngine
+
+from weightcast.engines.vllm_plugin.layers import reload_layers
+from weightcast.engines.vllm_plugin.mapping import WeightMapping, map_torch_tensors
+from weightcast.engines.vllm_plugin.protocol import (
+    PLUGIN_NAME,
+    PluginRequest,
+    RankReport,
+    write_report,
+)
+from weightcast.errors import ConfigurationError
+
+logger = logging.getLogger(__name__)
+
+
+class SlotTransferEngine(WeightTransferEngine):  # type: ignore[misc]
+    """The last call of an update does the work, so a worker that dies leaves no update open."""
+
+    init_info_cls = update_info_cls = PluginRequest
+    supports_draft_weight_update = False
+    _request: PluginRequest | None = None
+
+    def init_transfer_engine(self, init_info: PluginRequest) -> None:
+        self._answer_request(init_info, is_update=False)
+
+    def start_weight_update(self) -> None:
+        self._request = None
+
+    def receive_weights(self, update_info: PluginRequest) -> None:
+        self._request = update_info
+
+    def finish_weight_update(self) -> None:
+        if self._request is not None:
+            self._answer_request(self._request, is_update=True)
+
+    def shutdown(self) -> None:
+        """No file stays mapped between requests."""
+
+    def _answer_request(self, request: PluginRequest, is_update: bool) -> None:
+        config = self.parallel_config
+        rank = config.data_parallel_index * config.world_size + config.rank % config.world_size
+        report = RankReport(rank)
+        try:
+            with torch.no_grad():
+                self._run_request(request, is_update, report)
+        except Exception as error:
+            logger.exception("cannot answer request=%s", request)
+            report.error = f"{type(error).__name__}: {error}"
+        write_report(request.report_prefix, report)
+
+    def _run_request(self, request: PluginRequest, is_update: bool, report: RankReport) -> None:
+        mapping: WeightMapping | None = getattr(self.model, "weightcast_mapping", None)
+        if mapping is None:
+            raise ConfigurationError(f"start vLLM with --load-format {PLUGIN_NAME}")
+        if self.parallel_config.enable_eplb:
+            raise ConfigurationError("start vLLM without --enable-eplb, which moves experts")
+        report.parameter_names = mapping.parameter_names
+        report.incomplete_names = sorted(mapping.incomplete_names)
+        report.unverified_names = sorted(mapping.unverified_names)
+        if request.directory is None:
+            return
+        tensors, report.missing_names, report.unused_names = mapping.match_tensors(
+            map_torch_tensors(request.directory)
+        )
+        if report.missing_names:
+            return
+        if is_update and self._has_frozen_weights():
+            raise ConfigurationError(
+                "compiled kernels keep their own weights: start vLLM without "
+                "TORCHINDUCTOR_FREEZING, and on the CPU without max_autotune"
+            )
+        if is_update and not mapping.is_patchable:
+            if not mapping.is_reload_checked:
+                raise ConfigurationError(
+                    "vLLM transforms this model's parameters, so its reload must be checked at "
+                    "the start: start it with `weightcast vllm`"
+                )
+            reload_layers(self.model, self.model_config, tensors)
+            report.written_bytes = sum(tensor.nbytes for tensor in tensors.values())
+        elif is_update:
+            base_tensors = None
+            if request.base_directory is not None:
+                base_tensors = mapping.match_tensors(map_torch_tensors(request.base_directory))[0]
+            report.written_bytes = mapping.update_parameters(tensors, base_tensors)
+        if request.compares_values:
+            report.different_names = sorted(mapping.find_different_names(tensors))
+            report.verified_bytes = mapping.verified_bytes
+
+    def _has_frozen_weights(self) -> bool:
+        settings = self.vllm_config.compilation_config.inductor_compile_config
+        is_cpu_autotuned = self.device.type == "cpu" and settings.get("max_autotune")
+        return bool(is_cpu_autotuned or settings.get("freezing", torch._inductor.config.freezing))
