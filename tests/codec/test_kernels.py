@@ -7,6 +7,7 @@ from itertools import pairwise
 import numpy
 import pytest
 from blake3 import blake3
+from hypothesis import given, settings, strategies
 from xxhash import xxh3_128_digest
 
 from tests.support.weights import generate_bf16_words, perturb_words
@@ -23,11 +24,12 @@ from weightcast.format.manifest import MAX_CHUNK_SIZE, MIN_CHUNK_SIZE
 from weightcast.kernels import compiler, loader
 from weightcast.kernels.interface import LEAF_SIZE, STEP_SIZE, Changes
 
+BASELINE_CPU_NAME = "x86-64" if platform.machine() == "x86_64" else "generic"
 
-@pytest.fixture(scope="module", params=["host", "baseline"])
+
+@pytest.fixture(scope="module", params=[(None, 16), (None, 8), (BASELINE_CPU_NAME, 8)], ids=str)
 def compiled_kernels(request):
-    baseline_name = "x86-64" if platform.machine() == "x86_64" else "generic"
-    return compiler.compile_kernels(None if request.param == "host" else baseline_name)
+    return compiler.compile_kernels(*request.param)
 
 
 @pytest.fixture
@@ -81,6 +83,35 @@ def test_scan_and_patch_match_numpy_and_the_libraries(kernels, length, changes):
     assert bytes(output) == bytes(base)
     assert kernels.scan_chunk(parts, output, allocate_view(length), is_in_place=True) == scan
     assert bytes(output) == bytes(content)
+
+
+@settings(max_examples=60, derandomize=True, deadline=None)
+@given(
+    seed=strategies.integers(0, 1 << 32),
+    leaf_count=strategies.integers(1, 5),
+    misalignment=strategies.integers(0, 63),
+    fill_byte=strategies.sampled_from([None, 0, 255]),
+    changed_share=strategies.floats(0, 0.12),
+)
+def test_random_chunks_match_the_libraries(
+    compiled_kernels, seed, leaf_count, misalignment, fill_byte, changed_share
+):
+    generator, length = numpy.random.default_rng(seed), leaf_count * LEAF_SIZE
+    base = generator.integers(0, 256, length + misalignment, numpy.uint8)[misalignment:]
+    if fill_byte is not None:
+        base[:] = fill_byte
+    content, indexes = base.copy(), generator.integers(0, length, int(changed_share * length))
+    content[indexes] = generator.integers(0, 256, len(indexes))
+    parts = [part.data for part in numpy.split(content, sorted(generator.integers(0, length, 9)))]
+    expected_digests = [blake3(leaf).digest() for leaf in content.reshape(-1, LEAF_SIZE)]
+
+    scan = compiled_kernels.scan_chunk(parts, base.data, allocate_view(length))
+
+    assert scan.leaf_digests == compiled_kernels.hash_leaves(content.data) == expected_digests
+    assert (scan.checksum, scan.base_checksum) == (xxh3_128_digest(content), xxh3_128_digest(base))
+    assert encode_changes(scan.changes, 0, length) == encode_delta(content.data, base.data)
+    assert compiled_kernels.patch_chunk(base.data, scan.changes, base.data) == scan.checksum
+    assert numpy.array_equal(base, content)
 
 
 @pytest.mark.parametrize("plane_index", range(4))

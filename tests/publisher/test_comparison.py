@@ -1,6 +1,8 @@
 """`publish_async` overwrites its only copy before it knows the head, or that it can commit."""
 
+import contextlib
 import threading
+import time
 
 import numpy
 import pytest
@@ -50,6 +52,23 @@ def test_call_returns_before_the_log_answers(publish_words, monkeypatch):
     has_returned, prepare = threading.Event(), LogWriter.prepare
     monkeypatch.setattr(LogWriter, "prepare", prepare_after_return)
     assert publish_words(perturb_words(BASE_WORDS, 0.01), has_returned.set) < MAX_DELTA_SIZE
+
+
+@pytest.mark.parametrize("changed_fraction", [0.01, 1])
+@pytest.mark.parametrize("fault", ["paused origins", "full backlog"])
+def test_call_does_not_wait_for_the_upload(
+    cluster, publish_words, monkeypatch, fault, changed_fraction
+):
+    with contextlib.ExitStack() as faults:
+        if fault == "full backlog":
+            patch = faults.enter_context(monkeypatch.context())
+            patch.setattr(UploadBuffer, "reserve", lambda *_: time.sleep(0.01))
+        else:
+            for origin in cluster.origins:
+                origin.pause()
+                faults.callback(origin.resume)
+        encoded_size = publish_words(perturb_words(BASE_WORDS, changed_fraction), faults.close)
+    assert (encoded_size < MAX_DELTA_SIZE) == (changed_fraction < 1)
 
 
 def test_dense_update_keeps_its_deltas_and_its_compression(publish_words, monkeypatch):

@@ -11,8 +11,8 @@ from weightcast.kernels.delta_kernel import check_changes, patch_chunk, scan_chu
 from weightcast.kernels.interface import Kernels
 
 
-def compile_kernels(cpu_name: str | None = None) -> Kernels:
-    """`cpu_name` is LLVM's name of a CPU with fewer instructions than this one.
+def compile_kernels(cpu_name: str | None = None, lane_count: int | None = None) -> Kernels:
+    """The arguments select the code for a CPU with fewer instructions, or another vector width.
 
     Raises OSError if the process may not create executable memory.
     """
@@ -26,7 +26,7 @@ def compile_kernels(cpu_name: str | None = None) -> Kernels:
     source = ir.Module()
     source.triple, source.data_layout = machine.triple, str(machine.target_data)
     functions = [
-        define_function(source, definition, lane_count=16 if "+avx512f" in features else 8)
+        define_function(source, definition, lane_count or (16 if "+avx512f" in features else 8))
         for definition in (hash_leaves, scan_chunk, check_changes, patch_chunk)
     ]
     module = llvm.parse_assembly(str(source))

@@ -1,7 +1,6 @@
 """Decides what the next deltas refer to, and keeps that base from one publish to the next."""
 
 import dataclasses
-import time
 from collections.abc import Mapping
 
 import msgspec
@@ -19,7 +18,7 @@ from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.system.loop_thread import LoopThread
 
-# `publish_async` waits about as long for the base's readers as a second copy would take.
+# `publish_async` waits about as long for the base's proof as a second copy would take.
 MIN_BASE_WAIT_SECONDS = 0.5
 ALLOCATED_BYTES_PER_SECOND = 2e9
 
@@ -44,7 +43,9 @@ class BaseKeeper:
             return None
         copy_seconds = snapshot.local_manifest.total_size / ALLOCATED_BYTES_PER_SECOND
         timeout_seconds = min(MIN_BASE_WAIT_SECONDS + copy_seconds, request.remaining_seconds / 2)
-        if not snapshot.has_layout_of(base) or not self._wait_for_readers(timeout_seconds):
+        if not snapshot.has_layout_of(base) or not self._wait_for_full_copy(0):
+            return None
+        if not self._loop.run(self._proof.wait_until_content_is_unused(timeout_seconds)):
             return None
         base.revert_uncommitted_deltas()
         manifest = add_base(snapshot, base.data.manifest, base.headers)
@@ -113,6 +114,7 @@ class BaseKeeper:
 
     def transfer_files_to(self, snapshot: Snapshot) -> None:
         """Drop the base, which `snapshot` has overwritten."""
+        self._loop.run(self._proof.cancel_proof())
         self.base = None
         snapshot.keep_borrowed_files()
 
@@ -123,12 +125,6 @@ class BaseKeeper:
         previous, self.base = self.base, base
         if previous is not None and not (base and base.data.files is previous.data.files):
             previous.release()
-
-    def _wait_for_readers(self, timeout_seconds: float) -> bool:
-        deadline = time.monotonic() + timeout_seconds
-        if not self._wait_for_full_copy(timeout_seconds):
-            return False
-        return self._loop.run(self._proof.wait_until_idle(deadline - time.monotonic()))
 
     def _wait_for_full_copy(self, timeout_seconds: float | None) -> bool:
         return self._storage is None or self._storage.wait_for_full_copy(timeout_seconds)

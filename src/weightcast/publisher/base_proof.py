@@ -28,6 +28,7 @@ from weightcast.publisher.base import Base
 from weightcast.store.content import ContentStore
 from weightcast.store.interface import PayloadHeader
 from weightcast.system.parallel import MAX_CODING_THREAD_COUNT, get_thread_pool
+from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import cancel_tasks, create_logged_task, run_all, run_in_thread
 
 logger = logging.getLogger(__name__)
@@ -123,20 +124,22 @@ class BaseProof:
         self._archive = archive
         self._task: asyncio.Task[None] | None = None
         self._unproved_indexes: dict[str, set[int]] = {}  # Of the last upload, by its ID.
+        self._is_content_unused = asyncio.Event()
+        self._is_content_unused.set()
 
     def start_proof(self, base: Base, entry: LogEntry, sent: SentUpload) -> None:
         """Run in the background. `base` must not change until another method has returned."""
+        self._is_content_unused = is_content_unused = asyncio.Event()
         self._task = create_logged_task(self._attempt_proof(base, entry, sent))
+        self._task.add_done_callback(lambda _: is_content_unused.set())
 
     async def cancel_proof(self) -> None:
         task, self._task = self._task, None
         await cancel_tasks([task] if task else [])
 
-    async def wait_until_idle(self, timeout_seconds: float) -> bool:
-        """Return whether no proof reads the base's content any more."""
-        return (
-            self._task is None or not (await asyncio.wait([self._task], timeout=timeout_seconds))[1]
-        )
+    async def wait_until_content_is_unused(self, timeout_seconds: float) -> bool:
+        """Return whether the base may change. What the archive still rebuilds does not read it."""
+        return await wait_for_event(self._is_content_unused, timeout_seconds)
 
     async def finish_proof(self, base: Base, head: LogEntry, timeout_seconds: float) -> bool:
         """Return whether deltas may refer to `head`, whose content is that of `base`."""
@@ -170,6 +173,7 @@ class BaseProof:
                 # The pool raises RuntimeError at interpreter exit.
                 with contextlib.suppress(WeightcastError, RuntimeError):
                     await self._prove_locally(base, entry, sent, indexes)
+            self._is_content_unused.set()
             await _run_for_each(rebuild_in_archive, indexes)
         except WeightcastError as error:
             logger.warning("version %d is not proved to rebuild: error=%r", entry.version, error)
