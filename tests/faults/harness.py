@@ -216,6 +216,9 @@ class Harness:
         self.recorder.finish_recording()
         return check_history(self.history)
 
+    def count_origin_messages(self, message: str) -> int:
+        return sum(origin.read_log().count(message) for origin in self.cluster.origins)
+
     def find_process_defects(self) -> list[str]:
         """Return what no client sees: exits, tracebacks, and files beyond their limits."""
         defects = [
@@ -233,7 +236,10 @@ class Harness:
         limit_bytes = setup.max_resident_versions * (setup.model_bytes + HEADER_ALLOWANCE_BYTES)
         if self.peak_resident_bytes > limit_bytes:
             defects.append(f"a host held {self.peak_resident_bytes} bytes, over {limit_bytes=}")
-        if self.peak_archive_bytes > (limit_bytes := setup.archive_limit_bytes or 0):
+        limit_bytes = setup.archive_limit_bytes or 0
+        if self.count_origin_messages("compacted the archive"):  # It may add one version.
+            limit_bytes += setup.model_bytes + HEADER_ALLOWANCE_BYTES
+        if self.peak_archive_bytes > limit_bytes:
             defects.append(f"an archive held {self.peak_archive_bytes} bytes, over {limit_bytes=}")
         return defects
 
@@ -265,24 +271,25 @@ class Harness:
                 byte_count = _measure_file_bytes(agent.data_directory, ".safetensors")
                 self.peak_resident_bytes = max(self.peak_resident_bytes, byte_count)
             for origin in self.cluster.origins if self.history.setup.archive_limit_bytes else ():
-                byte_count = _measure_file_bytes(origin.data_directory / "archive", ".pack")
+                directory = origin.data_directory / "archive"
+                byte_count = _measure_file_bytes(directory, ".pack", ".deltas")
                 self.peak_archive_bytes = max(self.peak_archive_bytes, byte_count)
 
 
 StartScenario = Callable[..., Harness]
 
 
-def _measure_file_bytes(directory: Path, suffix: str) -> int:
+def _measure_file_bytes(directory: Path, *suffixes: str) -> int:
     """A scan is not atomic: it can count a file and the file that replaces it. So scan twice."""
-    return min(_scan_file_bytes(directory, suffix) for _ in range(2))
+    return min(_scan_file_bytes(directory, suffixes) for _ in range(2))
 
 
-def _scan_file_bytes(directory: Path, suffix: str) -> int:
+def _scan_file_bytes(directory: Path, suffixes: Sequence[str]) -> int:
     sizes = {}
     for path in list_files(directory):
         with suppress(FileNotFoundError):
             status = path.stat()
-            sizes[status.st_ino] = status.st_size if path.suffix == suffix else 0
+            sizes[status.st_ino] = status.st_size if path.suffix in suffixes else 0
     return sum(sizes.values())
 
 
