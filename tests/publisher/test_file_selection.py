@@ -35,7 +35,9 @@ def write_layout(directory, names):
         ("config.json pytorch_model.bin vocab.json merges.txt", RUN_FILES),
         ("model-q8.gguf", RUN_FILES),
         ("a.safetensors b.fp16.safetensors", f"a.fp16.safetensors {RUN_FILES}"),
-        ("policy.pt", "optimizer.pt config.yaml"),
+        ("policy.pt", "optimizer.pt config.yaml replay_buffer.pkl rollouts.pt"),
+        ("layer0.npy layer1.npy", "data/train.bin"),
+        ("final/model.safetensors", "rollouts.pkl answers.npy"),
         (
             "policy/model.safetensors value/model.safetensors tokenizer/tokenizer.json",
             "policy/config.yaml logs/config.json data/train.bin",
@@ -104,6 +106,12 @@ def test_directory_whose_weights_would_be_omitted_is_refused(tmp_path, name):
     with pytest.raises(InvalidWeightsError, match=f"It has '{name.split('/')[0]}/'.*--include"):
         take_snapshot(tmp_path)
     assert take_snapshot(tmp_path, include="*").keys() == {"config.json", name}
+
+
+def test_data_files_of_a_run_are_not_taken_for_its_weights(tmp_path):
+    write_layout(tmp_path, f"checkpoint-500/model.safetensors answers.npy {RUN_FILES}")
+    with pytest.raises(InvalidWeightsError, match="pass the directory of one checkpoint"):
+        take_snapshot(tmp_path)
 
 
 def test_adapter_is_bound_to_the_values_of_its_base_model_in_any_sharding(tmp_path):

@@ -44,6 +44,10 @@ _CHECKPOINT_FORMATS = (
     compile_patterns(f"*.safetensors *{INDEX_SUFFIX} *.safetensors.index.*.json *.gguf"),
     compile_patterns(f"pytorch_model*.bin pytorch_model.bin.index.json {ADAPTER_STEM}.bin"),
 )
+_MODEL_NAME = compile_patterns("""
+    *model* *weight* *param* *checkpoint* *ckpt* consolidated* policy* actor* critic*
+    *.distcp *.ggml *.onnx* *.keras *.tflite *.nemo *.engine
+""")
 _STEP_DIRECTORY_NAME = re.compile(r"(checkpoint|ckpt|(global_)?step|epoch|iter)[-_]?\d+")
 _SHARD_NAME = re.compile(r"model-\d+-of-\d+\.safetensors")
 # The `.fp16` of `model.fp16.safetensors`, `model.fp16-00001-of-00002.safetensors` and their index.
@@ -67,10 +71,21 @@ def select_model_names(directory: Path, names: Set[str], *, skips_weights: bool)
     if skips_weights:
         return selected
     weight_names = _select_weight_names(directory, file_names)
+    if not any(map(_is_model_name, weight_names)) and any(
+        _is_model_name(path.name)
+        for name in directory_names
+        for path in (directory / name).glob("*")
+    ):
+        weight_names = set()  # A run's directory, whose own files are data.
     if any(name.startswith("consolidated") for name in weight_names):
         selected |= file_names & {"params.json"}  # The configuration of that layout.
     # Without weights of its own, a model has components, such as `policy/` and `value/`.
     return selected | (weight_names or {n for n in directory_names if _is_component(directory / n)})
+
+
+def _is_model_name(name: str) -> bool:
+    patterns = (*_CHECKPOINT_FORMATS, _MODEL_NAME)
+    return is_weight_file(name) and any(pattern.match(name) for pattern in patterns)
 
 
 def _is_component(directory: Path) -> bool:
@@ -82,7 +97,7 @@ def _is_component(directory: Path) -> bool:
 def _select_weight_names(directory: Path, names: Set[str]) -> set[str]:
     """Return one copy of the weights."""
     weight_names = set(filter(is_weight_file, names))
-    for pattern in _CHECKPOINT_FORMATS:
+    for pattern in (*_CHECKPOINT_FORMATS, _MODEL_NAME):
         if format_names := set(filter(pattern.match, weight_names)):
             weight_names = format_names
             break
