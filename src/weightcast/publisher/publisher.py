@@ -45,7 +45,7 @@ def _guard_call(
     def call_method(
         self: "Publisher", /, *arguments: ParametersT.args, **options: ParametersT.kwargs
     ) -> ResultT:
-        with self._call_guard.enter_call(lambda: self._close(is_normal_end=False)):
+        with self._call_guard.enter_call(lambda: self._close(raises_unretrieved_error=False)):
             return method(self, *arguments, **options)
 
     return call_method
@@ -230,15 +230,18 @@ class Publisher:
         Raises the error of a `publish_async` if the caller has not retrieved it. In a signal
         handler that has interrupted a publish call, it returns at once, and that call closes.
         """
-        self._close(is_normal_end=True)
+        self._close(raises_unretrieved_error=True, waits_for_hosts=True)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *exception_info: object) -> None:
-        self._close(is_normal_end=error_type in (None, SystemExit))
+        self._close(
+            raises_unretrieved_error=error_type in (None, SystemExit),
+            waits_for_hosts=error_type is None,
+        )
 
-    def _close(self, *, is_normal_end: bool) -> None:
+    def _close(self, *, raises_unretrieved_error: bool, waits_for_hosts: bool = False) -> None:
         if os.getpid() != self._process_id or self._call_guard.defer_close():
             return
         with self._call_guard.enter_call(close=lambda: None), self._publish_lock:
@@ -247,10 +250,10 @@ class Publisher:
                 self._wait_for_preallocation()
                 self._finalizer.detach()
                 with contextlib.closing(self._group), self._resources:
-                    if is_normal_end:
+                    if waits_for_hosts:
                         self._session.wait_for_hosts()
         self._wait_for_futures(timeout_seconds=None)
-        if is_normal_end:
+        if raises_unretrieved_error:
             _raise_unretrieved_error(list(self._async_publishes))
 
     def _start_publish(

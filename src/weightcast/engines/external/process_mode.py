@@ -24,6 +24,7 @@ from weightcast.engines.external.server_api import ReloadableServerApi, ServerAp
 from weightcast.engines.interface import Engine, Model
 from weightcast.engines.registry import ServerOptions
 from weightcast.errors import ConfigurationError
+from weightcast.system.directories import select_temporary_directory
 from weightcast.versions.pin import VersionPin
 
 logger = logging.getLogger(__name__)
@@ -32,6 +33,7 @@ _POLL_INTERVAL_SECONDS = 0.02
 _TERMINATION_TIMEOUT_SECONDS = 3.0
 _OUTPUT_TIMEOUT_SECONDS = 0.5
 _MAX_LINE_BYTES = 4096
+_MAX_TEMPORARY_PATH_BYTES = 64  # The path of the socket below it must fit in 107 bytes.
 _REPORTED_LINE_COUNT = 4
 # Leads the server's process group. Its input ends when the worker closes it or dies, so no server
 # outlives its worker and keeps an accelerator.
@@ -160,7 +162,9 @@ class _ProcessModel(ExternalModel):
 
     def _start_server(self) -> subprocess.Popen[bytes]:
         options = self._engine.options
-        private_directory = tempfile.mkdtemp(prefix="weightcast-server-")
+        private_directory = tempfile.mkdtemp(
+            prefix="weightcast-server-", dir=select_temporary_directory(_MAX_TEMPORARY_PATH_BYTES)
+        )
         self._watchdog = subprocess.Popen(
             ["/bin/sh", "-c", _WATCHDOG_SCRIPT, private_directory],
             stdin=subprocess.PIPE,
