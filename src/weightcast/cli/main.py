@@ -25,6 +25,7 @@ COMMAND_PANELS = {
     "worker": "Servers",
     "gateway": "Servers",
     "vllm": "Servers",
+    "certificates": "Clients",
     "init": "Clients",
     "publish": "Clients",
     "versions": "Clients",
