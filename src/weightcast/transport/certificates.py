@@ -49,7 +49,7 @@ def create_certificates(
     directory.mkdir(parents=True, exist_ok=True)
     if not any(os.path.lexists(directory / file_name) for file_name in ("ca.pem", "ca.key")):
         _write_identity(directory, "ca", AUTHORITY_VALIDITY_DAYS, None, _AUTHORITY_KEY_USAGE)
-    usage = x509.ExtendedKeyUsage([x509.ExtendedKeyUsageOID.SERVER_AUTH])
+    usage = x509.ExtendedKeyUsage([x509.oid.ExtendedKeyUsageOID.SERVER_AUTH])
     authority = _load_authority(directory)
     _write_identity(directory, name, validity_days, authority, alternative_names, usage)
     return TlsConfig(*(str(directory / item) for item in ("ca.pem", f"{name}.pem", f"{name}.key")))
