@@ -1,4 +1,4 @@
-"""Plots the JSON output of `weightcast bench`, update_policies.py or compare.py.
+"""Plots the JSON output of `weightcast bench`, update_policies.py, compare.py or a TRL trainer.
 
 python benchmarks/plot.py result.json result.png
 """
@@ -92,6 +92,17 @@ def plot_comparison(figure: Figure, result: dict) -> None:
     axes.set_xlabel("Seconds until the last host: median and range; dotted is the link bound")
 
 
+def plot_training(figure: Figure, result: dict) -> None:
+    rows = [row for row in result["log_history"] if "reward" in row]
+    labels = {
+        "reward": "Mean reward of the new rollouts",
+        "sample/staleness_mean": "Mean staleness of the batch, in versions",
+    }
+    for axes, (name, label) in zip(figure.subplots(1, 2), labels.items(), strict=True):
+        axes.plot([row["step"] for row in rows], [row[name] for row in rows], marker=".")
+        axes.set(xlabel="Optimizer step", ylabel=label, ylim=(0, None))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -103,6 +114,8 @@ def main() -> None:
     figure = Figure(figsize=(11, 3.8), layout="constrained")
     if "versions" in result:
         plot_bench(figure, result)
+    elif "log_history" in result:
+        plot_training(figure, result)
     elif "policies" in result:
         plot_policies(figure, result)
     else:

@@ -1,0 +1,131 @@
+"""TRL's asynchronous GRPO trainer, with a weightcast fleet in place of one vLLM server."""
+
+import contextlib
+import copy
+import os
+import tempfile
+import uuid
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+from trl.trainer import async_grpo_trainer
+
+from weightcast.config import load_config, read_variable
+from weightcast.errors import ConfigurationError
+from weightcast.frameworks.casting import NamedTensors, cast_tensors, parse_dtype
+from weightcast.frameworks.trl_rollouts import WeightcastRolloutLoop
+from weightcast.publisher.publisher import Publisher
+
+__all__ = ["WeightcastGRPOTrainer", "WeightcastRolloutLoop"]
+
+START_FLEET_FRACTION = 0.5  # A few slow or failing workers must not keep training from starting.
+# TRL needs the logprobs after these transformations, and the gateway's are those before.
+_REQUIRED_SAMPLING_VALUES = {"temperature": 1.0, "top_p": 1.0, "top_k": 0}
+
+
+class WeightcastGRPOTrainer(async_grpo_trainer.AsyncGRPOTrainer):  # type: ignore[misc]
+    """Publishes each weight sync as a version, and samples through a gateway without pausing it.
+
+    `gateway_url` defaults to WEIGHTCAST_GATEWAY_URL. `publish_dtype` defaults to the dtype of mixed
+    precision, or else the model's. Each request and response is appended to `audit_path`.
+    `publisher` is used instead of a new Publisher, and is not closed. Other arguments are TRL's.
+    """
+
+    loop_cls = WeightcastRolloutLoop
+    _rollout_loop_kwargs: dict[str, Any]
+
+    def __init__(
+        self,
+        *arguments: Any,
+        gateway_url: str | None = None,
+        publish_dtype: str | None = None,
+        audit_path: str | os.PathLike[str] | None = None,
+        publisher: Publisher | None = None,
+        **options: Any,
+    ) -> None:
+        gateway_url = read_variable("WEIGHTCAST_GATEWAY_URL", gateway_url)
+        if not (gateway_url or "").startswith(("http://", "https://")):
+            raise ConfigurationError(
+                f"{gateway_url=} is not an HTTP or HTTPS URL; set WEIGHTCAST_GATEWAY_URL"
+            )
+        if not issubclass(self.loop_cls, WeightcastRolloutLoop):
+            raise ConfigurationError(f"loop_cls={self.loop_cls} is no WeightcastRolloutLoop")
+        config = load_config()  # The rollout process reads the same variables.
+        config.require_origins()
+        config.require_secret("publish_token")
+        config.require_secret("api_key")
+        if audit_path is not None:
+            audit_path = Path(audit_path).absolute()
+            audit_path.parent.mkdir(parents=True, exist_ok=True)
+        self._rollout_loop_kwargs = {**self._rollout_loop_kwargs, "audit_path": audit_path}
+        transfer = _WeightTransfer(self, publisher, publish_dtype)
+        # TRL has no argument for this object, and its own class cannot be created without vLLM.
+        with mock.patch.object(async_grpo_trainer, "WeightTransferClient", lambda **_: transfer):
+            super().__init__(*arguments, **options)
+        for name, expected in _REQUIRED_SAMPLING_VALUES.items():
+            if (value := getattr(self.args, name)) != expected:
+                raise ConfigurationError(
+                    f"{name}={value} is not supported, expected {expected}: the gateway's logprobs "
+                    "precede temperature and truncation, so importance ratios would be wrong"
+                )
+        self.args.vllm_server_base_url = gateway_url
+        if self.args.token_budget is None:  # TRL would ask vLLM, whose default this is.
+            self.args.token_budget = self.model.config.get_text_config().max_position_embeddings
+
+    def _init_lora_sync(self, model: object) -> bool:
+        """Publish the merged model instead of loading an adapter through vLLM's routes."""
+        return False
+
+
+class _WeightTransfer:
+    """The trainer's `weight_transfer`. TRL calls it on the main process only."""
+
+    def __init__(self, trainer: Any, publisher: Publisher | None, dtype: str | None) -> None:
+        self._trainer = trainer
+        self._given_publisher = publisher
+        self._dtype = parse_dtype(dtype)
+        self._resources = contextlib.ExitStack()
+
+    def init_weight_transfer(self) -> None:
+        """Start a run: one call of `train`."""
+        trainer, resources = self._trainer, self._resources
+        self._run_id = trainer.rollout_worker._loop_kwargs["run_id"] = uuid.uuid4().hex
+        self._has_published = False
+        self._model_files = resources.enter_context(tempfile.TemporaryDirectory())
+        self._publisher = self._given_publisher or resources.enter_context(Publisher())
+        mixed_dtype = "bfloat16" if trainer.args.bf16 else "float16" if trainer.args.fp16 else None
+        self._dtype = self._dtype or parse_dtype(mixed_dtype)
+        model = trainer.accelerator.unwrap_model(trainer.model)
+        kept_modules = [*(model._keep_in_fp32_modules_strict or ())]
+        if self._dtype == parse_dtype("float16"):
+            kept_modules += model._keep_in_fp32_modules or ()
+        self._keep_patterns = [f"*{name}*" for name in kept_modules]
+        configuration = copy.deepcopy(model.config)
+        configuration.dtype = self._dtype or model.dtype
+        for component in (configuration, model.generation_config, trainer.processing_class):
+            component.save_pretrained(self._model_files)
+
+    def send_weights(self, iterator: NamedTensors) -> None:
+        trainer = self._trainer
+        metadata = {
+            "run_id": self._run_id,
+            "global_step": trainer.state.global_step,
+            "model_version": trainer.model_version,
+        }
+        tensors = cast_tensors(iterator, self._dtype, self._keep_patterns)
+        future = self._publisher.publish_async(tensors, metadata, extra_files=self._model_files)
+        if not self._has_published:
+            self._publisher.wait_for_fleet(
+                future.result().version, START_FLEET_FRACTION, trainer.args.vllm_server_timeout
+            )
+            self._has_published = True
+
+    def pause(self) -> None:
+        """Requests in flight continue on their own version."""
+
+    def resume(self) -> None:
+        """Nothing was paused."""
+
+    def destroy(self) -> None:
+        self._resources.close()

@@ -1,0 +1,194 @@
+"""The rollout side of the TRL adapter. It runs in the process that TRL spawns."""
+
+import asyncio
+import contextlib
+import json
+import logging
+import time
+from contextvars import ContextVar
+from dataclasses import dataclass
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import aiohttp
+from trl.trainer.async_grpo_trainer import AsyncRolloutLoop, Rollout
+
+from weightcast.api.server import SESSION_HEADER
+from weightcast.config import load_config
+from weightcast.errors import ErrorCode, OperationTimeoutError, RequestAbortedError
+from weightcast.log.client import LogClient
+from weightcast.system.tasks import cancel_tasks
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
+
+logger = logging.getLogger(__name__)
+
+MAX_REQUEST_ATTEMPTS = 30  # As for TRL's completion requests.
+SESSION_RETRY_DELAY_SECONDS = 0.2
+SESSION_DELETE_TIMEOUT_SECONDS = 5.0
+MAX_CONSECUTIVE_ABORTED_GROUPS = 8
+MAX_CACHED_VERSION_COUNT = 256
+
+
+class _Session(NamedTuple):
+    session_id: str
+    model_version: int  # TRL's count of weight syncs, which differs from the log's version.
+
+
+@dataclass
+class _Group:
+    session: asyncio.Task[_Session]
+    remaining_rollout_count: int
+    abort: RequestAbortedError | None = None
+
+
+_session_id: ContextVar[str | None] = ContextVar("session_id", default=None)
+
+
+class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
+    """Runs every rollout and turn of a group in one gateway session, and so on one version.
+
+    A subclass may override each of TRL's documented hooks, none of which this class uses.
+    """
+
+    def __init__(self, *, run_id: str, audit_path: Path | None, **options: Any) -> None:
+        super().__init__(**options)
+        self._run_id = run_id
+        self._audit_path = audit_path
+        self._cluster_config = load_config()
+        self._groups: dict[int, _Group] = {}  # By group ID, until the group is scored.
+        self._open_session_ids: set[str] = set()
+        self._metadata_cache: dict[tuple[int, str], dict[str, Any]] = {}  # By version and digest.
+        self._consecutive_abort_count = 0
+
+    async def _run_loops(self, stop_event: asyncio.Event) -> None:
+        async with OriginConnections(self._cluster_config, Role.PUBLISH) as origins:
+            self._log = LogClient(origins)
+            await super()._run_loops(stop_event)
+
+    async def _init_kv_cap(self) -> None:
+        """The gateway balances the load, so only `max_concurrent_rollouts` limits it."""
+
+    async def _control_loop(self, stop_event: asyncio.Event) -> None:
+        """Delete the sessions on stop or failure. TRL's own method polls vLLM's metrics."""
+        try:
+            await stop_event.wait()
+        finally:  # Now, because TRL terminates this process if long rollouts delay its exit.
+            if tasks := [group.session for group in self._groups.values()]:
+                await asyncio.wait(tasks, timeout=SESSION_DELETE_TIMEOUT_SECONDS)
+                await cancel_tasks(tasks)
+            await asyncio.gather(*map(self._delete_session, self._open_session_ids))
+
+    async def _generate_and_score_environment(
+        self, prompt: Any, tools: Any, group_id: int, environment: object
+    ) -> Any:
+        if group_id not in self._groups:
+            task = asyncio.create_task(self._create_session())
+            self._groups[group_id] = _Group(task, self.config.num_generations)
+        group = self._groups[group_id]
+        session_id = (await asyncio.shield(group.session)).session_id
+        _session_id.set(session_id)  # Each rollout is a task, and so has its own context.
+        result = Rollout([], [], []), None
+        try:
+            if group.abort is None:
+                result = await super()._generate_and_score_environment(
+                    prompt, tools, group_id, environment
+                )
+        except RequestAbortedError as error:
+            group.abort = error
+        group.remaining_rollout_count -= 1
+        if not group.remaining_rollout_count:
+            await self._delete_session(session_id)
+        return result
+
+    async def _score_group(self, group: Any) -> Any:
+        state = self._groups.pop(group.group_id)
+        self._push_metrics({"weightcast/aborted_group_count": float(state.abort is not None)})
+        if state.abort is None:
+            self._consecutive_abort_count = 0
+            # TRL has assumed the latest sync, which the fleet may not have served yet.
+            group.model_version = state.session.result().model_version
+            return await super()._score_group(group)
+        # Its finished rollouts are the short ones, so training on them would bias the policy.
+        logger.warning("dropping a group: group_id=%d error=%r", group.group_id, str(state.abort))
+        self._consecutive_abort_count += 1
+        # One fault can abort every group that is in flight.
+        concurrent_count = self.config.max_concurrent_rollouts // self.config.num_generations
+        if self._consecutive_abort_count > concurrent_count + MAX_CONSECUTIVE_ABORTED_GROUPS:
+            raise state.abort
+        return []
+
+    async def _post(
+        self, path: str, payload: dict[str, Any], timeout: float, max_retries: int = 3
+    ) -> Any:
+        response = await self._retry(
+            lambda: self._send_request("POST", path, payload, timeout), f"POST {path}", max_retries
+        )
+        if self._audit_path is not None and path.endswith("/completions"):
+            with self._audit_path.open("a") as file:
+                file.write(json.dumps({"request": payload, "response": response}) + "\n")
+        return response
+
+    async def _create_session(self) -> _Session:
+        """Return a session on a version of this run. A worker may still serve an earlier run's."""
+        timeout_seconds = self.config.vllm_server_timeout
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            session = await self._post("/v1/sessions", {}, timeout_seconds, MAX_REQUEST_ATTEMPTS)
+            self._open_session_ids.add(session["session_id"])
+            version = session["weight_version"]
+            metadata = await self._read_metadata(version, session["weight_digest"])
+            if metadata.get("run_id") == self._run_id:
+                return _Session(session["session_id"], metadata["model_version"])
+            await self._delete_session(session["session_id"])
+            if time.monotonic() >= deadline:
+                raise OperationTimeoutError(
+                    f"after vllm_server_timeout={timeout_seconds}, the fleet serves {version=}, "
+                    f"which run_id={self._run_id} did not publish"
+                )
+            await asyncio.sleep(SESSION_RETRY_DELAY_SECONDS)
+
+    async def _delete_session(self, session_id: str) -> None:
+        # After a failure, the session expires by itself.
+        with contextlib.suppress(aiohttp.ClientError, OSError, RequestAbortedError):
+            path = f"/v1/sessions/{session_id}"
+            await self._send_request("DELETE", path, None, SESSION_DELETE_TIMEOUT_SECONDS)
+        self._open_session_ids.discard(session_id)
+
+    async def _read_metadata(self, version: int, digest: str) -> dict[str, Any]:
+        cache = self._metadata_cache
+        if (version, digest) not in cache:
+            timeout_seconds = self.config.vllm_server_timeout
+            entry = await self._log.read_entry(version, timeout_seconds=timeout_seconds)
+            if len(cache) >= MAX_CACHED_VERSION_COUNT:
+                del cache[min(cache)]
+            cache[version, digest] = entry.metadata if entry.digest == digest else {}
+        return cache[version, digest]
+
+    async def _send_request(
+        self, method: str, path: str, payload: dict[str, Any] | None, timeout_seconds: float
+    ) -> Any:
+        """Raise RequestAbortedError, or an aiohttp error, which TRL retries unless it is a 4xx."""
+        config = self._cluster_config
+        headers = {"Authorization": f"Bearer {config.api_key}"}
+        if (session_id := _session_id.get()) is not None:
+            headers[SESSION_HEADER] = session_id
+        async with self.session.request(
+            method,
+            self.vllm_server_url + path,
+            json=payload,
+            headers=headers,
+            ssl=config.tls.client_context if config.tls else True,
+            timeout=aiohttp.ClientTimeout(total=timeout_seconds),
+        ) as response:
+            if response.status == HTTPStatus.GONE:
+                error = (await response.json())["error"]
+                if error["code"] == ErrorCode.GATEWAY_LOST:  # Any gateway continues the session.
+                    raise aiohttp.ServerDisconnectedError(error["message"])
+                raise RequestAbortedError(error["message"], error["code"])
+            if not response.ok:
+                raise aiohttp.ClientResponseError(
+                    response.request_info, (), status=response.status, message=await response.text()
+                )
+            return await response.json()

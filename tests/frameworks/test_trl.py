@@ -1,0 +1,188 @@
+"""TRL's real trainer and rollout process, on a cluster with the transformers engine."""
+
+import json
+import os
+from collections import defaultdict
+
+import pytest
+import torch
+from datasets import Dataset
+from peft import LoraConfig
+from transformers import AutoModelForCausalLM, TrainerCallback
+from trl import AsyncGRPOConfig
+from trl.trainer.async_grpo_trainer import Rollout
+
+import weightcast
+from examples.trl_cpu import enable_cpu_training
+from tests.support.cluster import wait_until
+from tests.support.tiny_model import CONTEXT_LENGTH
+from weightcast.frameworks.trl import WeightcastGRPOTrainer, WeightcastRolloutLoop
+
+STEP_COUNT = 6
+GROUP_SIZE = 4
+ABORTED_GROUP_ID = 1
+
+
+def compute_rewards(completion_ids, **columns):
+    return [sum(token_ids) / 1000 for token_ids in completion_ids]
+
+
+class TwoTurnLoop(WeightcastRolloutLoop):
+    """Records the scored groups. One group's session ends between its turns."""
+
+    async def generate_one(self, prompt, tools, group_id=0):
+        first = await self.generate_one_turn(self.tokenizer.encode(f"{group_id:04}"))
+        if group_id == ABORTED_GROUP_ID:
+            await self._delete_session(self._groups[group_id].session.result().session_id)
+        second = await self.generate_one_turn(first.prompt_ids + first.output_ids)
+        completion = [{"role": "assistant", "content": ""}]
+        return Rollout(completion, first.output_ids + second.output_ids, [first, second])
+
+    def compute_advantages(self, group):
+        with open(os.path.join(self.config.output_dir, "groups.jsonl"), "a") as file:
+            print(json.dumps([group.group_id, group.model_version]), file=file)
+        return super().compute_advantages(group)
+
+
+class TwoTurnTrainer(WeightcastGRPOTrainer):
+    loop_cls = TwoTurnLoop
+
+
+def create_trainer(model_directory, trainer_class=WeightcastGRPOTrainer, config=(), **options):
+    enable_cpu_training()
+    output_directory = model_directory.parent
+    arguments = AsyncGRPOConfig(
+        output_dir=str(output_directory),
+        max_steps=STEP_COUNT,
+        num_generations=GROUP_SIZE,
+        max_concurrent_rollouts=2 * GROUP_SIZE,
+        max_completion_length=6,
+        learning_rate=1e-3,
+        bf16=False,
+        report_to="none",
+        **{"token_budget": 64, "save_steps": STEP_COUNT // 2, **dict(config)},
+    )
+    prompts = [[{"role": "user", "content": str(index)}] for index in range(100)]
+    dataset = Dataset.from_dict({"prompt": prompts})
+    options["audit_path"] = output_directory / "audit.jsonl"
+    return trainer_class(str(model_directory), compute_rewards, arguments, dataset, **options)
+
+
+def read_json_lines(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def assert_head_equals(cluster, expected_model, output_directory):
+    head = weightcast.find_versions()[-1]
+    assert head.metadata["global_step"] == STEP_COUNT
+    cluster.run_command("fetch", str(head.version), output_directory).check_returncode()
+    fetched = AutoModelForCausalLM.from_pretrained(output_directory)
+    torch.testing.assert_close(fetched.state_dict(), expected_model.state_dict(), rtol=0, atol=0)
+
+
+@pytest.fixture
+def start_fleet(start_cluster, monkeypatch):
+    def start(agent_count=1):
+        worker_arguments = ["--engine", "transformers"]
+        cluster = start_cluster(agent_count=agent_count, worker_arguments=worker_arguments)
+        monkeypatch.setenv("WEIGHTCAST_GATEWAY_URL", cluster.gateway_url)
+        return cluster
+
+    return start
+
+
+def test_training_survives_a_gateway_restart_and_passes_the_audit(
+    start_fleet, model_directory, tmp_path
+):
+    class GatewayRestart(TrainerCallback):
+        def on_step_end(self, arguments, state, control, **options):
+            if state.global_step == 1:
+                cluster.gateways[0].restart()
+
+    cluster = start_fleet()
+    trainer = create_trainer(model_directory, callbacks=[GatewayRestart()])
+    trainer.train()
+
+    steps = [published.metadata["global_step"] for published in weightcast.find_versions()]
+    assert steps == list(range(STEP_COUNT + 1))
+    assert_head_equals(cluster, trainer.model, tmp_path / "head")
+    # Before the first update, the trainer's logprobs must be those of the fleet.
+    assert trainer.state.log_history[0]["sampling/sampling_logp_difference/mean"] < 1e-4
+    result = cluster.run_command("audit", tmp_path / "audit.jsonl", "--process-count", "1")
+    assert result.returncode == 0, result.stderr
+
+
+def test_each_group_has_one_version_and_its_true_staleness(start_fleet, model_directory, tmp_path):
+    cluster = start_fleet(agent_count=2)
+    trainer = create_trainer(model_directory, TwoTurnTrainer)
+    trainer.train()
+
+    model_versions = {v.version: v.metadata["model_version"] for v in weightcast.find_versions()}
+    versions_by_group = defaultdict(list)
+    for record in read_json_lines(tmp_path / "audit.jsonl"):
+        group_id = int(trainer.processing_class.decode(record["request"]["prompt"][:4]))
+        versions_by_group[group_id].append(model_versions[record["response"]["weight_version"]])
+    scored_groups = dict(read_json_lines(tmp_path / "groups.jsonl"))
+    assert ABORTED_GROUP_ID in versions_by_group.keys() - scored_groups.keys()
+    assert len(scored_groups) >= STEP_COUNT
+    for group_id, model_version in scored_groups.items():
+        assert versions_by_group[group_id] == [model_version] * 2 * GROUP_SIZE
+
+    def count_sessions():
+        versions = json.loads(cluster.run_command("status", "--json").stdout)["versions"]
+        return sum(version["session_count"] for version in versions)
+
+    wait_until(lambda: count_sessions() == 0)
+
+
+def test_resumed_run_samples_its_checkpoint(start_fleet, model_directory, tmp_path):
+    start_fleet()
+    create_trainer(model_directory).train()
+    earlier_head = weightcast.find_versions()[-1].version
+    (tmp_path / "audit.jsonl").unlink()
+
+    trainer = create_trainer(model_directory)
+    trainer.train(resume_from_checkpoint=str(tmp_path / f"checkpoint-{STEP_COUNT // 2}"))
+
+    records = read_json_lines(tmp_path / "audit.jsonl")
+    assert min(record["response"]["weight_version"] for record in records) == earlier_head + 1
+    assert len(weightcast.find_versions({"global_step": STEP_COUNT // 2})) == 2
+
+
+def test_lora_is_published_merged_and_cast(start_fleet, model_directory, tmp_path):
+    cluster = start_fleet()
+    peft_config = LoraConfig(r=2, target_modules=["q_proj", "v_proj"])
+    trainer = create_trainer(model_directory, peft_config=peft_config, publish_dtype="bfloat16")
+    trainer.train()
+
+    versions = weightcast.find_versions()
+    assert versions[0].digest != versions[-1].digest
+    assert_head_equals(cluster, trainer.model.merge_and_unload().bfloat16(), tmp_path / "head")
+
+
+def test_version_of_another_run_is_never_sampled(start_fleet, model_directory, tmp_path):
+    class InterleavedPublisher(weightcast.Publisher):
+        def wait_for_fleet(self, *arguments):
+            other = self.publish(model_directory, {"run_id": "other"}, allow_schema_change=True)
+            super().wait_for_fleet(other.version, timeout_seconds=200)
+
+    start_fleet()
+    with InterleavedPublisher() as publisher:
+        config = {"vllm_server_timeout": 5}
+        trainer = create_trainer(model_directory, config=config, publisher=publisher)
+        with pytest.raises(RuntimeError) as raised:
+            trainer.train()
+    assert "the fleet serves version=2" in f"{raised.value} {raised.value.__cause__}"
+    assert not (tmp_path / "audit.jsonl").exists()
+
+
+def test_settings_are_checked_before_training(start_fleet, model_directory, monkeypatch):
+    start_fleet(agent_count=0)
+    trainer = create_trainer(model_directory, config={"token_budget": None})
+    assert trainer.args.token_budget == CONTEXT_LENGTH
+    for name, value in [("temperature", 0.7), ("top_k", 50)]:
+        with pytest.raises(weightcast.ConfigurationError, match=f"{name}={value}"):
+            create_trainer(model_directory, config={name: value})
+    monkeypatch.delenv("WEIGHTCAST_GATEWAY_URL")
+    with pytest.raises(weightcast.ConfigurationError, match="WEIGHTCAST_GATEWAY_URL"):
+        create_trainer(model_directory)

@@ -1,0 +1,120 @@
+"""verl's real manager, registry and workers, with two trainer ranks and two rollout hosts."""
+
+import contextlib
+from unittest import mock
+
+import pytest
+import torch
+from transformers import AutoModelForCausalLM
+from verl.checkpoint_engine import CheckpointEngineManager
+from verl.workers.config import CheckpointEngineConfig
+
+import weightcast
+from tests.frameworks.verl_processes import (
+    RolloutWorker,
+    TrainerWorker,
+    WorkerGroup,
+    get_results,
+    update_model,
+)
+from tests.support.cluster import wait_until
+from weightcast.frameworks.verl import WeightcastCheckpointEngine
+
+KEPT_NAME = "model.norm.weight"
+
+
+def create_config(agent, model_directory):
+    options = {
+        "agent_directory": str(agent.data_directory),
+        "dtype": "bfloat16",
+        "keep_dtype": [KEPT_NAME],
+        "extra_files": str(model_directory),
+    }
+    return CheckpointEngineConfig(
+        backend="weightcast",
+        custom_backend_module="weightcast.frameworks.verl",
+        engine_kwargs={"weightcast": options},
+    )
+
+
+def create_receiver(agent, **options):
+    engine = WeightcastCheckpointEngine(1 << 20, agent_directory=agent.data_directory, **options)
+    engine.init_process_group(sync_id="expected")
+    return engine.receive_weights(global_steps=7)
+
+
+def test_manager_delivers_each_sync_exactly(start_cluster, model_directory, tmp_path, monkeypatch):
+    monkeypatch.setattr("verl.checkpoint_engine.base.ray.get", get_results)
+    monkeypatch.setattr("verl.checkpoint_engine.base.RayWorkerGroup", WorkerGroup)
+    cluster = start_cluster(workers_per_agent=0, gateway_count=0)
+    configs = [create_config(agent, model_directory) for agent in cluster.agents]
+    model = AutoModelForCausalLM.from_pretrained(model_directory, dtype=torch.float32)
+    expected_weights = []
+    with contextlib.ExitStack() as stack:
+
+        def start_workers(*arguments):
+            return stack.enter_context(contextlib.closing(WorkerGroup.start_workers(*arguments)))
+
+        trainer = start_workers(2, tmp_path / "store", TrainerWorker, configs[0], model_directory)
+        rollouts = [
+            start_workers(1, tmp_path / f"store{index}", RolloutWorker, config)
+            for index, config in enumerate(configs)
+        ]
+        for group in (trainer, *rollouts):
+            get_results(group.start_references)
+        replicas = [mock.AsyncMock(workers=group.workers) for group in rollouts]
+        manager = CheckpointEngineManager(configs[0], trainer, replicas)
+        stack.callback(manager.close)
+        # More syncs than a host has slots. A repeated step must get its new weights.
+        for global_steps in (0, 1, 2, 2, None):
+            get_results(trainer.call_all("train_step"))
+            manager.update_weights(global_steps)
+            update_model(model)
+            weights = {name: tensor.bfloat16() for name, tensor in model.state_dict().items()}
+            expected_weights.append(weights | {KEPT_NAME: model.state_dict()[KEPT_NAME].clone()})
+        manager.wait_for_weight_update()
+
+        for group in rollouts:
+            (received_weights,) = get_results(group.call_all("get_received_weights"))
+            torch.testing.assert_close(received_weights, expected_weights, rtol=0, atol=0)
+        assert min(get_results(trainer.call_all("get_encoded_bytes"))) > 0
+
+    assert [item.version for item in weightcast.find_versions({"global_steps": 2})] == [3, 4]
+    cluster.run_command("fetch", "5", tmp_path / "head").check_returncode()
+    fetched = AutoModelForCausalLM.from_pretrained(tmp_path / "head")
+    assert torch.equal(fetched.lm_head.weight, expected_weights[-1]["lm_head.weight"])
+
+
+async def test_receiver_ignores_the_same_step_of_an_earlier_job(start_cluster):
+    (agent,) = start_cluster(agent_count=1, gateway_count=0).agents
+    with weightcast.Publisher() as publisher:
+        publisher.publish({"weight": torch.ones(4)}, {"global_steps": 7, "sync_id": "earlier"})
+        publisher.wait_for_fleet(1)
+    with pytest.raises(weightcast.OperationTimeoutError, match=r"global_steps=7.*earlier"):
+        await anext(create_receiver(agent, timeout_seconds=2))
+
+
+async def test_receiver_yields_nothing_from_a_revoked_version(start_cluster):
+    (agent,) = start_cluster(agent_count=1, workers_per_agent=0, gateway_count=0).agents
+    with weightcast.Publisher() as publisher:
+        publisher.publish({"a": torch.ones(4), "b": torch.ones(4)}, {"sync_id": "expected"})
+    receiver = create_receiver(agent)
+    await anext(receiver)
+    with weightcast.LocalVersions(agent.data_directory) as versions:
+        versions.wait_for_version()
+        pin = versions.pin_current_version()
+        (path := pin.directory / "model.safetensors").chmod(0o600)
+        with path.open("r+b") as file:
+            file.seek(-4, 2)
+            file.write(bytes(4))
+        wait_until(lambda: not pin.is_valid())
+    with pytest.raises(weightcast.PinRevokedError):
+        await anext(receiver)
+
+
+async def test_receiver_refuses_a_partition(start_cluster):
+    cluster = start_cluster(partition_count=2, gateway_count=0)
+    with weightcast.Publisher(partition_count=2) as publisher:
+        publisher.publish({"a": torch.ones(4), "b": torch.ones(4)}, {"sync_id": "expected"})
+    with pytest.raises(weightcast.ConfigurationError, match="partition=0/2"):
+        await anext(create_receiver(cluster.agents[0]))
