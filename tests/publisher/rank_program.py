@@ -16,9 +16,9 @@ from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, Shard, distribute_tensor
 
 import weightcast
-from weightcast.publisher.local_shards import LocalShards
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.pipeline import UploadPipeline
+from weightcast.publisher.ranks.local_shards import LocalShards
 from weightcast.publisher.snapshot import Snapshot
 
 scenario, work_directory = sys.argv[1], Path(sys.argv[4])

@@ -10,9 +10,9 @@ import pytest
 import safetensors.numpy
 
 from tests.publisher.test_publish_command import write_checkpoint
-from weightcast.publisher import checkpoint_queue, watch
-from weightcast.publisher.checkpoint_queue import CheckpointQueue
-from weightcast.publisher.watch import CheckpointWatcher
+from weightcast.watcher import checkpoint_queue, watch
+from weightcast.watcher.checkpoint_queue import CheckpointQueue
+from weightcast.watcher.watch import CheckpointWatcher
 
 
 class Trainer:

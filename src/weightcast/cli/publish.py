@@ -75,13 +75,13 @@ def run_publish(
     """Publish a file or directory as the next version, taking over from any older publisher."""
     from weightcast.cli.publish_dry_run import print_selected_files
     from weightcast.config import load_config
-    from weightcast.publisher.checkpoint_queue import Checkpoint, CheckpointQueue
     from weightcast.publisher.publisher import Publisher
     from weightcast.publisher.request import PublishedVersion
-    from weightcast.publisher.watch import CheckpointWatcher, read_log_entries
     from weightcast.system.diagnostics import configure_logging
     from weightcast.tensors.cast import TensorCast
     from weightcast.tensors.file_selection import FilePatterns
+    from weightcast.watcher.checkpoint_queue import Checkpoint, CheckpointQueue
+    from weightcast.watcher.watch import CheckpointWatcher, read_log_entries
 
     given_metadata = parse_metadata(metadata or [])
     if not path:  # An unset shell variable must not publish the working directory.

@@ -14,18 +14,18 @@ from blake3 import blake3
 from weightcast.config import GIB
 from weightcast.errors import ConfigurationError, InvalidWeightsError
 from weightcast.format.manifest import FileSpec
-from weightcast.publisher.gloo_group import GlooGroup
-from weightcast.publisher.local_shards import LocalShards
 from weightcast.publisher.publisher import Publisher
-from weightcast.publisher.request import PublishRequest
-from weightcast.publisher.shard_holders import HolderElection, ShardKey
-from weightcast.publisher.shard_plan import (
+from weightcast.publisher.ranks.gloo_group import GlooGroup
+from weightcast.publisher.ranks.local_shards import LocalShards
+from weightcast.publisher.ranks.shard_holders import HolderElection, ShardKey
+from weightcast.publisher.ranks.shard_plan import (
     TensorPlan,
     TensorShard,
     find_replicated_names,
     plan_ownership,
     use_holders,
 )
+from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import build_source
 from weightcast.tensors.cast import TensorCast

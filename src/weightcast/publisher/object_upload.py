@@ -26,7 +26,7 @@ from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import MIN_CHUNK_SIZE, ChunkRange
 from weightcast.publisher.origin_upload import OriginUpload
-from weightcast.publisher.rank_group import RankGroup
+from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.seeder import interleave_partitions
 from weightcast.publisher.segment_writer import SegmentWriter

@@ -19,7 +19,7 @@ from weightcast.publisher.call_guard import CallGuard
 from weightcast.publisher.comparison import Comparison
 from weightcast.publisher.metrics import PublisherMetrics
 from weightcast.publisher.publish_future import PublishFuture
-from weightcast.publisher.rank_group import RankGroup
+from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.publisher.session import PublishSession
 from weightcast.publisher.snapshot import Snapshot

@@ -29,7 +29,7 @@ from weightcast.publisher.object_storage import ObjectStorage
 from weightcast.publisher.object_upload import ObjectUpload
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.pipeline import UploadPipeline
-from weightcast.publisher.rank_group import RankGroup
+from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.seeder import Seeder, interleave_partitions
 from weightcast.publisher.snapshot import Snapshot

@@ -21,10 +21,10 @@ from weightcast.errors import (
 )
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
-from weightcast.publisher.checkpoint_queue import Checkpoint, CheckpointQueue
 from weightcast.publisher.request import PublishedVersion
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
+from weightcast.watcher.checkpoint_queue import Checkpoint, CheckpointQueue
 
 logger = logging.getLogger(__name__)
 

@@ -15,7 +15,7 @@ from weightcast import errors
 from weightcast.config import load_config, parse_address
 from weightcast.errors import ConfigurationError, RankFailedError, WeightcastError
 from weightcast.publisher.gloo_interface import INTERFACE_VARIABLE, select_gloo_interface
-from weightcast.publisher.rank_group import RankGroup, ResultT
+from weightcast.publisher.ranks.rank_group import RankGroup, ResultT
 from weightcast.publisher.request import PublishRequest
 
 # A rank whose own timeout expires needs time to report that to the others.

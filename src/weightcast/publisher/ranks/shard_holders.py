@@ -10,7 +10,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Self
 
 from weightcast.config import MIB
-from weightcast.publisher.rank_group import RankGroup
+from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
 from weightcast.system.threads import ThreadPool
 

@@ -12,8 +12,8 @@ from torch.distributed.tensor import DTensor, Replicate, Shard
 
 from weightcast.errors import InvalidWeightsError, RankFailedError
 from weightcast.format.manifest import MAX_CHUNK_SIZE
-from weightcast.publisher.shard_holders import HolderElection
-from weightcast.publisher.shard_plan import TensorShard
+from weightcast.publisher.ranks.shard_holders import HolderElection
+from weightcast.publisher.ranks.shard_plan import TensorShard
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.tensors.cast import CastSegment, TensorCast
 from weightcast.tensors.checkpoint_layout import TensorConversion

@@ -8,7 +8,7 @@ import msgspec
 
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.safetensors import compute_tensor_length
-from weightcast.publisher.shard_holders import ShardKey
+from weightcast.publisher.ranks.shard_holders import ShardKey
 from weightcast.tensors.partitioning import NO_PARTITIONING, Partitioning
 
 
