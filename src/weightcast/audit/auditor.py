@@ -7,7 +7,7 @@ from pathlib import Path
 
 from weightcast.archive.access import open_archive
 from weightcast.audit.claim_spool import ClaimSpool, read_lines
-from weightcast.audit.recomputation import RecomputationProcess
+from weightcast.audit.recomputation import RecomputationProcess, Tolerances
 from weightcast.audit.records import Claim, InvalidRecordError
 from weightcast.audit.report import AuditReport, Finding, Outcome
 from weightcast.audit.version_directory import VersionDirectory
@@ -18,6 +18,7 @@ from weightcast.system.control_group import get_core_count
 from weightcast.system.tasks import run_all
 
 DEFAULT_LOGPROB_TOLERANCE = 1e-4
+DEFAULT_EXTERNAL_LOGPROB_TOLERANCE = 0.05  # See journal/logprob-audit.md.
 MAX_BATCH_TOKEN_COUNT = 2048
 STANDIN_TOKENS_PER_PROCESS = 4096  # About as long as a process takes to start.
 MAX_DEFAULT_MODEL_PROCESS_COUNT = 4  # Each process of a real engine imports torch.
@@ -108,6 +109,7 @@ async def audit_file(
     archive_url: str | None = None,
     process_count: int | None = None,
     logprob_tolerance: float = DEFAULT_LOGPROB_TOLERANCE,
+    external_logprob_tolerance: float = DEFAULT_EXTERNAL_LOGPROB_TOLERANCE,
     scratch_directory: Path | None = None,
     on_progress: Callable[[int, int], None] | None = None,
 ) -> AuditReport:
@@ -133,9 +135,9 @@ async def audit_file(
         head = await log.read_head()
         directory = VersionDirectory(reader, scratch_directory)
         stack.callback(directory.close)
-        processes = []
+        processes, tolerances = [], Tolerances(logprob_tolerance, external_logprob_tolerance)
         for _ in range(process_count or _choose_process_count(spool)):
-            processes.append(RecomputationProcess(logprob_tolerance))
+            processes.append(RecomputationProcess(tolerances))
             stack.push_async_callback(processes[-1].close)
             await processes[-1].start()  # It imports its modules while the first version loads.
         audit = _Audit(spool, processes, report, on_progress)

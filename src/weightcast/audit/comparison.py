@@ -15,11 +15,11 @@ def find_difference(claim: Claim, output: Output, logprob_tolerance: float) -> s
         or _compare_message(claim, output)
         or _compare_logprobs(claim, output, logprob_tolerance)
         or _compare_prompt(claim, output, logprob_tolerance)
-        or _compare_fingerprint(claim)
+        or compare_fingerprint(claim)
     )
 
 
-def _compare_fingerprint(claim: Claim) -> str | None:
+def compare_fingerprint(claim: Claim) -> str | None:
     expected = format_fingerprint(claim.version, claim.digest or "")
     if claim.system_fingerprint in (None, expected):
         return None
@@ -68,7 +68,7 @@ def _compare_logprobs(claim: Claim, output: Output, tolerance: float) -> str | N
         if not abs(logprob - output.logprobs[token_index]) <= tolerance:
             return f"{token_index=} has {logprob=}, expected {output.logprobs[token_index]}"
     expected = _merge_candidates(output.token_ids, output.logprobs, output.top_logprobs)
-    return _compare_candidates("top_logprobs", claim.top_logprobs, expected[start:], tolerance)
+    return compare_candidates("top_logprobs", claim.top_logprobs, expected[start:], tolerance)
 
 
 def _compare_prompt(claim: Claim, output: Output, tolerance: float) -> str | None:
@@ -76,7 +76,7 @@ def _compare_prompt(claim: Claim, output: Output, tolerance: float) -> str | Non
     if claim.prompt_token_ids not in (None, prompt.token_ids):
         return "the prompt_token_ids do not match the prompt"
     expected = _merge_candidates(prompt.token_ids[1:], prompt.logprobs or (), prompt.top_logprobs)
-    return _compare_candidates("prompt_logprobs", claim.prompt_logprobs, [{}, *expected], tolerance)
+    return compare_candidates("prompt_logprobs", claim.prompt_logprobs, [{}, *expected], tolerance)
 
 
 def _merge_candidates(
@@ -88,7 +88,7 @@ def _merge_candidates(
     return positions
 
 
-def _compare_candidates(
+def compare_candidates(
     name: str, claimed: Sequence[TopLogprobs], expected: Sequence[TopLogprobs], tolerance: float
 ) -> str | None:
     if len(claimed) > len(expected):

@@ -10,31 +10,41 @@ import os
 import sys
 from collections.abc import Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
 from weightcast.audit.comparison import find_difference
+from weightcast.audit.logprob_comparison import find_logprob_difference
 from weightcast.audit.records import Claim
 from weightcast.audit.report import Finding, Outcome
 from weightcast.config import MIB
 from weightcast.engines.interface import Recomputer
 from weightcast.engines.registry import open_recomputer
-from weightcast.errors import WeightcastError
+from weightcast.errors import ConfigurationError, WeightcastError
+
+if TYPE_CHECKING:
+    from weightcast.audit.scoring import TokenScorer
 
 _MAX_RESULT_BYTES = 64 * MIB
 
 
+class Tolerances(msgspec.Struct):
+    logprob: float
+    external_logprob: float
+
+
 class _Job(msgspec.Struct):
     directory: str
-    logprob_tolerance: float
+    tolerances: Tolerances
     claims: list[Claim]
 
 
 class RecomputationProcess:
     """Starts at its first job, and runs one job at a time."""
 
-    def __init__(self, logprob_tolerance: float) -> None:
-        self._logprob_tolerance = logprob_tolerance
+    def __init__(self, tolerances: Tolerances) -> None:
+        self._tolerances = tolerances
         self._process: asyncio.subprocess.Process | None = None
 
     async def start(self) -> asyncio.subprocess.Process:
@@ -53,7 +63,7 @@ class RecomputationProcess:
         """Return one finding per claim. `directory` holds the version that all of them name."""
         process = await self.start()
         assert process.stdin is not None and process.stdout is not None
-        job = _Job(str(directory), self._logprob_tolerance, list(claims))
+        job = _Job(str(directory), self._tolerances, list(claims))
         with contextlib.suppress(ConnectionError, RuntimeError):  # Reported below.
             process.stdin.write(msgspec.json.encode(job) + b"\n")
             await process.stdin.drain()
@@ -77,16 +87,32 @@ def _get_recomputer(directory: str, version: int, engine_parameters: bytes) -> R
     return open_recomputer(msgspec.json.decode(engine_parameters), Path(directory))
 
 
+@functools.lru_cache(maxsize=1)
+def _get_scorer(directory: str, version: int) -> "TokenScorer":
+    try:
+        from weightcast.audit.scoring import TokenScorer
+    except ModuleNotFoundError as error:
+        raise ConfigurationError(f"{error}: install weightcast[transformers]") from error
+    return TokenScorer(Path(directory))
+
+
 def _check_claim(job: _Job, claim: Claim) -> Finding:
     try:
-        parameters = msgspec.json.encode(claim.engine_parameters, order="sorted")
-        output = _get_recomputer(job.directory, claim.version, parameters)(claim.request)
+        if claim.engine_parameters.get("engine") == "external":
+            scorer = _get_scorer(job.directory, claim.version)
+            difference = find_logprob_difference(claim, scorer, job.tolerances.external_logprob)
+            outcome = Outcome.WITHIN_TOLERANCE
+        else:
+            parameters = msgspec.json.encode(claim.engine_parameters, order="sorted")
+            output = _get_recomputer(job.directory, claim.version, parameters)(claim.request)
+            difference = find_difference(claim, output, job.tolerances.logprob)
+            outcome = Outcome.VERIFIED
     except WeightcastError as error:
         message = f"cannot recompute: {error}"
         return Finding(claim.line_number, claim.version, Outcome.INVALID, message)
-    difference = find_difference(claim, output, job.logprob_tolerance)
-    outcome = Outcome.VERIFIED if difference is None else Outcome.MISMATCHED
-    return Finding(claim.line_number, claim.version, outcome, difference or "")
+    if difference is not None:
+        return Finding(claim.line_number, claim.version, Outcome.MISMATCHED, difference)
+    return Finding(claim.line_number, claim.version, outcome)
 
 
 def _serve_jobs() -> None:

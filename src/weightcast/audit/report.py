@@ -14,6 +14,7 @@ SKIPPED_EXIT_STATUS = 4
 
 class Outcome(StrEnum):
     VERIFIED = "verified"
+    WITHIN_TOLERANCE = "within_tolerance"  # An external server's logprobs are near the version's.
     MISMATCHED = "mismatched"  # It differs from the version that it claims.
     UNAVAILABLE = "unavailable"  # The weights of its version are no longer archived.
     INVALID = "invalid"  # The line is not a record, or its engine cannot run here.
@@ -29,6 +30,7 @@ class Finding(msgspec.Struct, frozen=True):
 
 class AuditReport(msgspec.Struct):
     verified_count: int = 0
+    within_tolerance_count: int = 0
     mismatched_count: int = 0
     unavailable_count: int = 0
     invalid_count: int = 0
@@ -46,7 +48,7 @@ class AuditReport(msgspec.Struct):
             return INVALID_EXIT_STATUS
         if self.unavailable_count:
             return UNAVAILABLE_EXIT_STATUS
-        if not self.verified_count:
+        if not (self.verified_count or self.within_tolerance_count):
             return INVALID_EXIT_STATUS
         return SKIPPED_EXIT_STATUS if self.skipped_count else 0
 
@@ -64,6 +66,7 @@ class AuditReport(msgspec.Struct):
             f"{self.version_count:,} {version_noun}), {self.mismatched_count:,} mismatched"
         )
         for count, description in (
+            (self.within_tolerance_count, "within the logprob tolerance (not exact)"),
             (self.unavailable_count, "no longer archived"),
             (self.invalid_count, "invalid"),
             (self.skipped_count, "skipped (refused or aborted)"),

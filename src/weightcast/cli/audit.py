@@ -24,6 +24,12 @@ def run_audit(
     logprob_tolerance: Annotated[
         float, typer.Option(min=0, max=1e6, help="The largest accepted difference in a logprob.")
     ] = 1e-4,
+    external_logprob_tolerance: Annotated[
+        float,
+        typer.Option(
+            min=0, max=1e6, help="External servers: the accepted mean difference in a long output."
+        ),
+    ] = 0.05,
     scratch_directory: Annotated[
         Path | None,
         typer.Option(
@@ -38,7 +44,9 @@ def run_audit(
 ) -> None:
     """Recompute recorded outputs from the archived weights of the versions that they claim.
 
-    Exit status: 0 if every record is verified. Otherwise 1 if an output differs, 2 if a record
+    Of an external server's output, only the logprobs are compared, within a tolerance.
+
+    Exit status: 0 if every record passes. Otherwise 1 if an output differs, 2 if a record
     cannot be checked or none has an output, 3 if some version's weights are no longer archived,
     and 4 if the only unverified records are refusals and aborts without tokens.
     """
@@ -58,6 +66,7 @@ def run_audit(
                 archive_url=archive_url,
                 process_count=process_count,
                 logprob_tolerance=logprob_tolerance,
+                external_logprob_tolerance=external_logprob_tolerance,
                 scratch_directory=scratch_directory,
                 on_progress=on_progress,
             ),

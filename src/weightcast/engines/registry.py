@@ -9,7 +9,7 @@ from typing import Any
 from weightcast.engines.interface import Engine, Recomputer
 from weightcast.errors import ConfigurationError
 
-# Each module defines create_engine(options) and open_recomputer(parameters, directory).
+# Each module defines create_engine(options). All but "external" define open_recomputer.
 ENGINE_MODULES = {
     "standin": "weightcast.engines.standin",
     "transformers": "weightcast.engines.transformers_engine",

@@ -14,7 +14,7 @@ from tests.support.external_engine import (
 )
 from tests.support.host import install_version, open_host, wait_for_serving_version
 from tests.support.mock_server import MockServer, compute_output, create_weights, encode_files
-from weightcast.engines.registry import EngineOptions, ServerOptions, create_engine, open_recomputer
+from weightcast.engines.registry import EngineOptions, ServerOptions, create_engine
 from weightcast.errors import ConfigurationError
 
 URL = "unix:/missing/server.sock"  # Never dialed.
@@ -41,11 +41,6 @@ def test_invalid_options_are_named(fields, cause):
     options = EngineOptions(server=ServerOptions(**{"server_type": "vllm"} | fields))
     with pytest.raises(ConfigurationError, match=cause):
         create_engine("external", options)
-
-
-def test_audit_reports_that_it_cannot_recompute(tmp_path):
-    with pytest.raises(ConfigurationError, match="cannot be reproduced"):
-        open_recomputer({"engine": "external", "server_type": "vllm"}, tmp_path)
 
 
 async def test_server_processes_are_bounded_and_get_no_secret(tmp_path, monkeypatch):

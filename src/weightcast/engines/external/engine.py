@@ -1,8 +1,6 @@
 """The external engine: serves versions through a llama.cpp, vLLM or SGLang server."""
 
 import contextlib
-from pathlib import Path
-from typing import Any
 from urllib.parse import urlsplit
 
 from weightcast.config import read_variable
@@ -14,7 +12,7 @@ from weightcast.engines.external.reload_mode import ReloadEngine
 from weightcast.engines.external.server_api import ReloadableServerApi, ServerApi
 from weightcast.engines.external.sglang import SglangApi
 from weightcast.engines.external.vllm import VllmApi
-from weightcast.engines.interface import Engine, Recomputer
+from weightcast.engines.interface import Engine
 from weightcast.engines.registry import EngineOptions, ServerOptions
 from weightcast.errors import ConfigurationError
 
@@ -64,10 +62,3 @@ def _connect_engine(api_class: type[ServerApi], server: ServerOptions) -> Engine
     if server.loads_adapters:
         return AdapterEngine(api, server)
     return ReloadEngine(api, server)
-
-
-def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
-    raise ConfigurationError(
-        f"outputs of server_type={parameters.get('server_type')!r} depend on the server's batching "
-        "and cannot be reproduced exactly: fetch the version and compare logprobs on that server"
-    )

@@ -1,0 +1,57 @@
+"""Computes a version's logprobs for recorded tokens, with transformers in float32."""
+
+from collections.abc import Collection, Sequence
+from pathlib import Path
+
+import torch
+from torch.nn.utils.parametrize import register_parametrization
+
+from weightcast.engines.interface import GenerationRequest, TopLogprobs
+from weightcast.engines.transformers_loader import ModelLoader
+from weightcast.engines.transformers_text import tokenize_prompt
+from weightcast.errors import InvalidRequestError, InvalidWeightsError
+
+STEP_TOKEN_COUNT = 512  # Bounds the memory for logits.
+
+
+class _CastToFloat32(torch.nn.Module):
+    def forward(self, weight: torch.Tensor) -> torch.Tensor:
+        return weight.float()
+
+
+class TokenScorer:
+    """Weights stay in their files and are cast at each use, so processes share one copy."""
+
+    def __init__(self, directory: Path) -> None:
+        self._network, self._tokenizer = ModelLoader().load_model(directory)
+        for module in list(self._network.modules()):
+            for name, parameter in list(module.named_parameters(recurse=False)):
+                if parameter.is_floating_point():
+                    register_parametrization(module, name, _CastToFloat32(), unsafe=True)
+
+    def tokenize_prompt(self, request: GenerationRequest) -> list[int]:
+        return tokenize_prompt(self._tokenizer, request)
+
+    @torch.inference_mode()
+    def compute_logprobs(
+        self, token_ids: Sequence[int], candidates: Sequence[Collection[int]]
+    ) -> list[TopLogprobs]:
+        """Return the logprob of each of `candidates[i]` as the token after `token_ids[: i + 1]`."""
+        vocabulary_size = self._network.get_input_embeddings().num_embeddings
+        if (token_id := max(set(token_ids).union(*candidates))) >= vocabulary_size:
+            raise InvalidRequestError(f"{token_id=} is not below {vocabulary_size=}")
+        config = self._network.config.get_text_config()
+        if len(token_ids) > (max_length := getattr(config, "max_position_embeddings", 1 << 20)):
+            raise InvalidRequestError(f"token_count={len(token_ids)} exceeds {max_length=}")
+        logprobs, cache = [], None
+        for start in range(0, len(token_ids), STEP_TOKEN_COUNT):
+            if start and cache is None:
+                raise InvalidWeightsError(f"{config.model_type=} returns no past_key_values")
+            step = slice(start, start + STEP_TOKEN_COUNT)
+            input_ids = torch.tensor([token_ids[step]])
+            output = self._network(input_ids, past_key_values=cache, use_cache=True)
+            cache = output.get("past_key_values")
+            for logits, ids in zip(output.logits[0], map(list, candidates[step]), strict=True):
+                values = logits.log_softmax(-1)[ids].tolist() if ids else []
+                logprobs.append(dict(zip(ids, values, strict=True)))
+        return logprobs

@@ -1,0 +1,59 @@
+"""Records of an external server. Their logprobs come from transformers in bfloat16."""
+
+import json
+
+import pytest
+import torch
+import transformers
+
+import weightcast
+from tests.support.tiny_model import write_tiny_model
+from weightcast.audit.auditor import audit_file
+from weightcast.audit.scoring import STEP_TOKEN_COUNT
+
+PROMPT_IDS = [1 + index % 250 for index in range(STEP_TOKEN_COUNT - 50)]
+OUTPUT_IDS = list(range(250, 50, -1))
+
+
+@pytest.fixture
+def create_record(start_cluster, tmp_path):
+    start_cluster(origin_count=1, agent_count=0, gateway_count=0)
+    with weightcast.Publisher() as publisher:
+        for version in (1, 2):
+            publisher.publish(write_tiny_model(tmp_path / str(version), version))
+    model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "1")
+    logits = model(torch.tensor([PROMPT_IDS + OUTPUT_IDS])).logits[0, len(PROMPT_IDS) - 1 :]
+    logprobs = logits.float().log_softmax(-1)[range(len(OUTPUT_IDS)), OUTPUT_IDS].tolist()
+
+    def create_record(version=1, edit_logprobs=list, **fields) -> str:
+        choice = {"token_ids": OUTPUT_IDS, "finish_reason": "length"}
+        choice |= {"logprobs": {"token_logprobs": edit_logprobs(logprobs)}} | fields
+        response = {"weight_version": version, "engine_parameters": {"engine": "external"}}
+        request = {"prompt": PROMPT_IDS, "max_tokens": len(OUTPUT_IDS), "logprobs": 0}
+        return json.dumps({"request": request, "response": response | {"choices": [choice]}})
+
+    return create_record
+
+
+async def test_correct_output_passes_but_is_not_called_verified(create_record, tmp_path):
+    (path := tmp_path / "records.jsonl").write_text(create_record())
+    report = await audit_file(path, process_count=1)
+    assert (report.exit_status, report.within_tolerance_count) == (0, 1), report
+    assert report.verified_count == 0 and "not exact" in report.format_summary()
+
+
+async def test_wrong_and_incomplete_outputs_are_named(create_record, tmp_path):
+    cases = [
+        (create_record(version=2), "mismatched", "mean_difference"),
+        (create_record(1, lambda values: [x - 0.1 for x in values]), "mismatched", "mean_diff"),
+        (create_record(1, lambda values: [*values[:-1], values[-1] - 2]), "mismatched", "[199]"),
+        (create_record(prompt_token_ids=[1]), "mismatched", "prompt_token_ids"),
+        (create_record(logprobs=None), "invalid", "needs logprobs"),
+        (create_record(first_token_index=3), "invalid", "lacks the tokens"),
+        (create_record(token_ids=[*OUTPUT_IDS[1:], 999]), "invalid", "vocabulary_size"),
+    ]
+    (path := tmp_path / "records.jsonl").write_text("\n".join(case[0] for case in cases))
+    report = await audit_file(path, process_count=1)
+    assert report.exit_status == 1
+    for finding, (_, outcome, cause) in zip(report.findings, cases, strict=True):
+        assert finding.outcome == outcome and cause in finding.message, finding
