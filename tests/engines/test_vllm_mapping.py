@@ -65,9 +65,9 @@ def test_updated_model_has_the_bits_of_a_new_one(dtype, density, has_base):
         name: torch.where(torch.rand(tensor.shape) < density, tensor, base[name].to(dtype))
         for name, tensor in create_tensors(2, dtype).items()
     }
-    mapping.update_parameters(tensors, base if has_base else None)
+    mapping.apply_update(mapping.prepare_update(tensors, base if has_base else None))
     assert read_bits(model) == read_bits(load_model(tensors)[0])
-    assert not mapping.find_different_names(tensors)
+    assert not mapping.find_different_names(mapping.prepare_update(tensors))
     assert not mapping.unverified_names and not mapping.incomplete_names
 
 
@@ -75,8 +75,8 @@ def test_patch_has_only_the_changed_values_of_this_rank():
     _, mapping = load_model(base := create_tensors(1))
     tensors = create_tensors(1)
     tensors["model.q"][0, 0] = tensors["model.q"][5, 3] = torch.nan
-    assert mapping.update_parameters(tensors, base) == 8 + 2
-    assert not mapping.find_different_names(tensors)
+    assert mapping.apply_update(mapping.prepare_update(tensors, base)) == 4 + 2
+    assert not mapping.find_different_names(mapping.prepare_update(tensors))
 
 
 def test_every_flipped_value_and_a_swap_are_found():
@@ -85,16 +85,20 @@ def test_every_flipped_value_and_a_swap_are_found():
         bits = (parameter[:6] if name == "qk" else parameter).view(torch.int16).view(-1)
         for index in range(len(bits)):
             bits[index] ^= (mask := -(1 << 15) >> index % 16)
-            assert mapping.find_different_names(tensors) == {name}
+            assert mapping.find_different_names(mapping.prepare_update(tensors)) == {name}
             bits[index] ^= mask
     model.qk[[0, 2]] = model.qk[[2, 0]]
-    assert mapping.find_different_names(tensors) == {"qk"}
+    assert mapping.find_different_names(mapping.prepare_update(tensors)) == {"qk"}
 
 
 def test_patch_from_a_wrong_base_is_found():
     _, mapping = load_model(create_tensors(1))
-    mapping.update_parameters(tensors := create_tensors(2), create_tensors(2))
-    assert mapping.find_different_names(tensors) == {"qk", "experts", "scale"}
+    mapping.apply_update(mapping.prepare_update(tensors := create_tensors(2), create_tensors(2)))
+    assert mapping.find_different_names(mapping.prepare_update(tensors)) == {
+        "qk",
+        "experts",
+        "scale",
+    }
 
 
 def test_partly_filled_and_computed_parameters_are_named():
@@ -137,3 +141,10 @@ def test_reload_must_reproduce_the_first_load(fault):
     mapping.check_reload(lambda: (model.load_weights(tensors.items()), model.qk.mul_(2)))
     with pytest.raises(InvalidWeightsError, match="first load in qk:"):
         mapping.check_reload(lambda: fault == "no load" or model.load_weights(tensors.items()))
+
+
+def test_accelerator_and_host_compute_equal_checksums(monkeypatch):
+    tensor = create_tensors(1)["model.experts"]
+    expected = patches.compute_checksums(tensor)
+    monkeypatch.setattr(torch.Tensor, "is_cpu", False)
+    assert patches.compute_checksums(tensor) == expected

@@ -95,7 +95,7 @@ async def test_patched_engine_equals_one_that_starts_from_the_slot(fleet, learne
     model_bytes = sum(parameter.nbytes for parameter in learner.model.parameters())
     assert read_last_count(worker, "rank_count") == 2
     assert read_last_count(worker, "written_bytes") == 0
-    for density, max_written_share in ((0.02, 0.15), (0.3, 1.1), (0.0, 0.0), (0.02, 0.15)):
+    for density, max_written_share in ((0.02, 0.08), (0.3, 1.1), (0.0, 0.0), (0.02, 0.08)):
         await fleet.serve_directory(learner.save_step(density))
         logprobs = await learner.check_logprobs(fleet)
         assert read_last_count(worker, "written_bytes") <= max_written_share * model_bytes

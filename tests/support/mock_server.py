@@ -179,6 +179,7 @@ class MockServer:
         self.reports_original_logprobs = True  # As the documentation says to start SGLang.
         self.name_prefix = ""  # vLLM puts "language_model." before a multimodal model's names.
         self.has_plugin = True
+        self.query_requests: list[PluginRequest] = []
         self.update_requests: list[PluginRequest] = []
         # One of: nothing, uninitialized, partial, partial_tensor, error, hang.
         self.reload_fault: str | None = None
@@ -320,15 +321,14 @@ class MockServer:
             case "POST /init_weight_transfer_engine", _:
                 if not self.has_plugin:
                     raise web.HTTPInternalServerError(text="Weight transfer not configured.")
-                self._write_report(PluginRequest(**body["init_info"]))
-            case "POST /start_weight_update", _:
+                self.query_requests.append(request := PluginRequest(**body["init_info"]))
+                self._write_report(request)
+            case "POST /start_weight_update" | "POST /finish_weight_update", _:
                 pass
             case "POST /update_weights", _:
-                self.update_requests.append(PluginRequest(**body["update_info"]))
-            case "POST /finish_weight_update", _:
-                request = self.update_requests[-1]
+                self.update_requests.append(request := PluginRequest(**body["update_info"]))
                 if not await self._reload_weights(request.directory):
-                    raise web.HTTPInternalServerError(text="finish_weight_update failed")
+                    raise web.HTTPInternalServerError(text="update_weights failed")
                 self._write_report(request)
             case "POST /v1/load_lora_adapter" | "POST /v1/unload_lora_adapter", _:
                 self._update_adapters(body)

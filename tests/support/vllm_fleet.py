@@ -45,14 +45,14 @@ class FaultExtension:
             self.get_model().get_parameter(name).data.view(torch.int16).view(-1)[-1] ^= 1
 
     def skip_next_patch(self) -> None:
-        from weightcast.engines.vllm_plugin import mapping, patches
+        from weightcast.engines.vllm_plugin.patches import RegionUpdate
 
-        def restore_function(*arguments) -> int:
-            mapping.apply_patch = patches.apply_patch
+        def skip_values(*arguments) -> int:
+            patcher.stop()
             return 0
 
         if self.rank == 1:
-            mapping.apply_patch = restore_function
+            (patcher := mock.patch.object(RegionUpdate, "write_values", skip_values)).start()
 
 
 class VllmFleet:

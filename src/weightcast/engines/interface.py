@@ -124,6 +124,9 @@ class Engine(ABC):
     def open_model(self, pin: "VersionPin") -> Model:
         """Return quickly. The executor holds `pin` until `Model.close` has returned."""
 
+    def prepare_version(self, pin_version: Callable[[], "VersionPin"]) -> None:  # noqa: B027
+        """Called while a version waits for a reload permit. Return quickly."""
+
     def release_files(self) -> None:  # noqa: B027
         """Release the engine's own pins. Called while it keeps an old version."""
 

@@ -16,6 +16,7 @@ from weightcast.engines.replica import open_partition
 from weightcast.errors import (
     ConfigurationError,
     ErrorCode,
+    PinRevokedError,
     RequestAbortedError,
     RequestRefusedError,
     WeightcastError,
@@ -76,6 +77,7 @@ class Executor:
         )
         # A version that the engine skipped as a keeper, and loads if the current one fails.
         self._skipped_version = 0
+        self._prepared_version = 0
         self._restored_failure: LoadFailure | None = None  # After which it was last loaded again.
         self._progress_step_count, self._progress_boot_seconds = 0, get_boot_seconds()
         self._stall_message = ""
@@ -427,11 +429,18 @@ class Executor:
         is_scheduled = victim.is_loaded or victim.version == self._schedule.kept_version
         is_scheduled &= self._is_single_version and not victim.is_retiring
         if is_scheduled and not self._schedule.is_reload_due(victim.version):
+            self._prepare_version(record.current_version)
             return False
         self._unload_version(victim)
         if is_admissible:
             self._failures.forget_failure(victim.version)
         return True
+
+    def _prepare_version(self, version: int) -> None:
+        if version != self._prepared_version and not self._schedule.kept_version:
+            self._prepared_version = version
+            with suppress(RequestRefusedError, PinRevokedError):
+                self._engine.prepare_version(lambda: self._versions.pin_version(version))
 
     def _unload_version(self, victim: ServedVersion) -> None:
         if victim.has_abort_deadline:

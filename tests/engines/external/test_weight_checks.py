@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.cluster import wait_until_async
+from tests.support.engine_assignments import assign_engine
 from tests.support.external_engine import (
     complete_request,
     run_external_executor,
@@ -350,3 +351,21 @@ async def test_later_version_may_change_only_the_form_of_its_settings(
         await check_served(executor, WEIGHTS, version=2)
         await install_version(host, 3, encode_settings(tokenizer, **settings))
         await wait_for_engine_error(executor, f" in {cause}")
+
+
+@on_vllm
+async def test_patch_is_prepared_while_the_worker_waits_for_its_permit(host, server, open_executor):
+    async with open_executor() as executor:
+        await install_version(host, 1, encode_files(WEIGHTS))
+        await check_served(executor, WEIGHTS)
+        await assign_engine(host, executor, "wait")
+        for version in (2, 3):
+            await install_version(host, version, encode_files(create_weights(version)))
+            await wait_until_async(lambda count=version: len(server.query_requests) == count)
+        _, superseded, prepared = server.query_requests
+        await check_served(executor, WEIGHTS)
+        await assign_engine(host, executor, "reload", 1)
+        await check_served(executor, create_weights(3), version=3)
+    update = server.update_requests[-1]
+    assert update.preparation_id == prepared.preparation_id != superseded.preparation_id
+    assert prepared.base_directory == server.update_requests[0].directory

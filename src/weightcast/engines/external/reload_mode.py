@@ -6,6 +6,7 @@ The executor has ended every request on the previous version before a reload beg
 import asyncio
 import contextlib
 import re
+from collections.abc import Callable
 
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.expected_weights import ExpectedWeights
@@ -13,12 +14,14 @@ from weightcast.engines.external.initial_checkpoint import ConfigurationCheck
 from weightcast.engines.external.model import ExternalModel, create_load_name
 from weightcast.engines.external.server_api import ReloadableServerApi
 from weightcast.engines.external.weight_control import (
+    Transition,
     UnrepeatableLoadError,
     pause_server,
 )
 from weightcast.engines.interface import Engine, Model
 from weightcast.engines.registry import ServerOptions
 from weightcast.errors import RequestRefusedError
+from weightcast.system.tasks import cancel_tasks, start_task
 from weightcast.versions.pin import VersionPin
 
 # The label records the configuration that the server has run, so a new worker knows it too.
@@ -44,9 +47,17 @@ class ReloadEngine(Engine):
         self._previous_label = ""  # The server has it until the next reload or restart.
         # The base of vLLM's patches. SGLang answers a failed reload by reading it again.
         self._previous_pin: VersionPin | None = None
+        self._preparation: tuple[str, VersionPin] | None = None  # Its ID and its version.
+        self._preparation_tasks: set[asyncio.Task[None]] = set()
 
     def open_model(self, pin: VersionPin) -> Model:
         return _ReloadedModel(self, pin)
+
+    def prepare_version(self, pin_version: Callable[[], VersionPin]) -> None:
+        self._release_preparation()
+        with pin_version() as pin:
+            self._preparation = (create_load_name(pin.version), pin.duplicate())
+        start_task(self._preparation_tasks, self._run_preparation(self._preparation[1]))
 
     async def reload_version(self, pin: VersionPin, name: str) -> str:
         """Return the server's new label once it verifiably has the weights of `pin`.
@@ -58,6 +69,7 @@ class ReloadEngine(Engine):
             await asyncio.wait([self._reload_task])
         self._reload_task = asyncio.create_task(self._run_reload(pin, name))
         self._reload_task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        self._reload_task.add_done_callback(lambda _: self._release_preparation())
         label = await asyncio.shield(self._reload_task)
         self.release_files()
         self._previous_label = label
@@ -69,16 +81,40 @@ class ReloadEngine(Engine):
         if self._reload_task is not None:
             self._reload_task.cancel()
             await asyncio.wait([self._reload_task])
+        await cancel_tasks(self._preparation_tasks)
         self.release_files()
         await self.api.client.close()
 
     def release_files(self) -> None:
+        self._release_preparation()
         if self._previous_pin is not None:
             self._previous_pin.release()
             self._previous_pin = None
 
+    def _release_preparation(self) -> None:
+        if self._preparation is not None:
+            self._preparation[1].release()
+            self._preparation = None
+
+    def _create_transition(self, pin: VersionPin, server_label: str) -> Transition:
+        base = self._previous_pin if server_label == self._previous_label else None
+        preparation_id, prepared_pin = self._preparation or ("", pin)
+        is_prepared = prepared_pin.version == pin.version and prepared_pin.is_valid()
+        return Transition(
+            pin.directory,
+            base.directory if base and base.is_valid() else None,
+            preparation_id if is_prepared and prepared_pin.digest == pin.digest else "",
+        )
+
+    async def _run_preparation(self, pin: VersionPin) -> None:
+        with contextlib.suppress(ServerError, TimeoutError):  # The reload reports a lasting fault.
+            async with asyncio.timeout(self.options.timeout_seconds):
+                transition = self._create_transition(pin, await self.api.read_label())
+                await self._weights.prepare_transition(transition)
+
     async def _run_reload(self, pin: VersionPin, name: str) -> str:
         api = self.api
+        await asyncio.gather(*self._preparation_tasks)
         expected = await asyncio.to_thread(
             ExpectedWeights, pin.directory, self.options.ignored_weights
         )
@@ -91,9 +127,8 @@ class ReloadEngine(Engine):
         await api.write_label(label)
         try:
             async with pause_server(api):
-                base = self._previous_pin if server_label == self._previous_label else None
-                base_directory = base.directory if base and base.is_valid() else None
-                await self._weights.replace_weights(expected, base_directory)
+                transition = self._create_transition(pin, server_label)
+                await self._weights.replace_weights(expected, transition)
         except ServerError as error:
             with contextlib.suppress(ServerError):
                 if isinstance(error, UnrepeatableLoadError):

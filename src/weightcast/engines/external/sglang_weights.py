@@ -3,7 +3,6 @@
 import asyncio
 import hashlib
 from collections import deque
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 from weightcast.engines.external.client import ServerError
@@ -17,6 +16,7 @@ from weightcast.engines.external.sglang_checksums import (
 )
 from weightcast.engines.external.tensor_names import find_unmatched_names, is_constant_buffer
 from weightcast.engines.external.weight_control import (
+    Transition,
     UnrepeatableLoadError,
     WeightControl,
     pause_server,
@@ -64,7 +64,7 @@ class SglangWeightControl(WeightControl):
                 "from its initial weights, which a reload would not update: use --server-command"
             )
 
-    async def replace_weights(self, expected: ExpectedWeights, base_directory: Path | None) -> None:
+    async def replace_weights(self, expected: ExpectedWeights, transition: Transition) -> None:
         if expected.loader_input in self._verified_loader_inputs:
             await self._reset_and_reload(expected, None)
         else:

@@ -1,7 +1,5 @@
 """Replaces and verifies a vLLM server's weights through the plugin in each of its ranks."""
 
-import asyncio
-import contextlib
 import glob
 import logging
 import re
@@ -13,13 +11,11 @@ import msgspec
 
 from weightcast.engines.external.client import ServerClient, ServerError
 from weightcast.engines.external.expected_weights import ExpectedWeights
-from weightcast.engines.external.weight_control import WeightControl
+from weightcast.engines.external.weight_control import Transition, WeightControl
 from weightcast.engines.vllm_plugin.protocol import PLUGIN_ARGUMENTS, PluginRequest, RankReport
 from weightcast.format.model_files import format_names
 
 logger = logging.getLogger(__name__)
-
-_POLL_INTERVAL_SECONDS = 0.02
 
 
 class _WorldSize(msgspec.Struct):
@@ -57,19 +53,35 @@ class VllmWeightControl(WeightControl):
     async def check_reloadable(self, expected: ExpectedWeights, is_known_server: bool) -> None:
         request = self._create_request(expected)
         request.compares_values = False
-        _check_names(expected, await self._run_request(self._send_query, request))
+        reports = await self._run_request(self._send_query, request)
+        if any(report.has_open_update for report in reports):  # An earlier worker has died.
+            await self._client.run_command("/finish_weight_update", {})
+        _check_names(expected, reports)
 
-    async def replace_weights(self, expected: ExpectedWeights, base_directory: Path | None) -> None:
-        request = self._create_request(expected)
-        request.base_directory = str(base_directory) if base_directory else None
+    async def prepare_transition(self, transition: Transition) -> None:
+        request = self._create_update_request(transition)
+        request.compares_values = False
+        await self._run_request(self._send_query, request)
+
+    async def replace_weights(self, expected: ExpectedWeights, transition: Transition) -> None:
+        request = self._create_update_request(transition)
         reports = await self._run_request(self._send_update, request)
         try:
             self._check_verified(reports)
         except ServerError as error:
-            if base_directory is None:
+            if transition.base_directory is None:
                 raise
-            logger.error("the patch failed, so whole tensors are copied: error=%r", str(error))
-            await self.replace_weights(expected, None)
+            logger.error("the patch failed, so whole blocks are copied: error=%r", str(error))
+            await self.replace_weights(expected, Transition(transition.directory, None, ""))
+
+    def _create_update_request(self, transition: Transition) -> PluginRequest:
+        request = self._create_request()
+        request.directory, request.preparation_id = (
+            str(transition.directory),
+            transition.preparation_id,
+        )
+        request.base_directory = str(base) if (base := transition.base_directory) else None
+        return request
 
     def _create_request(self, expected: ExpectedWeights | None = None) -> PluginRequest:
         report_prefix = f"{self._client.socket_path}.report-{secrets.token_hex(8)}"
@@ -108,13 +120,8 @@ class VllmWeightControl(WeightControl):
             ) from error
 
     async def _send_update(self, request: PluginRequest) -> None:
-        try:
-            await self._client.run_command("/start_weight_update")
-            await self._client.run_command("/update_weights", {"update_info": request})
-        except ServerError:
-            with contextlib.suppress(ServerError):  # An earlier worker may have left one open.
-                await self._client.run_command("/finish_weight_update", {})
-            raise
+        await self._client.run_command("/start_weight_update")
+        await self._client.run_command("/update_weights", {"update_info": request})
         await self._client.run_command("/finish_weight_update", {})
 
     async def _run_request(
@@ -124,10 +131,11 @@ class VllmWeightControl(WeightControl):
         try:
             await send_request(request)
             rank_count = (await self._client.get("/get_world_size", _WorldSize)).world_size
-            # After any failed call, vLLM can answer before all ranks have finished.
-            async with asyncio.timeout(self._client.timeout_seconds):
-                while len(paths := glob.glob(pattern)) < rank_count:
-                    await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            if len(paths := glob.glob(pattern)) != rank_count:
+                raise ServerError(
+                    f"{len(paths)} reports match {pattern}, expected {rank_count=}: "
+                    "every rank needs that directory at the same path"
+                )
             reports = [msgspec.json.decode(Path(p).read_bytes(), type=RankReport) for p in paths]
         except (OSError, msgspec.DecodeError) as error:
             raise ServerError(f"cannot read each rank's report {pattern}: {error!r}") from error

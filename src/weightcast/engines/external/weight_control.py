@@ -5,7 +5,7 @@ import contextlib
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.expected_weights import ExpectedWeights
@@ -14,6 +14,14 @@ if TYPE_CHECKING:
     from weightcast.engines.external.server_api import ReloadableServerApi
 
 _RESUME_TIMEOUT_SECONDS = 5.0
+
+
+class Transition(NamedTuple):
+    """A change of the server's weights to those in `directory`."""
+
+    directory: Path
+    base_directory: Path | None  # The version that the server has, if the host has it too.
+    preparation_id: str  # Equal only while the worker holds one pin on `directory`.
 
 
 class WeightControl(ABC):
@@ -35,8 +43,11 @@ class WeightControl(ABC):
         """Change nothing. `is_known_server`: it has run a version since its start."""
 
     @abstractmethod
-    async def replace_weights(self, expected: ExpectedWeights, base_directory: Path | None) -> None:
-        """Load and verify, after `check_reloadable`. The paused server has `base_directory`."""
+    async def replace_weights(self, expected: ExpectedWeights, transition: Transition) -> None:
+        """Load and verify, after `check_reloadable`. The server is paused."""
+
+    async def prepare_transition(self, transition: Transition) -> None:  # noqa: B027
+        """Start the part of `replace_weights` that needs no pause."""
 
 
 class UnrepeatableLoadError(ServerError):

@@ -1,5 +1,6 @@
 """vLLM's own reload, for models in which it transforms parameters or derives state from them."""
 
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -9,7 +10,7 @@ from vllm.model_executor.model_loader.reload import (
 )
 from vllm.platforms import current_platform
 
-from weightcast.engines.vllm_plugin.mapping import Tensors
+from weightcast.engines.vllm_plugin.mapping import WeightMapping, map_torch_tensors
 
 
 def disable_packed_weights(model: Any) -> None:
@@ -20,7 +21,10 @@ def disable_packed_weights(model: Any) -> None:
             module.cpu_linear = torch.nn.functional.linear
 
 
-def reload_layers(model: Any, model_config: Any, tensors: Tensors) -> None:
+def reload_layers(
+    model: Any, model_config: Any, mapping: WeightMapping, directory: str | Path
+) -> None:
+    tensors = mapping.match_tensors(map_torch_tensors(directory))[0]  # A loader may change them.
     if current_platform.is_cpu():
         for module in model.modules():
             if hasattr(getattr(module, "quant_method", None), "moe_kernel"):

@@ -13,8 +13,11 @@ from weightcast.engines.external.vllm import VllmApi
 from weightcast.engines.vllm_plugin.layers import disable_packed_weights, reload_layers
 from weightcast.engines.vllm_plugin.mapping import WeightMapping, map_torch_tensors
 from weightcast.errors import ConfigurationError
+from weightcast.system.control_group import get_core_count
 from weightcast.tensors.base_model import find_model_directory
 from weightcast.versions.local import LocalVersions
+
+_MAX_THREAD_COUNT = 8
 
 
 @contextlib.contextmanager
@@ -38,6 +41,9 @@ class SlotModelLoader(BaseModelLoader):  # type: ignore[misc]
 
     def load_model(self, vllm_config: Any, model_config: Any, prefix: str = "") -> Any:
         VllmApi.check_release(vllm.__version__)
+        # Half of the cores remain for the engine, which serves while an update is prepared.
+        self._thread_count = max(1, get_core_count() // 2 // vllm_config.parallel_config.world_size)
+        self._thread_count = min(self._thread_count, _MAX_THREAD_COUNT)
         agent_directory = self.load_config.model_loader_extra_config.get("agent_directory")
         with _open_directory(agent_directory, model_config) as directory:
             self._tensors = map_torch_tensors(directory)
@@ -49,13 +55,14 @@ class SlotModelLoader(BaseModelLoader):  # type: ignore[misc]
             mapping, tensors = model.weightcast_mapping, map_torch_tensors(directory)
             mapping.finish_processing(tensors)
             if agent_directory and not mapping.is_patchable:
-                used_tensors = mapping.match_tensors(tensors)[0]
-                mapping.check_reload(lambda: reload_layers(model, model_config, used_tensors))
+                mapping.check_reload(lambda: reload_layers(model, model_config, mapping, directory))
         return model
 
     def load_weights(self, model: Any, model_config: Any) -> None:
         disable_packed_weights(model)
-        model.weightcast_mapping = mapping = WeightMapping(model, model.load_weights, self._tensors)
+        model.weightcast_mapping = mapping = WeightMapping(
+            model, model.load_weights, self._tensors, self._thread_count
+        )
         for path, module in model.named_modules():
             if isinstance(getattr(module, "quant_method", None), BaseKVCacheMethod):
                 # The scales of the KV cache are optional.

@@ -3,18 +3,20 @@
 import contextlib
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import torch
 
 from weightcast.engines.external.expected_weights import map_stored_tensors
 from weightcast.engines.external.tensor_names import remove_wrappers
-from weightcast.engines.vllm_plugin.patches import apply_patch, compute_checksums, has_equal_values
+from weightcast.engines.vllm_plugin.patches import RegionUpdate, compute_checksums
 from weightcast.engines.vllm_plugin.tracing import LoadTracer, RegionCopy, get_region
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import format_names
 
 Tensors = Mapping[str, torch.Tensor]
+ModelUpdate = list[Future[RegionUpdate]]
 
 
 def map_torch_tensors(directory: str | Path) -> dict[str, torch.Tensor]:
@@ -43,7 +45,9 @@ class WeightMapping:
         model: torch.nn.Module,
         load_weights: Callable[[Iterable[tuple[str, torch.Tensor]]], object],
         tensors: Tensors,
+        thread_count: int = 1,
     ) -> None:
+        self._executor = ThreadPoolExecutor(thread_count, "weightcast-patches")
         # LoRA later wraps modules, which changes their paths in the model.
         self._modules = dict(model.named_modules())
         self._layouts = {name: _get_layout(p) for name, p in _list_parameters(model).items()}
@@ -66,7 +70,7 @@ class WeightMapping:
         self.is_reload_checked = self._is_processing_traced = False
         self._copies = list(tracer.copies.values())
         self._exclude_parameters(tracer.computed_names | self._find_replaced_names())
-        if names := self.find_different_names(tensors):
+        if names := self.find_different_names(self.prepare_update(tensors)):
             raise InvalidWeightsError(f"the loader left other values in {format_names(names)}")
 
     @property
@@ -97,7 +101,7 @@ class WeightMapping:
                 for copy in [copy for copy in self._copies if copy.parameter_name == name]:
                     self._copies.remove(copy)
                     self._shapes.pop(copy.tensor_name, None)
-        self._exclude_parameters(self.find_different_names(tensors))
+        self._exclude_parameters(self.find_different_names(self.prepare_update(tensors)))
 
     def check_reload(self, reload_model: Callable[[], None]) -> None:
         """Require that a reload of the initial tensors restores the bits of every parameter."""
@@ -128,28 +132,35 @@ class WeightMapping:
             unused_names.discard(new_name)
         return matched, sorted(self._shapes.keys() - matched), sorted(unused_names)
 
-    def update_parameters(self, tensors: Tensors, base_tensors: Tensors | None) -> int:
-        """Patch from `base_tensors`, or copy each region that differs. Return the bytes sent."""
-        written_bytes = 0
-        for copy in self._copies:
-            destination, source = self._select_destination(copy), _select_source(copy, tensors)
-            if base_tensors is not None:
-                base = _select_source(copy, base_tensors)
-                written_bytes += apply_patch(destination, source, base)
-            elif not has_equal_values(destination, source):
-                written_bytes += destination.copy_(source).nbytes
-        return written_bytes
+    def prepare_update(self, tensors: Tensors, base_tensors: Tensors | None = None) -> ModelUpdate:
+        """Start computing checksums and patches in other threads, and return at once."""
+        return [
+            self._executor.submit(
+                RegionUpdate,
+                _select_source(copy, tensors),
+                None if base_tensors is None else _select_source(copy, base_tensors),
+                self._get_parameter(copy.parameter_name).dtype,
+            )
+            for copy in self._copies
+        ]
 
-    def find_different_names(self, tensors: Tensors) -> set[str]:
+    def apply_update(self, update: ModelUpdate) -> int:
+        """Return the bytes sent to the device."""
+        return sum(
+            future.result().write_values(self._select_destination(copy))
+            for copy, future in zip(self._copies, update, strict=True)
+        )
+
+    def find_different_names(self, update: ModelUpdate) -> set[str]:
         return {
             copy.parameter_name
-            for copy in self._copies
-            if not has_equal_values(self._select_destination(copy), _select_source(copy, tensors))
+            for copy, future in zip(self._copies, update, strict=True)
+            if future.result().find_differences(self._select_destination(copy))
         }
 
     def _compute_all_checksums(self) -> dict[str, list[int]]:
         parameters = self._modules[""].named_parameters()
-        return {name: compute_checksums(p.detach(), p.dtype) for name, p in parameters if p.numel()}
+        return {name: compute_checksums(p.detach()) for name, p in parameters if p.numel()}
 
     def _list_copied(self) -> set[str]:
         return {copy.parameter_name for copy in self._copies}

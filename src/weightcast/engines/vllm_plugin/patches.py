@@ -1,14 +1,14 @@
 """Updates and verifies a region of a parameter. Only changed values are sent to its device."""
 
 import functools
-import secrets
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 import torch
 
 BLOCK_ELEMENT_COUNT = 1 << 21
-MAX_PATCH_DENSITY = 1 / 8  # An index has 8 bytes, so a denser block is copied whole.
+MAX_PATCH_DENSITY = 1 / 8  # A denser block is copied whole, which bounds the patches' memory.
 _INTEGER_DTYPES = {1: torch.uint8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
 
 
@@ -32,46 +32,70 @@ def _flatten_bits(block: torch.Tensor, dtype: torch.dtype) -> torch.Tensor:
 
 @functools.cache
 def _get_multipliers(device: torch.device) -> torch.Tensor:
-    if device.type != "cpu":
-        return _get_multipliers(torch.device("cpu")).to(device)
-    content = bytearray(secrets.token_bytes(2 * 8 * BLOCK_ELEMENT_COUNT))
-    return torch.frombuffer(content, dtype=torch.int64) | 1
+    content = bytearray(np.random.default_rng(0).bytes(2 * 8 * BLOCK_ELEMENT_COUNT))
+    return (torch.frombuffer(content, dtype=torch.int64) | 1).to(device)
 
 
-def compute_checksums(tensor: torch.Tensor, dtype: torch.dtype) -> list[int]:
-    """Return, per block, the sum of its 32-bit words times random odd numbers, modulo 2**64.
+def _compute_checksum(bits: torch.Tensor) -> torch.Tensor:
+    """Return the sum of the 32-bit words times random odd numbers, modulo 2**64.
 
     A change of one word always changes it. Any other change is missed with probability 2**-32.
     """
-    checksums = []
-    for block in _split_blocks(tensor):
-        content = _flatten_bits(block, dtype).view(torch.uint8)
-        if len(content) % 4 or content.storage_offset() % 4:
-            content = torch.cat([content, content.new_zeros(-len(content) % 4)])
-        words = content.view(torch.int32).to(torch.int64)
-        checksums.append(words.mul_(_get_multipliers(words.device)[: len(words)]).sum())
-    return torch.stack(checksums).tolist()
+    content = bits.view(torch.uint8)
+    if len(content) % 4 or content.storage_offset() % 4:
+        content = torch.cat([content, content.new_zeros(-len(content) % 4)])
+    words = content.view(torch.int32)
+    multipliers = _get_multipliers(words.device)[: len(words)]
+    if words.is_cpu:  # One pass, where torch takes three.
+        return torch.tensor(np.einsum("i,i", words.numpy(), multipliers.numpy()))
+    return (words * multipliers).sum()
 
 
-def has_equal_values(destination: torch.Tensor, source: torch.Tensor) -> bool:
-    """Compare bits after a cast of `source`. Each checksum is computed on its tensor's device."""
-    dtype = destination.dtype
-    return compute_checksums(destination, dtype) == compute_checksums(source, dtype)
+def compute_checksums(tensor: torch.Tensor) -> list[int]:
+    """Return one for each block, computed on the device of `tensor`."""
+    blocks = (_flatten_bits(block, tensor.dtype) for block in _split_blocks(tensor))
+    return torch.stack(list(map(_compute_checksum, blocks))).tolist()
 
 
-def apply_patch(destination: torch.Tensor, source: torch.Tensor, base: torch.Tensor) -> int:
-    """Write the values in which `source` differs from `base`, and return the bytes sent."""
-    written_bytes = 0
-    blocks = zip(*map(_split_blocks, (destination, source, base)), strict=True)
-    for block, source_block, base_block in blocks:
-        bits = _flatten_bits(source_block, block.dtype).numpy()
-        is_changed = bits != _flatten_bits(base_block, block.dtype).numpy()
-        if (changed_count := np.count_nonzero(is_changed)) > MAX_PATCH_DENSITY * len(bits):
-            block.copy_(source_block)
-            written_bytes += block.nbytes
-        elif changed_count:
-            indexes = np.flatnonzero(is_changed)
-            patch = [torch.from_numpy(a).to(block.device) for a in (indexes, bits[indexes])]
-            _view_bits(block).put_(patch[0], patch[1])
-            written_bytes += sum(part.nbytes for part in patch)
-    return written_bytes
+class _BlockPatch(NamedTuple):
+    indexes: torch.Tensor
+    bits: torch.Tensor
+
+
+class RegionUpdate:
+    """Creating it does all the work on the host, and reads only `source` and `base`."""
+
+    def __init__(self, source: torch.Tensor, base: torch.Tensor | None, dtype: torch.dtype) -> None:
+        self._source_blocks = list(_split_blocks(source))
+        self._has_base = base is not None
+        self._checksums: list[int] = []
+        self._patches: dict[int, _BlockPatch] = {}  # By block index.
+        self._dense_indexes: list[int] = []
+        base_blocks = [] if base is None else list(_split_blocks(base))
+        for block_index, block in enumerate(self._source_blocks):
+            bits = _flatten_bits(block, dtype)
+            self._checksums.append(int(_compute_checksum(bits)))
+            if not base_blocks:
+                continue
+            is_changed = bits.numpy() != _flatten_bits(base_blocks[block_index], dtype).numpy()
+            if (changed_count := np.count_nonzero(is_changed)) > MAX_PATCH_DENSITY * len(bits):
+                self._dense_indexes.append(block_index)
+            elif changed_count:
+                indexes = torch.from_numpy(np.flatnonzero(is_changed))
+                self._patches[block_index] = _BlockPatch(indexes.int(), bits[indexes])
+
+    def write_values(self, destination: torch.Tensor) -> int:
+        """Return the bytes sent. Without a base, each block that differs is copied."""
+        blocks, written_bytes = list(_split_blocks(destination)), 0
+        for index in self._dense_indexes if self._has_base else self.find_differences(destination):
+            written_bytes += blocks[index].copy_(self._source_blocks[index]).nbytes
+        for index, patch in self._patches.items():
+            indexes, bits = (part.to(destination.device) for part in patch)
+            _view_bits(blocks[index]).put_(indexes.long(), bits)
+            written_bytes += indexes.nbytes + bits.nbytes
+        return written_bytes
+
+    def find_differences(self, destination: torch.Tensor) -> list[int]:
+        """Return the indexes of the blocks of `destination` that differ from the source's."""
+        checksums = enumerate(compute_checksums(destination))
+        return [index for index, checksum in checksums if checksum != self._checksums[index]]

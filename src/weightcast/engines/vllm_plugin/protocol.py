@@ -16,17 +16,21 @@ PLUGIN_ARGUMENTS = ("--load-format", PLUGIN_NAME, "--weight-transfer-config.back
 
 @dataclass
 class PluginRequest:
-    """As `update_info` it loads `directory`. As `init_info` it only compares."""
+    """As `update_info` it loads `directory`. As `init_info` it changes no parameter."""
 
     report_prefix: str
     directory: str | None = None  # None: report only on the model.
     base_directory: str | None = None  # The version that the engine is expected to have.
-    compares_values: bool = True
+    # Consecutive requests with one ID share their checksums and patches, so the worker must hold
+    # a pin on `directory` throughout. The first one's `base_directory` applies.
+    preparation_id: str = ""
+    compares_values: bool = True  # False: return while those are still being computed.
 
 
 class RankReport(msgspec.Struct):
     rank: int
     error: str = ""
+    has_open_update: bool = False  # vLLM raises an exception if another is started.
     parameter_names: list[str] = []
     incomplete_names: list[str] = []  # Parameters that the loader did not fill.
     unverified_names: list[str] = []  # Parameters that are no plain copy of published bytes.
