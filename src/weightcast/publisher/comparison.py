@@ -10,10 +10,11 @@ import msgspec
 from weightcast.errors import WeightcastError
 from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.publisher.base import Base
-from weightcast.publisher.encoder_pool import EncoderPool
+from weightcast.publisher.encoder_pool import MAX_ENCODER_COUNT, EncoderPool
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.window_encoder import ChunkResult
+from weightcast.system.parallel import MAX_THREAD_COUNT
 
 
 class Comparison:
@@ -34,6 +35,7 @@ class Comparison:
         self._base = base
         self._encoders = encoders
         self._allows_dense_deltas = allows_dense_deltas
+        self._is_copy = not (manifest.is_sparse or allows_dense_deltas)  # For most windows.
         self._results: dict[ChunkRange, list[ChunkResult]] = {}
         self._window_events = {window: threading.Event() for window in windows}
         self._has_ended = threading.Event()
@@ -43,9 +45,12 @@ class Comparison:
 
     def run(self) -> None:
         """Afterward the caller may change its weights. If it raises, the upload fails too."""
+        thread_count = MAX_THREAD_COUNT if self._is_copy else MAX_ENCODER_COUNT
         try:
             with self._run_lock:
-                self._encoders.run_in_parallel(self._compare_window, list(self._window_events))
+                self._encoders.run_in_parallel(
+                    self._compare_window, list(self._window_events), thread_count
+                )
                 if not self._is_stopped:
                     self._snapshot.detach_source()
         except BaseException as error:
@@ -76,7 +81,8 @@ class Comparison:
             return
         manifest = self.manifest
         job = self._snapshot.create_job(window, manifest, self._base, self._allows_dense_deltas)
-        results = self._encoders.run_job(msgspec.structs.replace(job, defers_full_chunks=True))
+        job = msgspec.structs.replace(job, defers_full_chunks=True, is_probably_dense=self._is_copy)
+        results = self._encoders.run_job(job)
         self._base.add_uncommitted_deltas(window, manifest.chunk_size, results)
         self._results[window] = results
         self._window_events[window].set()

@@ -11,7 +11,7 @@ from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.window_encoder import ChunkResult, WindowJob
-from weightcast.system.parallel import MAX_CODING_THREAD_COUNT
+from weightcast.system.parallel import MAX_CODING_THREAD_COUNT, MAX_THREAD_COUNT
 
 logger = logging.getLogger(__name__)
 
@@ -67,8 +67,9 @@ class UploadPipeline:
         if self._snapshot.is_spooled:
             thread_count = self._snapshot.local_manifest.total_size // _SPOOLED_BYTES_PER_THREAD
             return min(max(2, thread_count), MAX_CODING_THREAD_COUNT)
-        has_only_sending = self._comparison is not None and self._is_sparse
-        return MAX_CODING_THREAD_COUNT if has_only_sending else MAX_ENCODER_COUNT
+        if not self._is_sparse:  # They outpace any link, and each keeps its arrays in the heap.
+            return MAX_THREAD_COUNT
+        return MAX_CODING_THREAD_COUNT if self._comparison else MAX_ENCODER_COUNT
 
     def _add_window(self, window: ChunkRange) -> None:
         upload, reserved_length = self._upload, 0 if self._is_sparse else window.length

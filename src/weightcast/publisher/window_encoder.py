@@ -25,6 +25,8 @@ from weightcast.format.manifest import MAX_CHUNK_SIZE
 from weightcast.kernels.loader import get_kernels
 from weightcast.system.heap import allocate_buffer
 
+_SAMPLE_COUNT, _SAMPLE_LENGTH = 64, 8
+
 # Takes an offset in the window and a staging buffer, like `tensors.source.list_views`.
 ViewLister = Callable[[int, memoryview], list[memoryview]]
 
@@ -40,6 +42,7 @@ class WindowJob(msgspec.Struct, frozen=True):
     # If set, `content` is also the base, and gets overwritten with these bytes of the caller.
     list_source_views: ViewLister | None = None
     defers_full_chunks: bool = False  # A chunk without a delta is only copied.
+    is_probably_dense: bool = False  # Then a sample decides whether to look for deltas.
 
 
 class ChunkResult(NamedTuple):
@@ -72,6 +75,11 @@ class WindowEncoder:
         self._planes = memoryview(mmap.mmap(-1, MAX_CHUNK_SIZE, mmap.MAP_PRIVATE))
 
     def encode_window(self, job: WindowJob) -> list[ChunkResult]:
+        if job.is_probably_dense and job.list_source_views:
+            parts = job.list_source_views(0, self._staging[: len(job.content)])
+            if not _has_unchanged_sample(parts, job.content):
+                _join_parts(parts, job.content)
+                return [_NO_DELTA for _ in range(0, len(job.content), job.chunk_size)]
         is_base_corrupt = job.base_chunk_size != job.chunk_size and not _is_base_intact(job)
         return [
             self._encode_chunk(job, start, is_base_corrupt=is_base_corrupt)
@@ -139,6 +147,16 @@ def _is_base_intact(job: WindowJob) -> bool:
         xxh3_128_digest(base[index * size :][:size]) == checksum
         for index, checksum in enumerate(job.base_checksums)
     )
+
+
+def _has_unchanged_sample(parts: list[memoryview], base: memoryview) -> bool:
+    stride, position = max(_SAMPLE_LENGTH, len(base) // _SAMPLE_COUNT), 0
+    for part in parts:
+        for start in range(-position % stride, len(part) - _SAMPLE_LENGTH + 1, stride):
+            if part[start:][:_SAMPLE_LENGTH] == base[position + start :][:_SAMPLE_LENGTH]:
+                return True
+        position += len(part)
+    return False
 
 
 def _join_parts(parts: list[memoryview], output: memoryview) -> memoryview:
