@@ -71,14 +71,17 @@ def test_call_does_not_wait_for_the_upload(
     assert (encoded_size < MAX_DELTA_SIZE) == (changed_fraction < 1)
 
 
-def test_dense_update_keeps_its_deltas_and_its_compression(publish_words, monkeypatch):
+def test_dense_update_keeps_its_deltas_and_its_compression(publisher, publish_words, monkeypatch):
     words = perturb_words(BASE_WORDS, 0.01)
     words[: 4 * MIB] = generate_bf16_words(4 * MIB, seed=5)
     assert publish_words(words) < 8.5 * MIB
     monkeypatch.setattr(UploadBuffer, "is_limited_by_link", lambda _: True)
     words = generate_bf16_words(7 * MIB, seed=6)
     assert publish_words(words) < 0.8 * words.nbytes
-    assert publish_words(words + 1) < MAX_DELTA_SIZE
+    words = generate_bf16_words(7 * MIB, seed=7)
+    assert publish_words(words) < 0.8 * words.nbytes
+    assert publisher._snapshots.memory_pool.max_free_versions == 0
+    assert publish_words(words + 1) < MAX_DELTA_SIZE  # Dense deltas take a second copy.
 
 
 def test_deltas_are_dropped_if_the_base_is_not_proved(publish_words, monkeypatch):

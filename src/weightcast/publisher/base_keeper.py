@@ -13,7 +13,7 @@ from weightcast.publisher.base import Base
 from weightcast.publisher.base_download import BaseDownload
 from weightcast.publisher.base_proof import BaseProof, SentUpload
 from weightcast.publisher.object_storage import ObjectStorage
-from weightcast.publisher.planning import add_base, plan_delta_upload
+from weightcast.publisher.planning import add_base, has_useful_dense_delta, plan_delta_upload
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.system.loop_thread import LoopThread
@@ -36,7 +36,9 @@ class BaseKeeper:
         self._proof = BaseProof(archive)
         self._sent = SentUpload(None)
 
-    def plan_overwrite(self, snapshot: Snapshot, request: PublishRequest) -> Manifest | None:
+    def plan_overwrite(
+        self, snapshot: Snapshot, request: PublishRequest, is_link_slow: bool
+    ) -> Manifest | None:
         """Assume that the base is the head. Return None unless `snapshot` may overwrite it now."""
         base = self.base
         if snapshot.data.files or not base or base.pool is not snapshot.pool:
@@ -49,7 +51,12 @@ class BaseKeeper:
             return None
         base.revert_uncommitted_deltas()
         manifest = add_base(snapshot, base.data.manifest, base.headers)
-        return plan_delta_upload(snapshot, manifest, base.read_range)
+        manifest = plan_delta_upload(snapshot, manifest, base.read_range)
+        may_need_base = is_link_slow and not manifest.is_sparse
+        if may_need_base and has_useful_dense_delta(snapshot, manifest, base.read_range):
+            snapshot.pool.max_free_versions = 1  # Such deltas are too slow for the caller to await.
+            return None
+        return manifest
 
     def may_use_head(self, head: LogEntry | None, request: PublishRequest) -> bool:
         """Return False if this rank holds the head, and cannot prove that it rebuilds."""

@@ -35,7 +35,6 @@ class Comparison:
         self._base = base
         self._encoders = encoders
         self._allows_dense_deltas = allows_dense_deltas
-        self._is_copy = not (manifest.is_sparse or allows_dense_deltas)  # For most windows.
         self._results: dict[ChunkRange, list[ChunkResult]] = {}
         self._window_events = {window: threading.Event() for window in windows}
         self._has_ended = threading.Event()
@@ -45,7 +44,7 @@ class Comparison:
 
     def run(self) -> None:
         """Afterward the caller may change its weights. If it raises, the upload fails too."""
-        thread_count = MAX_THREAD_COUNT if self._is_copy else MAX_ENCODER_COUNT
+        thread_count = MAX_ENCODER_COUNT if self.manifest.is_sparse else MAX_THREAD_COUNT
         try:
             with self._run_lock:
                 self._encoders.run_in_parallel(
@@ -81,7 +80,9 @@ class Comparison:
             return
         manifest = self.manifest
         job = self._snapshot.create_job(window, manifest, self._base, self._allows_dense_deltas)
-        job = msgspec.structs.replace(job, defers_full_chunks=True, is_probably_dense=self._is_copy)
+        job = msgspec.structs.replace(
+            job, defers_full_chunks=True, is_probably_dense=not manifest.is_sparse
+        )
         results = self._encoders.run_job(job)
         self._base.add_uncommitted_deltas(window, manifest.chunk_size, results)
         self._results[window] = results

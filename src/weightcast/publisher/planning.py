@@ -8,7 +8,9 @@ import msgspec
 import numpy
 
 from weightcast.codec.base_ranges import copy_base_range
+from weightcast.codec.chunk_encoder import find_delta
 from weightcast.codec.delta_encoder import is_sparse
+from weightcast.codec.patch_format import Words
 from weightcast.config import KIB, MIB
 from weightcast.format.manifest import (
     MAX_CHUNK_SIZE,
@@ -76,19 +78,32 @@ def plan_delta_upload(version: NewVersion, manifest: Manifest, read_base: RangeR
 def is_sparse_update(
     version: NewVersion, manifest: Manifest, read_base: RangeReader, *, is_remote: bool = False
 ) -> bool:
-    """Compare evenly spaced samples of this rank's files with the base that `manifest` names."""
-    comparisons = []
+    words, base_words = _read_samples(version, manifest, read_base, is_remote=is_remote)
+    return bool(len(words)) and is_sparse(words != base_words)
 
-    def compare_sample(byte_range: ChunkRange) -> None:
-        sample, base_sample = numpy.zeros((2, byte_range.length + 1 >> 1), numpy.uint16)
+
+def has_useful_dense_delta(version: NewVersion, manifest: Manifest, read_base: RangeReader) -> bool:
+    samples = _read_samples(version, manifest, read_base, is_remote=False)
+    content, base_content = (memoryview(words.tobytes()) for words in samples)
+    return find_delta(content, base_content, may_be_dense=True) is not None
+
+
+def _read_samples(
+    version: NewVersion, manifest: Manifest, read_base: RangeReader, *, is_remote: bool
+) -> Words:
+    """Return two rows: evenly spaced words of this rank's files, and the same words of the base."""
+    samples = [numpy.zeros((2, 0), numpy.uint16)]
+
+    def read_sample(byte_range: ChunkRange) -> None:
+        sample, base_sample = rows = numpy.zeros((2, byte_range.length + 1 >> 1), numpy.uint16)
         version.read_range(byte_range, sample.data.cast("B")[: byte_range.length])
         output = base_sample.data.cast("B")[: byte_range.length]
         copy_base_range(manifest, byte_range, read_base, output)
-        comparisons.append(sample != base_sample)
+        samples.append(rows)
 
     thread_count = MAX_THREAD_COUNT if is_remote else 1
-    run_in_parallel(compare_sample, _list_samples(version.local_manifest), thread_count)
-    return bool(comparisons) and is_sparse(numpy.concatenate(comparisons))
+    run_in_parallel(read_sample, _list_samples(version.local_manifest), thread_count)
+    return numpy.concatenate(samples, axis=1)
 
 
 def _list_samples(manifest: Manifest) -> Iterator[ChunkRange]:

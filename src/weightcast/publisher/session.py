@@ -91,7 +91,9 @@ class PublishSession:
 
         It does not ask the log, so the deltas are lost if the base turns out not to be the head.
         """
-        plan_locally = partial(self._bases.plan_overwrite, snapshot, request)
+        plan_locally = partial(
+            self._bases.plan_overwrite, snapshot, request, self._was_limited_by_link
+        )
         manifests = self._group.run_on_all(plan_locally, Manifest | None, request)
         base_ids = {item.base_update_id if item else None for item in manifests}
         manifest, base = manifests[0], self._bases.base
@@ -106,7 +108,7 @@ class PublishSession:
             manifest,
             interleave_partitions(manifest, windows) if self._storage else windows,
             self._encoders,
-            allows_dense_deltas=self._was_limited_by_link,
+            allows_dense_deltas=self._was_limited_by_link and manifest.is_sparse,
         )
         return self._comparison
 
