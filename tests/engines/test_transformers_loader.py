@@ -11,7 +11,8 @@ from tests.support.tiny_model import write_tiny_model
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.transformers_decoder import generate_steps
 from weightcast.engines.transformers_loader import ModelLoader
-from weightcast.errors import InvalidWeightsError
+from weightcast.errors import InsufficientSpaceError, InvalidWeightsError
+from weightcast.system import available_memory
 
 PROMPT_IDS = [5, 17, 42, 99]
 NORM = "model.norm.weight"
@@ -98,6 +99,23 @@ def test_old_checkpoint_without_a_prefix_and_with_legacy_buffers_is_served(tmp_p
         tmp_path, lambda old: {k.removeprefix("transformer."): v for k, v in old.items()} | buffers
     )
     check_logprobs(tmp_path, network)
+
+
+@pytest.mark.parametrize("copy_cause", ["one version", "cast", "experts"])
+def test_copy_over_the_memory_limit_is_refused(tmp_path, monkeypatch, copy_cause):
+    headrooms = [1000]
+    monkeypatch.setattr(available_memory, "read_memory_headrooms", lambda _: headrooms)
+    save_network(tmp_path, dtype=torch.bfloat16)
+    ModelLoader().load_model(tmp_path)  # Mapped weights need no memory.
+    if copy_cause == "cast":
+        change_tensors(tmp_path, lambda tensors: tensors | {NORM: torch.rand(32)})
+    elif copy_cause == "experts":
+        save_network(tmp_path, "qwen3_moe", **EXPERTS)
+    loader = ModelLoader(copies_weights=copy_cause == "one version")
+    with pytest.raises(InsufficientSpaceError, match=r"memory limit.*headroom_bytes=1000"):
+        loader.load_model(tmp_path)
+    headrooms[0] = 1 << 20
+    loader.load_model(tmp_path)
 
 
 def test_tensor_of_a_wider_dtype_is_not_rounded(tmp_path):

@@ -16,14 +16,16 @@ import torch
 import transformers
 from transformers.core_model_loading import revert_weight_conversion
 
-from weightcast.errors import InvalidWeightsError
+from weightcast.errors import InsufficientSpaceError, InvalidWeightsError
 from weightcast.format.model_files import decode_configuration, format_names, is_legacy_buffer
 from weightcast.format.safetensors import SAFETENSORS_SUFFIX
+from weightcast.system.available_memory import MemoryLimitError, check_memory_limit
 from weightcast.versions.tensors import map_tensors
 
 _COMPUTE_DTYPES = (torch.bfloat16, torch.float16, torch.float32)
 _LOCAL_OPTIONS: dict[str, Any] = {"local_files_only": True, "trust_remote_code": False}
 _VISION_PATTERN = r"^(vision_model|multi_modal_projector)\."  # Requests with images are refused.
+_EXPERT_PATTERN = re.compile(r"\.experts\.\d+\.")
 
 Tensors = dict[str, torch.Tensor]
 
@@ -60,6 +62,10 @@ class ModelLoader:
             return LoadedModel(_load_network(directory, self._copies_weights), self._tokenizer)
         except InvalidWeightsError:
             raise
+        except MemoryLimitError as error:
+            raise InsufficientSpaceError(
+                f"the transformers engine cannot copy the weights: {error.strerror}"
+            ) from error
         except Exception as error:  # transformers has no base class for its exceptions.
             raise InvalidWeightsError(f"transformers cannot load the version: {error}") from error
 
@@ -84,9 +90,12 @@ def _load_tokenizer(directory: Path) -> Any:
 
 
 def _load_network(directory: Path, copies_weights: bool) -> Any:
-    prepare = torch.clone if copies_weights else _align
-    published = {name: prepare(view.to_torch()) for name, view in map_tensors(directory).items()}
+    published = {name: view.to_torch() for name, view in map_tensors(directory).items()}
+    copied_names = [name for name in published if copies_weights or _is_unaligned(published[name])]
+    check_memory_limit(sum(published[name].nbytes for name in copied_names))
+    published |= {name: published[name].clone() for name in copied_names}
     for dtype in _select_dtypes(published):
+        check_memory_limit(_estimate_conversion_bytes(published, dtype))
         network, report = _create_network(directory, published, dtype)
         unused_names = {n for n in report["unexpected_keys"] if not _is_ignorable(network, n)}
         _raise_for_names(
@@ -107,8 +116,17 @@ def _load_network(directory: Path, copies_weights: bool) -> Any:
     return network
 
 
-def _align(tensor: torch.Tensor) -> torch.Tensor:
-    return tensor.clone() if tensor.data_ptr() % tensor.element_size() else tensor
+def _is_unaligned(tensor: torch.Tensor) -> bool:
+    return tensor.data_ptr() % tensor.element_size() != 0
+
+
+def _estimate_conversion_bytes(published: Tensors, dtype: torch.dtype) -> int:
+    """A cast makes one copy. Experts are fused in one, and `_compare_tensors` splits them again."""
+    return dtype.itemsize * sum(
+        tensor.numel() * (2 if _EXPERT_PATTERN.search(name) else tensor.dtype != dtype)
+        for name, tensor in published.items()
+        if tensor.is_floating_point()
+    )
 
 
 def _select_dtypes(published: Tensors) -> list[torch.dtype]:
