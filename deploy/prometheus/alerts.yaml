@@ -47,6 +47,11 @@ groups:
         for: 1m
         annotations:
           summary: "{{ $value }} agents cannot update; `weightcast status` has the errors"
+      - alert: WeightcastLinksFail
+        expr: max(weightcast_origin_fleet_link_error_hosts) > 0
+        for: 1m
+        annotations:
+          summary: "{{ $value }} agents cannot exchange chunks with other hosts; `weightcast status` has the errors"
       - alert: WeightcastPublishWaits
         expr: max(weightcast_origin_publish_waiting) == 1 # It ends within one lease period.
         annotations:

@@ -12,6 +12,7 @@ from weightcast.transport.server import HttpResponse
 def report_metrics(log: LogService, content: ContentService, fleet: FleetService) -> HttpResponse:
     head_version, archive = get_version(log.head), content.get_state()
     totals = summarize_totals(list(fleet.roster.reports.values()), head_version)
+    link_error_count = sum(bool(report.link_error) for report in fleet.roster.reports.values())
     is_publish_waiting = bool(log.describe_lease_wait())
     metrics = [
         Metric("active", "1 once the log replica has recovered.", int(log.is_active)),
@@ -29,6 +30,7 @@ def report_metrics(log: LogService, content: ContentService, fleet: FleetService
         Metric("fleet_hosts", "Hosts in the roster.", totals.host_count),
         Metric("fleet_refusing_hosts", "Hosts that refuse.", totals.refusing_host_counts, "code"),
         Metric("fleet_failing_hosts", "Hosts that cannot update.", totals.failing_host_count),
+        Metric("fleet_link_error_hosts", "Hosts that cannot exchange chunks.", link_error_count),
         Metric("fleet_workers", "Workers in the roster.", totals.worker_count),
         Metric("fleet_admitting_workers", "Workers that admit.", totals.admitting_worker_count),
         Metric("fleet_failing_workers", "Workers that fail or hang.", totals.failing_worker_count),
