@@ -165,11 +165,26 @@ async def wait_for_workers(cluster: LocalCluster, worker_count: int) -> None:
                 await asyncio.sleep(0.2)
 
 
+def publish_model(cluster: LocalCluster) -> Path:
+    config, directory = cluster.config, cluster.disk_directory / "model"
+    directory.mkdir()
+    header = encode_header([("weight", "U8", (MIB,))])
+    (directory / "model.safetensors").write_bytes(header + random.Random(0).randbytes(MIB))
+    with weightcast.Publisher(config.origins, publish_token=config.publish_token) as publisher:
+        publisher.publish(directory)
+    return directory
+
+
+def list_process_ids(parent_id: int) -> list[int]:
+    children = Path(f"/proc/{parent_id}/task/{parent_id}/children").read_text()
+    return [parent_id, *map(int, children.split())]
+
+
 def read_gateway_usage(cluster: LocalCluster) -> tuple[float, float]:
     """Return the gateways' total CPU seconds and resident MiB."""
     cpu_seconds = resident_mib = 0.0
-    for gateway in cluster.gateways:
-        fields = Path(f"/proc/{gateway.pid}/stat").read_text().rpartition(")")[2].split()
+    for process_id in (i for gateway in cluster.gateways for i in list_process_ids(gateway.pid)):
+        fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
         cpu_seconds += (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
         resident_mib += int(fields[21]) * os.sysconf("SC_PAGE_SIZE") / 2**20
     return cpu_seconds, resident_mib
@@ -183,14 +198,7 @@ def measure_capacity(arguments: argparse.Namespace) -> dict[str, float]:
         log_directory=arguments.log_directory,
     )
     with LocalCluster(spec) as cluster, ExitStack() as stack:
-        config, model_directory = cluster.config, cluster.disk_directory / "model"
-        model_directory.mkdir()
-        header = encode_header([("weight", "U8", (MIB,))])
-        (model_directory / "model.safetensors").write_bytes(
-            header + random.Random(0).randbytes(MIB)
-        )
-        with weightcast.Publisher(config.origins, publish_token=config.publish_token) as publisher:
-            publisher.publish(model_directory)
+        config, model_directory = cluster.config, publish_model(cluster)
         addresses = start_workers(cluster, arguments, stack)
         asyncio.run(wait_for_workers(cluster, arguments.worker_count))
         cases = create_cases(arguments, model_directory)

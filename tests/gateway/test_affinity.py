@@ -6,8 +6,9 @@ import pytest
 
 from weightcast.api.requests import CompletionRequest
 from weightcast.fleet.messages import HostReport
-from weightcast.gateway import affinity
+from weightcast.gateway import route_table
 from weightcast.gateway.affinity import AffinityRouter, compute_affinity_keys
+from weightcast.gateway.shared_state import SharedState, create_state_file
 from weightcast.gateway.worker_table import WorkerTable
 from weightcast.versions.state import HostState, ResidentVersion, WorkerState
 
@@ -16,8 +17,8 @@ LONG_PROMPT = "a" * 2000
 
 
 class Gateway:
-    def __init__(self, addresses=ADDRESSES):
-        self.table = WorkerTable(seed=0)
+    def __init__(self, addresses=ADDRESSES, shared_state=None):
+        self.table = WorkerTable(seed=0, shared_state=shared_state)
         self.router = AffinityRouter(self.table)
         for address in addresses:
             self.report_worker(address)
@@ -31,7 +32,7 @@ class Gateway:
         request = CompletionRequest(prompt=prompt, max_tokens=1, group_id=group_id)
         keys = compute_affinity_keys(request, session_id)
         worker = self.router.choose_worker(keys, 1 if session_id else None)
-        worker.own_count += is_running
+        self.table.set_own_count(worker, worker.own_count + is_running)
         return worker.address
 
 
@@ -72,9 +73,29 @@ def test_new_request_does_not_follow_its_prefix_to_an_older_version():
     assert gateway.route_request(LONG_PROMPT) != old_address
 
 
-def test_routes_are_bounded(monkeypatch):
-    monkeypatch.setattr(affinity, "MAX_ROUTE_COUNT", 50)
-    gateway = Gateway()
-    for index in range(100):
-        gateway.route_request(f"{index}{LONG_PROMPT}")
-    assert len(gateway.router._routes) == 50
+def test_routes_are_bounded_and_the_least_recently_used_is_replaced(monkeypatch):
+    monkeypatch.setattr(route_table, "BUCKET_COUNT", 5)
+    routes, keys = SharedState().routes, range(1000, 1100)
+    for key in keys:
+        routes.set_route(key, 1)
+        routes.set_route(1000, 1)
+    assert [key for key in keys if key in routes] == [1000, *range(1061, 1100)]
+
+
+@pytest.fixture
+def processes():
+    with create_state_file() as descriptor:
+        return [Gateway(shared_state=SharedState(descriptor, index)) for index in range(4)]
+
+
+def test_conversations_return_through_any_process_of_a_gateway(processes):
+    prompts = [[0] * 300 + [index] * 1000 for index in range(1, 201)]
+    addresses = list(map(processes[0].route_request, prompts))
+    assert [
+        processes[1].route_request(prompt + [7] * 5000) for prompt in prompts[::-1]
+    ] == addresses[::-1]
+
+
+def test_processes_of_a_gateway_see_each_others_load_at_once(processes):
+    (address,) = {processes[0].route_request(group_id="a", is_running=True) for _ in range(50)}
+    assert address not in {processes[1].route_request(is_running=True) for _ in range(300)}

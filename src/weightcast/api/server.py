@@ -44,7 +44,7 @@ from weightcast.errors import (
     RequestAbortedError,
 )
 from weightcast.system.tasks import cancel_tasks
-from weightcast.transport.listener import accept_connections
+from weightcast.transport.listener import SocketHandler, accept_connections
 from weightcast.transport.metrics import (
     METRICS_CONTENT_TYPE,
     DurationHistogram,
@@ -143,7 +143,16 @@ class ApiServer:
         self._application.router.add_route(method, path, handle_request)
 
     @asynccontextmanager
-    async def listen(self, address: str) -> AsyncIterator[None]:
+    async def listen(self, address: str) -> AsyncIterator[socket.socket]:
+        async with (
+            self.open_handler() as handle_socket,
+            accept_connections(address, handle_socket) as listener,
+        ):
+            yield listener
+
+    @asynccontextmanager
+    async def open_handler(self) -> AsyncIterator[SocketHandler]:
+        """Yield the function that serves an accepted socket. Leaving closes all connections."""
         self.add_route("*", "/{path:.*}", _reject_unknown_route, is_public=True)
         runner = web.AppRunner(
             self._application,
@@ -165,8 +174,7 @@ class ApiServer:
 
         monitor_task = asyncio.create_task(self._stall_monitor.run(create_protocol))
         try:
-            async with accept_connections(address, attach_protocol):
-                yield
+            yield attach_protocol
         finally:
             await cancel_tasks([monitor_task])
             await runner.cleanup()

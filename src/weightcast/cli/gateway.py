@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from weightcast.cli.options import AdvertiseOption, ListenOption, OriginsOption
-from weightcast.gateway.limits import RoutingLimits
+from weightcast.gateway.limits import MAX_PROCESS_COUNT, RoutingLimits
 
 
 def run_gateway(
@@ -29,6 +29,14 @@ def run_gateway(
     drain_timeout_seconds: Annotated[
         float, typer.Option(min=0, help="How long requests may continue after SIGTERM.")
     ] = 10.0,
+    process_count: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            max=MAX_PROCESS_COUNT,
+            help="Processes behind the port. Default: grows with the fleet and the load.",
+        ),
+    ] = None,
 ) -> None:
     """Serve the HTTP API for the whole fleet, resuming requests on their own version."""
     from weightcast.config import load_config
@@ -41,4 +49,5 @@ def run_gateway(
         admission_timeout_seconds,
         resume_timeout_seconds,
     )
-    run_service(partial(serve_gateway, load_config(origins), listen, limits, drain_timeout_seconds))
+    arguments = load_config(origins), listen, limits, drain_timeout_seconds
+    run_service(partial(serve_gateway, *arguments, process_count=process_count))

@@ -5,9 +5,8 @@ choice is a consistent hash, on which all of them agree. See journal/affinity.md
 """
 
 from array import array
-from collections import Counter, OrderedDict
+from collections import Counter
 from collections.abc import Collection, Iterator
-from dataclasses import dataclass
 from typing import NamedTuple
 
 from xxhash import xxh3_64, xxh3_64_intdigest
@@ -18,7 +17,6 @@ from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 
 # A token ID counts as 4 bytes, as does a token of typical text. The last length is about 1 MiB.
 PREFIX_LENGTHS = tuple(int(KIB * 1.25**exponent) for exponent in range(32))
-MAX_ROUTE_COUNT = 200_000
 # A preferred worker is overloaded above this factor times a lightly loaded one, plus the margin.
 MAX_LOAD_FACTOR = 1.25
 LOAD_MARGIN_REQUEST_COUNT = 4
@@ -55,17 +53,11 @@ def _hash_id(text: str | None) -> int | None:
     return xxh3_64_intdigest(text.encode()) if text else None
 
 
-@dataclass(slots=True)
-class _Route:
-    worker: WorkerRecord
-    branch_count: int = 0
-
-
 class AffinityRouter:
     def __init__(self, table: WorkerTable) -> None:
         self.outcome_counts = Counter(preferred=0, diverted=0)
         self._table = table
-        self._routes: OrderedDict[int, _Route] = OrderedDict()  # The least recently used is first.
+        self._routes = table.shared_state.routes
 
     def choose_worker(
         self, keys: AffinityKeys, version: int | None, excluded: Collection[WorkerRecord] = ()
@@ -83,7 +75,8 @@ class AffinityRouter:
         else:
             worker = fallback
             # A group with a short prompt has no preference until its first sample has a worker.
-            had_preference = keys.session_key or keys.prefix_keys or keys.group_key in self._routes
+            has_group_route = keys.group_key and keys.group_key in self._routes
+            had_preference = keys.session_key or keys.prefix_keys or has_group_route
             self.outcome_counts["diverted"] += bool(had_preference)
         self._record_route(keys, worker)
         return worker
@@ -91,19 +84,22 @@ class AffinityRouter:
     def _list_preferred_workers(
         self, keys: AffinityKeys, version: int | None
     ) -> Iterator[tuple[WorkerRecord | None, bool]]:
+        workers = self._table.workers_by_position
         for key in filter(None, (keys.group_key, keys.session_key)):
-            if key in self._routes:
-                yield self._routes[key].worker, key == keys.group_key
+            if route := self._routes.get_route(key):
+                yield workers.get(route.ring_position), key == keys.group_key
         if keys.session_key is not None:
             yield from self._list_hashed_workers(keys.session_key, version)
         prefix_keys = keys.prefix_keys
-        match_count = sum(key in self._routes for key in prefix_keys)
-        if match_count:
-            route = self._routes[prefix_keys[match_count - 1]]
-            route.branch_count += match_count < len(prefix_keys)
+        match_count = len(prefix_keys)
+        while match_count and prefix_keys[match_count - 1] not in self._routes:
+            match_count -= 1
+        if match_count and (route := self._routes.get_route(prefix_keys[match_count - 1])):
+            is_branch = match_count < len(prefix_keys)
+            self._routes.set_route(prefix_keys[match_count - 1], route.ring_position, is_branch)
             is_minor_part = match_count + _LENGTHS_PER_DOUBLING < len(prefix_keys)
-            if route.branch_count <= MAX_BRANCH_COUNT or not is_minor_part:
-                yield route.worker, False
+            if route.branch_count + is_branch <= MAX_BRANCH_COUNT or not is_minor_part:
+                yield workers.get(route.ring_position), False
         if prefix_keys:
             first_new_key = prefix_keys[min(match_count, len(prefix_keys) - 1)]
             yield from self._list_hashed_workers(first_new_key, version)
@@ -118,10 +114,7 @@ class AffinityRouter:
     def _record_route(self, keys: AffinityKeys, worker: WorkerRecord) -> None:
         # A prefix is more recent than its extensions, so it outlives them.
         for key in filter(None, (keys.group_key, keys.session_key, *reversed(keys.prefix_keys))):
-            self._routes.setdefault(key, _Route(worker)).worker = worker
-            self._routes.move_to_end(key)
-        while len(self._routes) > MAX_ROUTE_COUNT:
-            self._routes.popitem(last=False)
+            self._routes.set_route(key, worker.ring_position)
 
 
 def _is_acceptable(worker: WorkerRecord, fallback: WorkerRecord, *, is_pinned: bool) -> bool:

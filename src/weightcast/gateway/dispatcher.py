@@ -28,6 +28,7 @@ from weightcast.fleet.view import FleetView
 from weightcast.gateway.affinity import AffinityRouter, compute_affinity_keys
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.gateway.placement import PlacementQueries
+from weightcast.gateway.shared_state import SharedState
 from weightcast.gateway.worker_link import LinkPool
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 from weightcast.sessions.client import SessionClient
@@ -63,10 +64,14 @@ class _Search:
 
 class Dispatcher:
     def __init__(
-        self, config: ClusterConfig, origins: OriginConnections, limits: RoutingLimits
+        self,
+        config: ClusterConfig,
+        origins: OriginConnections,
+        limits: RoutingLimits,
+        shared_state: SharedState | None = None,
     ) -> None:
         self.view = FleetView(origins)
-        self.table = WorkerTable()
+        self.table = WorkerTable(shared_state=shared_state)
         self.affinity = AffinityRouter(self.table)
         self.links = LinkPool(config, self.table, limits.worker_timeout_seconds)
         self.resume_counts: Counter[str] = Counter(dict.fromkeys(ABORT_CODES, 0))  # By code.
@@ -94,19 +99,21 @@ class Dispatcher:
         """Produce `trajectory` in the background; return the function that cancels it."""
         if session_id is not None:
             await self._join_session(trajectory, session_id)
-        self._check_admission()
+        self._reserve_request()
         task = asyncio.create_task(self._produce(trajectory, session_id))
         self._tasks[task] = trajectory
         task.add_done_callback(self._end_task)
+        request_count = self.table.shared_state.request_count
         self.links.stream_interval_seconds = min(
-            max(len(self._tasks) / TARGET_BATCHES_PER_SECOND, MIN_STREAM_INTERVAL_SECONDS),
+            max(request_count / TARGET_BATCHES_PER_SECOND, MIN_STREAM_INTERVAL_SECONDS),
             MAX_STREAM_INTERVAL_SECONDS,
         )
         return task.cancel
 
     async def create_session(self) -> SessionRecord:
         """Pin the version that a worker admits now, so a session obeys the admission rules."""
-        self._check_admission()
+        self._reserve_request()
+        self._publish_request_count()  # The probe does not count as a request.
         pin = await self._probe_admission()
         with _convert_session_errors():
             return await self._sessions.create_session(pin.version, pin.digest)
@@ -156,14 +163,23 @@ class Dispatcher:
             causes.append(f"last link error: {self.links.last_connection_error}")
         return create_refusal(f"{message} ({'; '.join(causes)})", self.table.get_refusal_code())
 
-    def _check_admission(self) -> None:
+    def _reserve_request(self) -> None:
         if self.is_draining:
             raise self.describe_refusal()
-        if len(self._tasks) >= self._limits.max_concurrent_requests:
+        state, max_concurrent_requests = (
+            self.table.shared_state,
+            self._limits.max_concurrent_requests,
+        )
+        # Written before the check, so that two processes do not both admit the last request.
+        state.set_own_request_count(len(self._tasks) + 1)
+        if state.request_count > max_concurrent_requests:
+            self._publish_request_count()
             raise RequestRefusedError(
-                f"the gateway has reached max_concurrent_requests={len(self._tasks)}",
-                code=ErrorCode.OVERLOADED,
+                f"the gateway has reached {max_concurrent_requests=}", code=ErrorCode.OVERLOADED
             )
+
+    def _publish_request_count(self) -> None:
+        self.table.shared_state.set_own_request_count(len(self._tasks))
 
     async def _probe_admission(self) -> TrajectoryPin:
         probe = Trajectory(CompletionRequest(prompt="", max_tokens=1))
@@ -191,6 +207,7 @@ class Dispatcher:
 
     def _end_task(self, task: asyncio.Task[None]) -> None:
         trajectory = self._tasks.pop(task)
+        self._publish_request_count()
         if not task.cancelled() and task.exception():
             logger.error("routing failed: pin=%s", trajectory.pin, exc_info=task.exception())
         if not trajectory.is_done:
@@ -283,12 +300,12 @@ class Dispatcher:
 
 @asynccontextmanager
 async def open_dispatcher(
-    config: ClusterConfig, limits: RoutingLimits
+    config: ClusterConfig, limits: RoutingLimits, shared_state: SharedState | None = None
 ) -> AsyncIterator[Dispatcher]:
     """The caller also runs `Dispatcher.run`."""
     config.require_secret("api_key")
     async with OriginConnections(config, Role.FLEET) as origins:
-        dispatcher = Dispatcher(config, origins, limits)
+        dispatcher = Dispatcher(config, origins, limits, shared_state)
         try:
             yield dispatcher
         finally:

@@ -4,6 +4,8 @@ from dataclasses import asdict, dataclass
 
 from weightcast.errors import ConfigurationError
 
+MAX_PROCESS_COUNT = 8  # Of one gateway. Each has a link to every worker.
+
 
 @dataclass(frozen=True)
 class RoutingLimits:

@@ -1,9 +1,11 @@
-"""The gateway process: the HTTP API over a `Dispatcher`."""
+"""A gateway's main and child processes: each serves the HTTP API over a `Dispatcher`."""
 
 import asyncio
 import gc
 import logging
+import socket
 from collections.abc import Callable, Mapping
+from contextlib import closing
 
 from aiohttp import web
 
@@ -14,18 +16,21 @@ from weightcast.api.server import (
     check_query_and_headers,
     create_health_response,
     create_json_response,
-    create_metrics_response,
     read_optional_body,
 )
 from weightcast.api.trajectory import Trajectory
-from weightcast.config import ClusterConfig
+from weightcast.config import ClusterConfig, load_config
 from weightcast.engines.fields import refuse_fields
 from weightcast.errors import ErrorCode, InvalidRequestError
 from weightcast.gateway.dispatcher import Dispatcher, open_dispatcher
 from weightcast.gateway.limits import RoutingLimits
+from weightcast.gateway.shared_metrics import SharedMetrics
+from weightcast.gateway.shared_state import SharedState, create_state_file
+from weightcast.gateway.supervisor import ChildArguments, Supervisor
 from weightcast.sessions.messages import SessionRecord
 from weightcast.system.runtime import run_until_stopped
-from weightcast.transport.metrics import Metric
+from weightcast.transport.listener import accept_connections
+from weightcast.transport.metrics import METRICS_CONTENT_TYPE, Metric
 
 logger = logging.getLogger(__name__)
 
@@ -40,34 +45,91 @@ async def serve_gateway(
     limits: RoutingLimits,
     drain_timeout_seconds: float,
     stop: asyncio.Event,
+    process_count: int | None = 1,
 ) -> None:
-    gc.freeze()
-    gc.set_threshold(*GC_THRESHOLDS)
-    async with open_dispatcher(config, limits) as dispatcher:
-        server = _GatewayRoutes(config, dispatcher).server
-        drained = asyncio.Event()
+    """With `process_count=None`, child processes start as the fleet or the load grows."""
+    _configure_garbage_collector()
+    with create_state_file() as state_descriptor:
+        state = SharedState(state_descriptor)
+        async with open_dispatcher(config, limits, state) as dispatcher:
+            routes, drained = _GatewayRoutes(config, dispatcher), asyncio.Event()
 
-        async def drain_on_stop() -> None:
-            await stop.wait()
-            logger.info("draining: request_count=%d", server.active_count)
-            dispatcher.is_draining = True
-            await server.drain(drain_timeout_seconds, abort_code=ErrorCode.GATEWAY_LOST)
+            async def publish_metrics() -> None:
+                await supervisor.has_started_child.wait()
+                await routes.metrics.run()
+
+            async def drain_on_stop() -> None:
+                await stop.wait()
+                await asyncio.gather(
+                    supervisor.drain_children(), routes.drain(drain_timeout_seconds)
+                )
+                drained.set()
+
+            async with routes.server.listen(listen_address) as listener:
+                logger.info("gateway listening: address=%s", listen_address)
+                descriptors = listener.fileno(), state_descriptor
+                arguments = ChildArguments(
+                    config.origins, listen_address, limits, drain_timeout_seconds, *descriptors
+                )
+                with closing(Supervisor(arguments, state, process_count)) as supervisor:
+                    await run_until_stopped(
+                        drained,
+                        dispatcher.run(),
+                        dispatcher.links.dial_workers(),
+                        supervisor.run(dispatcher.table),
+                        publish_metrics(),
+                        drain_on_stop(),
+                    )
+
+
+async def serve_child(arguments: ChildArguments, process_index: int, stop: asyncio.Event) -> None:
+    """A child leaves new connections to the other processes while it starts or drains."""
+    _configure_garbage_collector()
+    config = load_config(arguments.origins)
+    state = SharedState(arguments.state_descriptor, process_index)
+    async with open_dispatcher(config, arguments.limits, state) as dispatcher:
+        routes, drained = _GatewayRoutes(config, dispatcher), asyncio.Event()
+        listener = socket.socket(fileno=arguments.listener_descriptor)
+        listener.setblocking(False)
+
+        async def accept_when_ready() -> None:
+            while not dispatcher.links.has_connection:
+                await asyncio.sleep(0.1)
+            async with accept_connections(arguments.listen_address, handle_socket, listener):
+                await routes.metrics.run()
+
+        async def serve_until_drained() -> None:
+            await run_until_stopped(stop, accept_when_ready())
+            await routes.drain(arguments.drain_timeout_seconds)
             drained.set()
 
-        async with server.listen(listen_address):
-            logger.info("gateway listening: address=%s", listen_address)
-            await run_until_stopped(drained, dispatcher.run(), drain_on_stop())
+        async with routes.server.open_handler() as handle_socket:
+            await run_until_stopped(
+                drained, dispatcher.run(), dispatcher.links.dial_workers(), serve_until_drained()
+            )
+        routes.metrics.publish_samples()
+
+
+def _configure_garbage_collector() -> None:
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
 
 
 class _GatewayRoutes:
     def __init__(self, config: ClusterConfig, dispatcher: Dispatcher) -> None:
         self._dispatcher = dispatcher
+        self.metrics = SharedMetrics(dispatcher.table.shared_state, self._list_metrics)
         self.server = ApiServer(config, self._start_generation)
         self.server.add_route("POST", "/v1/sessions", self._create_session)
         self.server.add_route("GET", "/v1/sessions/{session_id}", self._get_session)
         self.server.add_route("DELETE", "/v1/sessions/{session_id}", self._delete_session)
         self.server.add_route("GET", "/health", self._report_health, is_public=True)
         self.server.add_route("GET", "/metrics", self._report_metrics, is_public=True)
+
+    async def drain(self, timeout_seconds: float) -> None:
+        logger.info("draining: request_count=%d", self.server.active_count)
+        self._dispatcher.is_draining = True
+        await self.server.drain(timeout_seconds, abort_code=ErrorCode.GATEWAY_LOST)
 
     async def _start_generation(
         self, trajectory: Trajectory, headers: Mapping[str, str]
@@ -114,8 +176,12 @@ class _GatewayRoutes:
         )
 
     async def _report_metrics(self, request: web.Request) -> web.Response:
+        headers = {"Content-Type": METRICS_CONTENT_TYPE}
+        return web.Response(body=self.metrics.format_totals(), headers=headers)
+
+    def _list_metrics(self) -> list[Metric]:
         dispatcher, table = self._dispatcher, self._dispatcher.table
-        metrics = [
+        return [
             Metric("requests_total", "HTTP requests.", self.server.outcome_counts, "outcome"),
             Metric(
                 "first_token_seconds", "Time to first token.", self.server.first_token_durations
@@ -130,6 +196,8 @@ class _GatewayRoutes:
             Metric("tokens_total", "Tokens received.", dispatcher.links.token_count),
             Metric("active_requests", "Requests in flight.", self.server.active_count),
             Metric("waiting_requests", "Requests without a worker.", dispatcher.waiting_count),
+            Metric("processes", "Processes that serve the port.", 1),
+            Metric("worker_links", "Open links to workers.", dispatcher.links.connected_count),
             Metric("workers", "Registered workers.", table.worker_count),
             Metric("admitting_workers", "Reachable workers that admit.", table.admitting_count),
             Metric("head_version", "Newest published version.", dispatcher.view.head_version),
@@ -137,4 +205,3 @@ class _GatewayRoutes:
                 "roster_age_seconds", "Time since the last roster.", dispatcher.view.age_seconds
             ),
         ]
-        return create_metrics_response("weightcast_gateway", metrics)

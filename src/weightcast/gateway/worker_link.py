@@ -31,6 +31,9 @@ MIN_LOOP_ITERATIONS_PER_CHECK = 4
 # Keeps the worker from closing the link, and finds a hung worker before a request does.
 KEEPALIVE_SECONDS = 15.0
 MAX_REDIAL_DELAY_SECONDS = 1.0
+# Dialing ahead of use takes about half of a core at this rate.
+DIAL_BATCH_COUNT = 16
+DIAL_INTERVAL_SECONDS = 0.02
 
 
 @dataclass(slots=True)
@@ -76,7 +79,7 @@ class WorkerLink:
                 link.Start(attempt_id, request, trajectory.request.is_streamed, interval_seconds)
             )
         self._attempts[attempt_id] = attempt
-        self._worker.own_count += 1
+        self._pool.table.set_own_count(self._worker, len(self._attempts))
         try:
             return await attempt.outcome
         except asyncio.CancelledError:
@@ -233,14 +236,14 @@ class WorkerLink:
         attempt = self._attempts.pop(attempt_id, None)
         if attempt is None:
             return False
-        self._worker.own_count -= 1
+        self._pool.table.set_own_count(self._worker, len(self._attempts))
         if not attempt.outcome.done():
             attempt.outcome.set_result(error)
         return True
 
 
 class LinkPool:
-    """One link per worker, opened by the first request that goes there."""
+    """One link per worker, opened by `dial_workers` or by the first request that goes there."""
 
     def __init__(
         self, config: ClusterConfig, table: WorkerTable, worker_timeout_seconds: float
@@ -260,6 +263,10 @@ class LinkPool:
     def has_connection(self) -> bool:
         return any(worker_link.is_connected for worker_link in self._links.values())
 
+    @property
+    def connected_count(self) -> int:
+        return sum(worker_link.is_connected for worker_link in self._links.values())
+
     def get_link(self, worker: WorkerRecord) -> WorkerLink:
         worker_link = self._links.get(worker)
         if worker_link is None:
@@ -275,6 +282,16 @@ class LinkPool:
                 await asyncio.sleep(0)
             for worker_link in self._links.values():
                 worker_link.check_liveness()
+
+    async def dial_workers(self) -> None:
+        """Keep a link to every registered worker, so that a burst of requests waits for none."""
+        while True:
+            workers = [w for w in self.table.workers_by_position.values() if w not in self._links]
+            for dial_count, worker in enumerate(workers, 1):
+                self.get_link(worker)
+                if dial_count % DIAL_BATCH_COUNT == 0:
+                    await asyncio.sleep(DIAL_INTERVAL_SECONDS)
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
     async def close(self) -> None:
         await cancel_tasks(worker_link.task for worker_link in self._links.values())

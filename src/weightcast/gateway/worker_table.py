@@ -12,6 +12,7 @@ from typing import Literal
 
 from weightcast.errors import ErrorCode
 from weightcast.fleet.messages import HostReport
+from weightcast.gateway.shared_state import MAX_ATTEMPT_COUNT, SharedState
 from weightcast.versions.state import EngineAction, EngineAssignment, WorkerState
 
 SAMPLE_COUNT = 3
@@ -43,7 +44,8 @@ class WorkerRecord:
     refusal_code: str = ErrorCode.NOT_READY  # Empty if it admits new requests.
     keys: frozenset[_IndexKey] = frozenset()
     own_count: int = 0  # Attempts of this process; exact.
-    other_count: int = 0  # Requests from elsewhere, as last reported.
+    attempt_counts: memoryview = field(init=False)  # By process of this gateway.
+    other_count: int = 0  # Requests from outside this gateway, as last reported.
     is_reachable: bool = True
     is_registered: bool = True
     indexed_keys: frozenset[_IndexKey] = frozenset()  # Empty while it cannot be chosen.
@@ -53,9 +55,14 @@ class WorkerRecord:
         self.ring_position = _compute_hashes(self.address.encode())[0]
 
     @property
+    def gateway_count(self) -> int:
+        """The attempts of all processes of this gateway."""
+        return max(self.own_count, sum(self.attempt_counts))
+
+    @property
     def load(self) -> float:
         """The share of its capacity that it would use with one more request."""
-        return (self.own_count + self.other_count + 1) / self.capacity
+        return (self.gateway_count + self.other_count + 1) / self.capacity
 
     def can_serve(self, version: int | None) -> bool:
         """Return whether it has capacity and holds `version`; with None, admits new requests."""
@@ -63,14 +70,14 @@ class WorkerRecord:
         return key in self.indexed_keys and self.load <= 1
 
     def set_active_count(self, active_count: int) -> None:
-        self.other_count = max(0, active_count - self.own_count)
+        self.other_count = max(0, active_count - self.gateway_count)
 
     def apply_report(self, report: HostReport, state: WorkerState) -> None:
         self.capacity = max(1, state.capacity)
         self.serving_version = state.serving_version
         self.is_loading = bool(state.loading_version)
         if self.own_count == 0:  # Otherwise its link carries fresher counts.
-            self.other_count = state.active_count
+            self.set_active_count(state.active_count)
         self.refusal_code = report.state.get_worker_refusal_code(state)
         admission_key = _ADMITTING
         if state.is_single_version:
@@ -124,7 +131,9 @@ class _WorkerSet:
 
 
 class WorkerTable:
-    def __init__(self, seed: int | None = None) -> None:
+    def __init__(self, seed: int | None = None, shared_state: SharedState | None = None) -> None:
+        self.shared_state = shared_state or SharedState()
+        self.workers_by_position: dict[int, WorkerRecord] = {}  # The registered ones.
         self._random = random.Random(seed).random
         self._hosts: dict[str, dict[str, WorkerRecord]] = {}
         self._sets: dict[_IndexKey, _WorkerSet] = {}
@@ -161,9 +170,9 @@ class WorkerTable:
             # A replica takes requests only on the host with partition 0.
             states = () if report.state.partition.index else report.state.workers
             for address, state in {state.address: state for state in states}.items():
-                worker = previous_workers.pop(address, None) or WorkerRecord(address)
+                worker = previous_workers.pop(address, None) or self._create_worker(address)
                 worker.apply_report(report, state)
-                workers[address] = worker
+                workers[address] = self.workers_by_position[worker.ring_position] = worker
                 self._refusal_counts[worker.refusal_code] += 1
                 self.loading_count += worker.is_loading
                 self._update_index(worker)
@@ -171,6 +180,12 @@ class WorkerTable:
         for worker in previous_workers.values():
             worker.is_registered = False
             self._update_index(worker)
+            if self.workers_by_position.get(worker.ring_position) is worker:
+                del self.workers_by_position[worker.ring_position]
+
+    def set_own_count(self, worker: WorkerRecord, own_count: int) -> None:
+        worker.own_count = own_count
+        worker.attempt_counts[self.shared_state.process_index] = min(own_count, MAX_ATTEMPT_COUNT)
 
     def set_reachable(self, worker: WorkerRecord, is_reachable: bool) -> None:
         if worker.is_reachable != is_reachable:
@@ -197,6 +212,11 @@ class WorkerTable:
         else:
             worker_set = self._sets.get(("retains", version)) or self._sets.get(("holds", version))
         return worker_set.find_hashed_worker(key) if worker_set else None
+
+    def _create_worker(self, address: str) -> WorkerRecord:
+        worker = WorkerRecord(address)
+        worker.attempt_counts = self.shared_state.get_attempt_counts(worker.ring_position)
+        return worker
 
     def _sample_worker(
         self, key: _IndexKey, excluded: Collection[WorkerRecord]

@@ -57,13 +57,22 @@ def create_families(prefix: str, metrics: Iterable[Metric]) -> Iterable["MetricF
             yield family_type(name, description, value=value)
 
 
-def format_metrics(prefix: str, metrics: Iterable[Metric]) -> bytes:
+def collect_families(prefix: str, metrics: Iterable[Metric]) -> list["MetricFamily"]:
     """Return `metrics`, after this process's CPU, memory and descriptor metrics."""
-    from prometheus_client import PROCESS_COLLECTOR, generate_latest
+    from prometheus_client import PROCESS_COLLECTOR
+
+    return [*PROCESS_COLLECTOR.collect(), *create_families(prefix, metrics)]
+
+
+def format_families(families: Iterable["MetricFamily"]) -> bytes:
+    from prometheus_client import generate_latest
 
     class Collector:
         def collect(self) -> Iterable["MetricFamily"]:
-            yield from PROCESS_COLLECTOR.collect()
-            yield from create_families(prefix, metrics)
+            return families
 
     return generate_latest(Collector())
+
+
+def format_metrics(prefix: str, metrics: Iterable[Metric]) -> bytes:
+    return format_families(collect_families(prefix, metrics))

@@ -1,0 +1,30 @@
+"""The entry point of a gateway's child process, which `Supervisor` starts."""
+
+import ctypes
+import os
+import signal
+import sys
+from functools import partial
+
+_PR_SET_PDEATHSIG = 1
+
+
+def main() -> None:
+    # The port must not outlive a killed parent, even while this process is paused or importing.
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    parent_process_id, process_index, encoded_arguments = sys.argv[1:]
+    if os.getppid() != int(parent_process_id):
+        return
+
+    import msgspec
+
+    from weightcast.gateway.process import serve_child
+    from weightcast.gateway.supervisor import ChildArguments
+    from weightcast.system.runtime import run_service
+
+    arguments = msgspec.msgpack.decode(bytes.fromhex(encoded_arguments), type=ChildArguments)
+    run_service(partial(serve_child, arguments, int(process_index)))
+
+
+if __name__ == "__main__":
+    main()
