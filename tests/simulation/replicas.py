@@ -104,6 +104,8 @@ def lose_one_host_of_a_replica(world: World) -> None:
             kernel.sleep(6.0)
             world.wait_for_outcome(requests)
         world.advance_fleet()
+        # The checker of P4 observes a worker only through direct requests.
+        world.wait_for_outcome([world.start_request(leader, 0.0) for leader in cluster.leaders])
 
 
 @add_schedule("replica_with_replaced_member", host_count=2, partition_count=2, gateway_count=1)
