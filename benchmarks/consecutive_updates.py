@@ -52,10 +52,12 @@ def main() -> int:
         )
         cells = (f"{100 * share:.1f}" for share in shares)
         print(version["kind"][0], f"{version['activation_seconds']:.1f}", *cells)
+    # Slot allocation lowers the first baseline, so the higher one is the steady state.
+    min_share = MIN_THROUGHPUT_SHARE * max(final_share, 1.0)
     decided_shares = [version["conditions"]["worst_decided_share"] for version in versions]
-    failed_count = sum(s is not None and s < MIN_THROUGHPUT_SHARE for s in decided_shares)
+    failed_count = sum(s is not None and s < min_share for s in decided_shares)
     undecided_count = -failed_count + sum(
-        share is None or version["worst_window_share"] < MIN_THROUGHPUT_SHARE
+        share is None or version["worst_window_share"] < min_share
         for version, share in zip(versions, decided_shares, strict=True)
     )
     slowest_seconds = max(version["activation_seconds"] for version in versions)

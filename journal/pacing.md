@@ -6,9 +6,23 @@ A transfer competes with inference for a host's cores, and P7 permits a loss of 
 
 ## Design
 
-One token bucket holds the agent's CPU time. It refills at 5% of the host's cores, or at the rate that
-leaves a fifth of them idle if that is more, and holds 10 ms per core. Every thread that moves or rebuilds bytes sleeps
-while it is empty. Idle time comes from `/proc/stat` and the cgroup, so no process needs to be known.
+Threads use the spare CPU time or, if that is too little, the even rate that ends the update at one deadline
+([architecture](../docs/architecture.md#pacing)). Loss times duration is about constant, so an even rate has the lowest peak.
+
+- **Each thread is charged its own previous step.** Threads then resume one by one, and there is no deficit to forgive.
+- **The publish interval counts only once commits overtake a host.** With a learner that waits for the fleet, a short sparse
+  update would otherwise give the next dense one a short deadline.
+- **Other processes keep 1.5 times their use.** Steal time and constant counters are not load, and a host without workers is not paced.
+- **Slots are allocated in steps,** by the download or from unused budget. At 8.7 GB, version 3 had waited 36 s for a slot. Now, on two
+  eight-core hosts of one machine with 2-29% steal time, versions 2 to 5 took 2.8, 4.7, 4.6 and 4.2 s, of which 1.4-2.3 s was the commit.
+
+| Tried | Result | Change |
+|---|---|---|
+| A minimum of 2%, charged by thread time alone | 12 updates, the lowest 88%. Dense ones lost about 10% in their first seconds and 3% later, probably because a send only fills a buffer | Senders are charged 0.5 ms per MiB, and the minimum is 3%. The first second is still the worst in about half of the dense updates, so the gain is unproven |
+| The deadline at the commit that brings a host to the lag limit | 1-2% of requests refused at one version a second, and skipped versions | Half an interval earlier: none refused |
+| Rebuild threads started by a stream, at its niceness | Beside one busy process, 0 of 586 requests admitted | Started with the agent: 626 of 626. Starting them from the event loop made rebuilding depend on that loop |
+| Streams always at niceness 0 | Paced inference fell to 84-88% in the worst second, against 96% at niceness 10 (2-14% steal time) | Niceness 0 only after the deadline. Without that, a simulated busy host never caught up with dense updates |
+| A simulated update of 7% of a core, with allocation steps of 60 ms | The estimated rate overshot to 11%, and one window had 15.1% | None. The schedule `even_rate` enforces 5%, and the documented limit is 4% |
 
 ## The design of 0.1, which missed P7
 
@@ -27,9 +41,9 @@ ones took 22 s. What we kept from it:
 
 The run-queue signal went, because it saw only known processes and needed a baseline from idle seconds.
 
-## Failures of the present design
+## The fixed share, which missed P7 too
 
-Measured on 8 saturated one-core hosts at 1 Gbit/s, with 256 MiB.
+One bucket held the agent's whole CPU time, at 5% of the cores, with exceptions for urgent updates. Measured on 8 saturated one-core hosts at 1 Gbit/s, with 256 MiB.
 
 | Variant | Result | Change |
 |---|---|---|
@@ -40,16 +54,32 @@ Measured on 8 saturated one-core hosts at 1 Gbit/s, with 256 MiB.
 | The rate was 80% of idle plus own time | A few idle percent, which waiting inference always leaves, could raise the agent's share to 16% | A fifth of the host must stay idle |
 | A share of 7% | 7 of 18 updates below 85%; dense in 5.9 s | 5%: 1 of 18; dense in 9.0 s |
 
-## What is left
-
-P7 is not yet kept in every update ([data-path-results.md](data-path-results.md)). On a noisy machine the workers
+P7 was not kept in every update ([data-path-results.md](data-path-results.md)). On a noisy machine the workers
 ran 92-93% of each second of a dense update, against 97-98% outside one, while their token rate fell to 70-84% in the
 worst second. The rest of the loss is not in CPU time: cache and memory contention, sibling hyperthreads and the machine's
-noise are the candidates, and we have not separated them. The first second of a transfer is the costliest, at about 10%
-for the agent with a share of 7%, because debt beyond half a second is forgiven. A controller on the workers' own step rate
+noise are the candidates, and we have not separated them. The first second of a transfer was the costliest, at about 10%
+for the agent with a share of 7%, because debt beyond half a second was forgiven. A controller on the workers' own step rate
 would see all of these, but not on external servers.
 
 Two of our steps were mistakes. We took the idle-time feedback and the slot allocation for the causes of the misses, but with
 both changed, 7 of 18 updates failed where 6 had. And after `--only-updates` failed at 56%, we delayed its first update by 8 s and
 dropped the start from its baseline. It still failed, at 70-84%. That edit is reverted, because it hid a real cost: the unpaced
-allocation halves a saturated host's throughput for about 5 s, and an update in that time misses P7. `weightcast bench` does wait for it.
+allocation halved a saturated host's throughput for about 5 s.
+
+## What is left
+
+Three runs of 60 updates; the first preceded only the change to the streams' priority.
+
+| Run | Steal time in the worst seconds | Slowest | Lowest; below 85%, by the first baseline | Last baseline | The same by the last baseline |
+|---|---|---|---|---|---|
+| 1 | 0-33% | 22.6 s | 53%; 8, each with over 9% steal time | 132% | Undecided |
+| 2 | 0-0.4% | 19.6 s | 89.6%; 0 | 108.6% | 82.5%; 4 |
+| 3 | 0-0.1% | 19.6 s | 88.9%; 0 | 109.9% | 80.9%; 6, and 2 at 85.0% |
+
+An earlier run of 12 updates, in which the control varied from 83% to 126%, had 6 below 85% without steal time, and 2 undecided.
+
+We first took runs 2 and 3 for passes. But once `bench` stopped waiting for slot allocation, that allocation ran in its baseline and lowered it.
+In run 2 the control rose too, by 15%; in run 3 it did not. So the script now judges by the higher baseline, and P7 is still missed.
+An update costs 2-9% on average. The low seconds are often an update's first, when the learner encodes on the same machine, and the control dips
+by up to 6% in some of them. Next: a learner on its own machine, a ramp in the first second, and the agent's 1.5% of unpaced event loop.
+The second update took 19.6 s in both runs, probably because it had to allocate the third slot.
