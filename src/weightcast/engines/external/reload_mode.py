@@ -119,9 +119,10 @@ class ReloadEngine(Engine):
             ExpectedWeights, pin.directory, self.options.ignored_weights
         )
         pin.check()
-        server_label = await self._check_server(expected)
-        is_known_server = _LABEL_PATTERN.fullmatch(server_label) is not None
+        server_label = await self._check_server()
+        is_known_server = (match := _LABEL_PATTERN.fullmatch(server_label)) is not None
         await self._weights.check_reloadable(expected, is_known_server)
+        await self._configuration_check.check_version(expected, match[1] if match else None)
         # The label precedes the weights: a restart at any later point then removes it.
         label = _format_label(name, expected.configuration_digest)
         await api.write_label(label)
@@ -139,14 +140,12 @@ class ReloadEngine(Engine):
             raise
         return label
 
-    async def _check_server(self, expected: ExpectedWeights) -> str:
+    async def _check_server(self) -> str:
         """Change nothing on the server, and return its label."""
         await self.api.check_settings()
         label = await self.api.read_label()
         if label.startswith(_DAMAGE_PREFIX):
             raise ServerError(f"{label.removeprefix(_DAMAGE_PREFIX)}; restart the server")
-        match = _LABEL_PATTERN.fullmatch(label)
-        await self._configuration_check.check_version(expected, match[1] if match else None)
         return label
 
 
