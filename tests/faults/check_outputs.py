@@ -152,6 +152,10 @@ def _find_ending_defect(completion: Completion, timeline: FaultTimeline) -> str 
         return f"resumption switched from version {completion.resumed_version}"
     if completion.labels and completion.resumed_digest not in (None, completion.labels[0][1]):
         return f"resumption switched from digest {completion.resumed_digest}"
+    if completion.labels and completion.weight_version not in (None, completion.version):
+        return f"the output ignores weight_version={completion.weight_version}"
+    if completion.labels and completion.version < (completion.min_weight_version or 0):
+        return f"the output is below min_weight_version={completion.min_weight_version}"
     if token_count > completion.max_tokens or (
         completion.outcome == "finished" and token_count != completion.max_tokens
     ):

@@ -172,8 +172,9 @@ def check_completion(
     session_versions = {s.session_id: s.version for s in history.get_records(Session)}
     deletions = reversed(history.get_records(SessionDeletion))
     deletion_starts = {deletion.session_id: deletion.start for deletion in deletions}
-    pins = _list_pins(history, log)
+    all_pins, training_pins = _list_pins(history, log), _list_pins(history, log, False)
     for completion in history.get_records(Completion):
+        pins = all_pins if completion.weight_version else training_pins
         start, end, session_id = completion.start, completion.end, completion.session_id
         if completion.address not in setup.gateways or completion.error_code not in ABORT_CODES:
             continue
@@ -227,7 +228,7 @@ def _find_remaining_holder(
     return None
 
 
-def _list_pins(history: History, log: ObservedLog) -> list[Pin]:
+def _list_pins(history: History, log: ObservedLog, includes_evaluations: bool = True) -> list[Pin]:
     """A pin whose version no client saw is on one that P5 permits and whose publish had begun."""
     deletions = reversed(history.get_records(SessionDeletion))
     deletion_ends = {d.session_id: d.end for d in deletions if d.is_acknowledged or d.was_expired}
@@ -246,7 +247,9 @@ def _list_pins(history: History, log: ObservedLog) -> list[Pin]:
         pins.append((list_admissible_versions(lost.start, end), lost.start, end))
     for completion in history.get_records(Completion):
         start, end = completion.start, completion.end
-        if version := completion.version or completion.resumed_version:
+        if completion.weight_version and not includes_evaluations:
+            continue
+        if version := completion.find_pinned_version({}):
             pins.append((range(version, version + 1), start, end))
         elif completion.is_new_work and completion.error_code in ABORT_CODES:
             pins.append((list_admissible_versions(start, end), start, end))

@@ -63,6 +63,9 @@ class RecordingClient:
             **({} if completion.is_seed_omitted else {"seed": completion.seed}),
             **self._model.get_request_fields(completion),
         }
+        for name in ("weight_version", "min_weight_version"):
+            if (version := getattr(completion, name)) is not None:
+                body[name] = version
         if resume_token is not None:
             body["resume"] = {
                 "resume_token": resume_token,

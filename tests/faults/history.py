@@ -80,6 +80,8 @@ class Completion(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
     is_stream: bool
     start: float
     session_id: str | None = None
+    weight_version: int | None = None  # The request's fields.
+    min_weight_version: int | None = None
     resumed_version: int | None = None  # Set when the caller resumes.
     resumed_digest: str | None = None
     resumed_token_ids: list[int] = []
@@ -104,7 +106,8 @@ class Completion(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
         return self.labels[0][0] if self.labels else None
 
     def find_pinned_version(self, session_versions: Mapping[str, int]) -> int | None:
-        return self.version or self.resumed_version or session_versions.get(self.session_id)
+        version = self.version or self.resumed_version or self.weight_version
+        return version or session_versions.get(self.session_id)
 
     @property
     def output_token_ids(self) -> list[int]:
@@ -112,7 +115,7 @@ class Completion(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
 
     @property
     def is_new_work(self) -> bool:
-        return self.session_id is None and self.resumed_version is None
+        return self.session_id is None and not (self.resumed_version or self.weight_version)
 
 
 class Session(msgspec.Struct, tag=True, kw_only=True):

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from tests.faults.clients import RecordingClient
-from tests.faults.history import Completion, History, TokenCount, get_time
+from tests.faults.history import Completion, History, Publish, TokenCount, get_time
 
 RETRY_INTERVAL_SECONDS = 0.1
 PROBE_TIMEOUT_SECONDS = 5.0
@@ -22,6 +22,7 @@ class LoadProfile:
     worker_client_count: int = 3  # Each request goes straight to a random worker.
     session_client_count: int = 2
     long_client_count: int = 2  # Always ask for `max_token_count` tokens.
+    evaluation_client_count: int = 0  # Each request has weight_version or min_weight_version.
     min_token_count: int = 4
     max_token_count: int = 150
     step_interval_seconds: float = 0.02  # What the workers were started with.
@@ -52,6 +53,7 @@ class Workload:
             steps += [self._request_gateway] * profile.gateway_client_count
             steps += [long_request] * profile.long_client_count
             steps += [self._run_session] * profile.session_client_count
+            steps += [self._request_named_version] * profile.evaluation_client_count
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._sample_throughput())
             for index, step in enumerate(steps):
@@ -104,6 +106,18 @@ class Workload:
 
     async def _request_worker(self, generator: random.Random) -> bool:
         completion = self._draw_completion(generator, self._workers)
+        await self._client.send_completion(completion)
+        return completion.outcome == "finished"
+
+    async def _request_named_version(self, generator: random.Random) -> bool:
+        publishes = self._history.get_records(Publish)
+        if not (head_version := max((item.version or 0 for item in publishes), default=0)):
+            return False
+        completion = self._draw_completion(generator, self._gateways)
+        if generator.random() < 0.5:
+            completion.weight_version = generator.randint(1, head_version)
+        else:
+            completion.min_weight_version = head_version
         await self._client.send_completion(completion)
         return completion.outcome == "finished"
 

@@ -176,7 +176,7 @@ async def test_each_request_without_a_seed_gets_its_own(openai_client):
 
 IMAGE_PART = {"type": "image_url", "image_url": {"url": "data:,"}}
 UNAPPLIED_INPUTS = [
-    ("completions", {"weight_version": 1}, {}, "weight_version"),
+    ("completions", {"weight_version": 0}, {}, "weight_version"),
     ("completions", {"stop": "0"}, {}, "stop"),
     ("completions", {"temprature": 0}, {}, "temprature"),
     ("completions", {"temperature": "hot"}, {}, "temperature"),
@@ -215,7 +215,7 @@ async def test_neutral_fields_and_sampling_options_are_accepted(api):
 @pytest.mark.parametrize(
     ("options", "name"),
     [
-        ({"json": {"weight_version": 3}}, "weight_version"),
+        ({"json": {"weights_version": 3}}, "weights_version"),
         ({"params": {"weight_version": 3}}, "weight_version"),
         ({"headers": {"X-Weightcast-Min-Version": "3"}}, "min-version"),
         ({"data": b"3"}, "JSON object"),

@@ -29,6 +29,7 @@ from weightcast.fleet.engine_planner import EnginePlanner
 from weightcast.fleet.eviction import HandoffWindow
 from weightcast.fleet.planner import RetentionPlanner, _PlanningRound
 from weightcast.fleet.replicas import fold_reports
+from weightcast.gateway.dispatcher import Dispatcher
 from weightcast.gateway.worker_link import WorkerLink
 from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
@@ -67,6 +68,20 @@ class UnitTestedDefect(NamedTuple):
 
 
 SIMULATED_DEFECTS = {
+    # Control over versions.
+    "evaluation_ranks_like_training": SimulatedDefect(
+        "evaluation",
+        "P8",
+        [Defect(Trajectory.__init__, "request.constraint.weight_version is not None", "False")],
+    ),
+    "minimum_version_is_ignored": SimulatedDefect(
+        "minimum_version",
+        "P6",
+        [
+            Defect(Dispatcher._run_attempts, "worker.serving_version < min_version", "False"),
+            Defect(Trajectory.set_source, "describe_conflict(version)", "describe_conflict(2)"),
+        ],
+    ),
     # Replicas.
     "member_pins_its_own_current_version": SimulatedDefect(
         "replica_with_lagging_member",

@@ -219,6 +219,30 @@ def lose_only_holder(world: World) -> None:
     world.wait_for_outcome([request], "pin_timeout")
 
 
+@add_schedule("evaluation", gateway_count=1)
+def displace_evaluation(world: World) -> None:
+    """An evaluation has the only spare slot when a training request comes to need it."""
+    (gateway,) = world.cluster.gateways
+    world.advance_fleet(4)
+    evaluation = world.start_request(gateway, 9.0, weight_version=1)
+    training = world.start_request(gateway, 5.0)
+    for _ in range(3):
+        kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+        world.advance_fleet()
+    world.wait_for_outcome([training, evaluation])
+
+
+@add_schedule("minimum_version", gateway_count=1)
+def request_unpublished_minimum(world: World) -> None:
+    def publish_later() -> None:
+        kernel.sleep(2.0)
+        world.publish_versions()
+
+    world.run_function(publish_later)
+    request = world.start_request(world.cluster.gateways[0], 0.25, min_weight_version=2)
+    world.wait_for_outcome([request])
+
+
 @add_schedule("deleted_session", origin_count=3, gateway_count=1)
 def restore_origin_that_stored_a_deletion(world: World) -> None:
     """Two origins store the deletion. One gets its old disk back while the other is down."""

@@ -152,7 +152,7 @@ class World:
         )
 
     def start_request(
-        self, server: Server, duration_seconds: float, session_id: str | None = None
+        self, server: Server, duration_seconds: float, session_id: str | None = None, **fields: int
     ) -> Completion:
         """Return the record of a stream once it has its first token, or has ended."""
         completion = Completion(
@@ -163,6 +163,7 @@ class World:
             is_stream=True,
             start=get_time(),
             session_id=session_id,
+            **fields,
         )
         result = self.run_coroutine(self.client.send_completion(completion))
         self.wait_until(lambda: completion.labels or result.done(), "P8", "a request is answered")

@@ -23,10 +23,12 @@ MAX_NESTING_DEPTH = 64
 DEFAULT_COMPLETION_MAX_TOKENS = 16
 DEFAULT_CHAT_MAX_TOKENS = 256
 DEFAULT_MODEL_NAME = "weightcast"
+MIN_VERSION_TIMEOUT_SECONDS = 60.0
 RANDOM_SEED_BITS = 31  # Exact in every JSON parser, and a valid seed on every external server.
 
 TokenId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
 _TokenCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_TOKEN_COUNT)]
+_Version = Annotated[int, msgspec.Meta(ge=1, le=(1 << 63) - 1)]
 _canonical_encoder = msgspec.msgpack.Encoder(order="sorted")
 
 
@@ -34,6 +36,35 @@ class Resume(msgspec.Struct, frozen=True):
     resume_token: str
     token_ids: list[TokenId]
     index: int | None = None  # Of the choice. The default is the position in `resume`.
+
+
+class VersionConstraint(msgspec.Struct, frozen=True):
+    """The fields with which a request or a session selects its version."""
+
+    weight_version: _Version | None = None
+    min_weight_version: Annotated[int, msgspec.Meta(ge=0)] | None = None
+
+    @classmethod
+    def from_body(cls, body: dict[str, Any]) -> Self:
+        try:
+            constraint = msgspec.convert(body, cls)
+        except msgspec.ValidationError as error:
+            raise InvalidRequestError(f"invalid request: {error}") from error
+        if constraint.weight_version:
+            constraint.check_pinned_version(constraint.weight_version, "weight_version")
+        return constraint
+
+    def describe_conflict(self, version: int) -> str:
+        """Return the field that excludes `version`, or an empty string."""
+        if self.weight_version not in (None, version):
+            return f"weight_version={self.weight_version}"
+        if version < (self.min_weight_version or 0):
+            return f"min_weight_version={self.min_weight_version}"
+        return ""
+
+    def check_pinned_version(self, version: int, source: str) -> None:
+        if conflict := self.describe_conflict(version):
+            raise InvalidRequestError(f"{source} pins version {version}, which {conflict} excludes")
 
 
 class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -52,6 +83,7 @@ class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
     sample_index: int = 0  # Its `seed` is the request's plus this.
     group_id: str = ""  # Empty for a single sample.
     needs_prompt_details: bool = False
+    constraint: VersionConstraint = VersionConstraint()
 
     @property
     def resume(self) -> Resume | None:
@@ -119,6 +151,7 @@ class _Body(msgspec.Struct):
 
 # An engine with a chat template reads `messages` from the parameters, which resume tokens bind.
 _NON_ENGINE_FIELDS = frozenset(_Body.__struct_fields__) - {"messages", "return_token_ids"}
+_NON_ENGINE_FIELDS |= set(VersionConstraint.__struct_fields__)
 _NESTED_FIELDS = {
     "resume": Resume.__struct_fields__,
     "stream_options": _StreamOptions.__struct_fields__,
@@ -177,6 +210,7 @@ def parse_completion_request(
         sample_count=sample_count,
         group_id=secrets.token_hex(12) if sample_count > 1 else "",
         needs_prompt_details=fields.return_token_ids or body.get("prompt_logprobs") is not None,
+        constraint=VersionConstraint.from_body(body),
     )
     _check_encodable(request)
     return request
@@ -185,11 +219,18 @@ def parse_completion_request(
 def parse_tokenize_request(body: dict[str, Any]) -> CompletionRequest:
     """Return a request for no tokens, with the details of its prompt."""
     applied_names = {"add_special_tokens", "messages", "model", "prompt", *CHAT_TEMPLATE_FIELDS}
+    applied_names.update(VersionConstraint.__struct_fields__)
     names = [name for name in body.keys() - applied_names if body[name] not in (None, False)]
     refuse_fields(sorted(names), "POST /tokenize")
     fields = {name: body[name] for name in body.keys() & applied_names}
     request = parse_completion_request(fields | {"tool_choice": "none"})
     return msgspec.structs.replace(request, max_tokens=0, needs_prompt_details=True)
+
+
+def parse_session_request(body: dict[str, Any]) -> VersionConstraint:
+    unapplied_names = body.keys() - {"model", *VersionConstraint.__struct_fields__}
+    refuse_fields(sorted(n for n in unapplied_names if body[n] is not None), "POST /v1/sessions")
+    return VersionConstraint.from_body(body)
 
 
 def _index_resumes(resume: Resume | list[Resume] | None, sample_count: int) -> dict[int, Resume]:

@@ -91,8 +91,11 @@ class Trajectory:
         pin: TrajectoryPin | None = None,
         signal: ReaderSignal | None = None,
     ) -> None:
+        if pin is not None:
+            request.constraint.check_pinned_version(pin.version, "resume.resume_token")
         self.request = request
         self.pin = pin
+        self.is_evaluation = request.constraint.weight_version is not None  # Or its session is.
         self.engine_parameters: dict[str, Any] = {}
         self.worker_id = ""
         self.prompt_token_count = 0
@@ -118,7 +121,7 @@ class Trajectory:
             request.max_tokens,
             request.seed,
             request.parameters,
-            version=pin.version if pin else None,
+            version=pin.version if pin else request.constraint.weight_version,
             digest=pin.digest if pin else None,
             token_ids=tuple(self.token_ids),
             pin_age_seconds=pin.age_seconds if pin else 0.0,
@@ -126,6 +129,7 @@ class Trajectory:
             created_unix_seconds=request.created_unix_seconds,
             group_id=request.group_id,
             needs_prompt_details=request.needs_prompt_details and self.prompt_details is None,
+            is_evaluation=self.is_evaluation,
         )
 
     def set_source(
@@ -140,6 +144,8 @@ class Trajectory:
                 f"but the request is pinned to version={pin.version} with digest={pin.digest}",
                 code=ErrorCode.VERSION_UNAVAILABLE,
             )
+        if conflict := self.request.constraint.describe_conflict(version):
+            raise RequestRefusedError(f"the worker has {version=}, which {conflict} excludes")
         if pin.engine_fingerprint not in (b"", fingerprint):
             raise RequestRefusedError(
                 f"the worker has {engine_parameters=}, but the output so far used others",
@@ -152,7 +158,7 @@ class Trajectory:
 
     def copy_source(self, other: "Trajectory") -> None:
         self.pin, self.worker_id = other.pin, other.worker_id
-        self.engine_parameters = other.engine_parameters
+        self.engine_parameters, self.is_evaluation = other.engine_parameters, other.is_evaluation
 
     def set_prompt_details(self, details: PromptDetails) -> None:
         self.prompt_details = details

@@ -35,6 +35,7 @@ class GenerationRequest(msgspec.Struct, frozen=True):
     created_unix_seconds: int = 0
     group_id: str = ""  # Shared by the samples of one prompt, which need only one prefill.
     needs_prompt_details: bool = False
+    is_evaluation: bool = False  # It has named its version, which the planner ranks last.
 
 
 class PromptDetails(msgspec.Struct, frozen=True, array_like=True):

@@ -39,6 +39,7 @@ class EnginePlanner:
         session_counts: Mapping[int, int],
         retained_versions: Collection[int],
         is_roster_complete: bool,
+        evaluation_versions: Collection[int] = (),
     ) -> dict[int, str]:
         """Return, for each awaited version that no engine can load, the cause.
 
@@ -54,7 +55,7 @@ class EnginePlanner:
             for v in versions
         }
         session_versions = sorted(versions, key=lambda v: (times[v], v), reverse=True)
-        selection = KeeperSelection(engines, request_counts, session_versions)
+        selection = KeeperSelection(engines, request_counts, session_versions, evaluation_versions)
         selection.assign_keepers(retained_versions if is_roster_complete else selection.versions)
         self._grant_permits(engines, selection, now_seconds)
         kept_versions = {engine.assignment.kept_version for engine in engines} - {0}

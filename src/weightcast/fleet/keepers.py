@@ -5,6 +5,7 @@
    that no request needs.
 2. A hand-off costs a prefill, so a surplus keeper stays while it is busier than the average worker.
 3. If no worker has a needed version, or its keepers are overloaded, another worker loads it.
+4. A version that only evaluations need comes last, and is loaded on one worker.
 """
 
 import math
@@ -104,7 +105,9 @@ class KeeperSelection:
         engines: Sequence[PlannedEngine],
         request_counts: Counter[int],
         session_versions: Sequence[int],
+        evaluation_versions: Collection[int],
     ) -> None:
+        self._evaluation_versions = evaluation_versions
         self.causes: dict[int, str] = {}  # By version that no engine has or can load.
         self.released_keepers: list[PlannedEngine] = []  # They keep on until they get a permit.
         self._engines = engines
@@ -127,6 +130,10 @@ class KeeperSelection:
         idle_versions = [
             v for v in session_versions if v < newest_version and not request_counts[v]
         ]
+        evaluations = [v for v in active_versions + idle_versions if v in evaluation_versions]
+        evaluations.sort(key=lambda v: (not request_counts[v], not self._holders[v], v))
+        active_versions = [v for v in active_versions if v not in evaluation_versions]
+        idle_versions = [v for v in idle_versions if v not in evaluation_versions]
         held_versions = [v for v in idle_versions if self._holders[v]][
             : self._count_spare_workers(1.0)
         ]
@@ -136,6 +143,7 @@ class KeeperSelection:
             *sorted(active_versions, key=lambda version: (not self._holders[version], version)),
             *held_versions,
             *[version for version in idle_versions if not self._holders[version]][:lost_count],
+            *[v for v in evaluations if request_counts[v] or self._holders[v]],
         ]
 
     def assign_keepers(self, excluded_versions: Collection[int]) -> None:
@@ -158,6 +166,7 @@ class KeeperSelection:
                     self._add_keeper(engine, version)
                 remaining_count -= self._get_load_limit(engine)
                 is_overloaded = is_overloaded and self._is_overloaded(engine)
+            is_overloaded &= version not in self._evaluation_versions
             if is_overloaded and version not in unloadable_versions:
                 self._load_version(version)
         for version, holders in self._holders.items():
@@ -175,7 +184,11 @@ class KeeperSelection:
 
     def _count_spare_workers(self, load_ratio: float) -> int:
         mean_limit = sum(map(self._get_load_limit, self._engines)) / len(self._engines)
-        counts = (load_ratio * count / mean_limit for count in self._request_counts.values())
+        counts = (
+            load_ratio * count / mean_limit
+            for version, count in self._request_counts.items()
+            if version not in self._evaluation_versions
+        )
         return max(len(self._engines) - sum(map(math.ceil, counts)), 0)
 
     def _get_load_limit(self, engine: PlannedEngine) -> float:
@@ -222,6 +235,7 @@ class KeeperSelection:
         held_version = engine.assignment.kept_version or state.loaded_version
         is_needed = held_version in self.versions and self._holders[held_version][:1] == [engine]
         return (
+            is_needed and held_version not in self._evaluation_versions,
             is_needed,
             bool(state.engine_error),
             not engine.has_files(version),

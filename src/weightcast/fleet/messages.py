@@ -120,6 +120,7 @@ class RequestVersion(msgspec.Struct, frozen=True):
     """A gateway is waiting for a host that holds `version`."""
 
     version: int
+    is_evaluation: bool = False
 
 
 class VersionPlacement(msgspec.Struct, frozen=True):

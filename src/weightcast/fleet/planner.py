@@ -10,6 +10,7 @@ what to evict at the moment that it activates.
    never hand a version to each other and both evict it.
 3. A version in demand that no host holds is reloaded from the archive by one host.
 4. When slots run out, requests outrank idle sessions, whose version can be reloaded later.
+5. A version that only evaluations need gets a slot only while every other old version has one.
 
 `engine_planner` adds the assignments of the workers whose engines hold one version.
 
@@ -24,6 +25,7 @@ from typing import NamedTuple
 
 from weightcast.errors import ErrorCode
 from weightcast.fleet.engine_planner import EnginePlanner
+from weightcast.fleet.evaluations import find_evaluation_versions
 from weightcast.fleet.keepers import (
     MAX_FAILED_RELOAD_COUNT,
     PlannedEngine,
@@ -111,6 +113,7 @@ class RetentionPlanner:
         awaited_versions: Collection[int],
         *,
         session_counts: Mapping[int, int] | None = None,
+        evaluation_versions: Collection[int] = (),
         is_roster_complete: bool = True,
         now_seconds: float = 0.0,
     ) -> PlanningResult:
@@ -118,9 +121,20 @@ class RetentionPlanner:
 
         While the roster is incomplete, a version may be pinned or held on a host that is not in it
         yet: nothing is then dropped for lack of demand, reloaded or declared unplaceable.
+        Only evaluations wait for the `evaluation_versions`, or have sessions on them.
         """
+        session_counts = session_counts or {}
+        evaluation_versions = find_evaluation_versions(
+            [host.report for host in self._hosts.values()],
+            evaluation_versions,
+            {*awaited_versions, *session_counts}.difference(evaluation_versions),
+        )
         planning_round = _PlanningRound(
-            self._hosts.values(), awaited_versions, session_counts or {}, is_roster_complete
+            self._hosts.values(),
+            awaited_versions,
+            session_counts,
+            evaluation_versions,
+            is_roster_complete,
         )
         unplaceable_versions = planning_round.assign_retainers()
         next_planning_seconds = math.inf
@@ -130,7 +144,8 @@ class RetentionPlanner:
                 now_seconds,
                 REPORT_DELAY_HEARTBEAT_COUNT * compute_heartbeat_interval(len(self._hosts)),
                 awaited_versions=awaited_versions,
-                session_counts=session_counts or {},
+                session_counts=session_counts,
+                evaluation_versions=evaluation_versions,
                 retained_versions={v for h in self._hosts.values() for v in h.retained_versions},
                 is_roster_complete=is_roster_complete,
             )
@@ -138,7 +153,7 @@ class RetentionPlanner:
             unplaceable_versions = {v: causes[v] for v in unplaceable_versions if v in causes}
         loadable_version = find_newest_loaded_version(engines)
         standby_versions = _assign_standby_versions([h for h in self._hosts.values() if h.engines])
-        confirmed_versions = {v for v, count in planning_round.confirmed_counts.items() if count}
+        releasable_versions = evaluation_versions.union(+planning_round.confirmed_counts)
         changed_addresses = []
         for address, host in self._hosts.items():
             if not host.is_follower:
@@ -146,7 +161,7 @@ class RetentionPlanner:
             plan = host.plan
             retained = tuple(sorted(host.retained_versions))
             released = tuple(
-                [v for v in host.pin_counts if v in confirmed_versions and v not in retained]
+                [v for v in host.pin_counts if v in releasable_versions and v not in retained]
             )
             reloads = tuple([v for v in retained if v not in host.pin_counts])
             sequence = plan.sequence + (retained != plan.retained_versions)
@@ -198,9 +213,11 @@ class _PlanningRound:
         hosts: Iterable[_Host],
         awaited_versions: Collection[int],
         session_counts: Mapping[int, int],
+        evaluation_versions: set[int],
         is_roster_complete: bool,
     ) -> None:
         self._hosts = list(hosts)
+        self._evaluation_versions = evaluation_versions
         self._is_roster_complete = is_roster_complete
         self._holders: defaultdict[int, list[_Host]] = defaultdict(list)
         self._retainer_counts: Counter[int] = Counter()
@@ -225,6 +242,7 @@ class _PlanningRound:
         self._reloading_host_count = sum(host.slot_count > 0 for host in self._hosts)
         self._slot_count = sum(host.slot_count for host in self._hosts)
         self._newest_version = max((h.report.state.current_version for h in self._hosts), default=0)
+        self._defer_excess_evaluations()
         for host in self._hosts:
             self._count_valid_assignments(host)
         self._quotas = self._compute_quotas()
@@ -252,6 +270,29 @@ class _PlanningRound:
             if host.is_follower and len(host.retained_versions) < host.slot_count:
                 self._fill_spare_slots(host)
         return {v: cause for v in lost_versions if (cause := self._describe_unplaceable(v))}
+
+    def _defer_excess_evaluations(self) -> None:
+        """Ignore the demand that does not fit beside training's. Its requests wait."""
+        if not (self._evaluation_versions and self._slot_count):
+            return
+        old_versions = {version for version in self._demand if version < self._newest_version}
+        spare_count = max(self._slot_count - len(old_versions - self._evaluation_versions), 0)
+        retained = {version for host in self._hosts for version in host.retained_versions}
+        versions = sorted(
+            (
+                version
+                for version in old_versions & self._evaluation_versions
+                if self._holders[version] or not self._has_reload_failed(version)
+            ),
+            key=lambda v: (
+                v not in self._active_versions,
+                v not in retained,
+                not self._holders[v],
+                v,
+            ),
+        )
+        for version in versions[spare_count:]:
+            del self._demand[version]
 
     def _count_valid_assignments(self, host: _Host) -> None:
         for version in tuple(host.retained_versions):
@@ -311,8 +352,14 @@ class _PlanningRound:
             is_surplus = self._retainer_counts[version] > self._quotas[version]
             # The newest version needs no retainer until the next activation.
             is_newest = version >= self._newest_version
+            is_outranked = (
+                version in self._evaluation_versions
+                and claimant_version not in self._evaluation_versions
+                and claimant_version < self._newest_version
+                and len(self._holders[claimant_version]) == 1
+            )
             if (is_kept_elsewhere and (is_first_copy or is_surplus)) or (
-                is_first_copy and is_newest
+                is_first_copy and (is_newest or is_outranked)
             ):
                 self._unassign(host, version)
                 return True
@@ -323,19 +370,23 @@ class _PlanningRound:
 
         A holder of `version` gives up a reload: it does not evict pins that cannot move, so the
         reload would wait forever. Another host gives up a version that only idle sessions need.
+        An evaluation's version is displaced first, and displaces none.
         """
-        if not self._lacks_retainer(version):
+        if not self._lacks_retainer(version) or version in self._evaluation_versions:
             return
-        for host in hosts:
-            if not (host.is_follower and version < host.report.state.current_version):
-                continue
-            is_holder = version in host.pin_counts
-            protected_versions = host.pin_counts if is_holder else self._active_versions
-            for other in host.retained_versions:
-                if other not in protected_versions:
-                    self._unassign(host, other)
-                    self._assign(host, version)
-                    return
+        candidates = [
+            (host, other)
+            for host in hosts
+            if host.is_follower and version < host.report.state.current_version
+            for other in host.retained_versions
+            if other in self._evaluation_versions
+            or other
+            not in (host.pin_counts if version in host.pin_counts else self._active_versions)
+        ]
+        if candidates:
+            host, other = min(candidates, key=lambda item: item[1] not in self._evaluation_versions)
+            self._unassign(host, other)
+            self._assign(host, version)
 
     def _fill_spare_slots(self, host: _Host) -> None:
         for version in sorted(host.pin_counts, key=host.pin_counts.__getitem__, reverse=True):

@@ -136,6 +136,7 @@ class ReplicaPlanner:
         awaited_versions: Collection[int],
         *,
         session_counts: Mapping[int, int] | None = None,
+        evaluation_versions: Collection[int] = (),
         is_roster_complete: bool = True,
         now_seconds: float = 0.0,
     ) -> PlanningResult:
@@ -144,6 +145,7 @@ class ReplicaPlanner:
         result = self._planner.update_plans(
             awaited_versions,
             session_counts=session_counts,
+            evaluation_versions=evaluation_versions,
             is_roster_complete=is_roster_complete,
             now_seconds=now_seconds,
         )

@@ -69,12 +69,12 @@ class FleetView:
             for index in range(len(self._origins)):
                 tasks.create_task(self._poll_origin(index))
 
-    async def request_version(self, version: int) -> str:
+    async def request_version(self, version: int, is_evaluation: bool = False) -> str:
         """Ask for a holder of `version`; repeat about once a second while waiting for it.
 
         Returns the cause if the planner answers that no host can hold it, or an empty string.
         """
-        message, selected_index = RequestVersion(version), self._selected_index
+        message, selected_index = RequestVersion(version, is_evaluation), self._selected_index
         for index, origin in enumerate(self._origins):
             if index != selected_index:
                 origin.send(message)

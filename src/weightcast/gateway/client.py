@@ -9,6 +9,7 @@ from weightcast.api.requests import (
     DEFAULT_COMPLETION_MAX_TOKENS,
     CompletionRequest,
     parse_completion_request,
+    parse_session_request,
     parse_tokenize_request,
 )
 from weightcast.api.responses import JsonObject, format_tokenization
@@ -159,10 +160,13 @@ class Client:
                 yield _create_completion(batch, body, event)
 
     @asynccontextmanager
-    async def open_session(self) -> AsyncIterator[Session]:
+    async def open_session(
+        self, *, weight_version: int | None = None, min_weight_version: int | None = None
+    ) -> AsyncIterator[Session]:
         """Pin one version for every request that gets the session, until the block ends."""
         dispatcher = self._get_dispatcher()
-        record = await dispatcher.create_session()
+        body = {"weight_version": weight_version, "min_weight_version": min_weight_version}
+        record = await dispatcher.create_session(parse_session_request(body))
         try:
             yield Session(record.session_id, record.version)
         finally:

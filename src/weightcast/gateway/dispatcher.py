@@ -11,7 +11,11 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass
 
-from weightcast.api.requests import CompletionRequest
+from weightcast.api.requests import (
+    MIN_VERSION_TIMEOUT_SECONDS,
+    CompletionRequest,
+    VersionConstraint,
+)
 from weightcast.api.responses import ABORT_CODES, create_refusal
 from weightcast.api.trajectory import Trajectory, TrajectoryPin
 from weightcast.config import ClusterConfig
@@ -29,10 +33,11 @@ from weightcast.gateway.affinity import AffinityRouter, compute_affinity_keys
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.gateway.placement import PlacementQueries
 from weightcast.gateway.shared_state import SharedState
+from weightcast.gateway.version_resolver import VersionResolver
 from weightcast.gateway.worker_link import LinkPool
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 from weightcast.sessions.client import SessionClient
-from weightcast.sessions.messages import SessionRecord
+from weightcast.sessions.messages import EVALUATION_ID_PREFIX, SessionRecord
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.persistent import OriginConnections
@@ -82,6 +87,7 @@ class Dispatcher:
         self._sessions = SessionClient(origins)
         self._tasks: dict[asyncio.Task[None], Trajectory] = {}
         self._placement = PlacementQueries(origins, self.view)
+        self._resolver = VersionResolver(origins, self.view)
         self.view.add_host_callback(self.table.update_host)
 
     async def run(self) -> None:
@@ -93,12 +99,16 @@ class Dispatcher:
         self.is_draining = True
         await cancel_tasks(self._tasks)
         await self._placement.close()
+        await self._resolver.close()
         await self.links.close()
 
     async def start(self, trajectory: Trajectory, session_id: str | None) -> Callable[[], object]:
         """Produce `trajectory` in the background; return the function that cancels it."""
         if session_id is not None:
             await self._join_session(trajectory, session_id)
+        elif trajectory.pin is None and (version := trajectory.request.constraint.weight_version):
+            trajectory.pin = await self._resolver.create_pin(version)
+            self._placement.request_holder(version, True)  # Heartbeats can miss short requests.
         self._reserve_request()
         task = asyncio.create_task(self._produce(trajectory, session_id))
         self._tasks[task] = trajectory
@@ -110,13 +120,18 @@ class Dispatcher:
         )
         return task.cancel
 
-    async def create_session(self) -> SessionRecord:
-        """Pin the version that a worker admits now, so a session obeys the admission rules."""
+    async def create_session(self, constraint: VersionConstraint) -> SessionRecord:
+        """Without `weight_version`, pin what a worker admits now, under the admission rules."""
         self._reserve_request()
         self._publish_request_count()  # The probe does not count as a request.
-        pin = await self._probe_admission()
+        if version := constraint.weight_version:
+            pin = await self._resolver.create_pin(version)
+        else:
+            pin = await self._probe_admission(constraint)
         with _convert_session_errors():
-            return await self._sessions.create_session(pin.version, pin.digest)
+            return await self._sessions.create_session(
+                pin.version, pin.digest, is_evaluation=bool(version)
+            )
 
     async def get_session(self, session_id: str) -> SessionRecord:
         with _convert_session_errors():
@@ -138,7 +153,7 @@ class Dispatcher:
         # The workers' leases may have expired since, or this gateway may be unable to reach them.
         if self.view.is_stale or not self.links.has_connection:
             try:
-                await self._probe_admission()
+                await self._probe_admission(VersionConstraint())
             except GenerationError as error:
                 return None if error.code == ErrorCode.OVERLOADED else error
         return None
@@ -181,13 +196,15 @@ class Dispatcher:
     def _publish_request_count(self) -> None:
         self.table.shared_state.set_own_request_count(len(self._tasks))
 
-    async def _probe_admission(self) -> TrajectoryPin:
-        probe = Trajectory(CompletionRequest(prompt="", max_tokens=1))
+    async def _probe_admission(self, constraint: VersionConstraint) -> TrajectoryPin:
+        probe = Trajectory(CompletionRequest(prompt="", max_tokens=1, constraint=constraint))
         await self._run_attempts(probe, None, is_probe=True)
         return probe.get_pin()
 
     async def _join_session(self, trajectory: Trajectory, session_id: str) -> None:
         session = await self.get_session(session_id)
+        trajectory.request.constraint.check_pinned_version(session.version, "the session")
+        trajectory.is_evaluation = session_id.startswith(EVALUATION_ID_PREFIX)
         if trajectory.pin is None:
             created_seconds = get_boot_seconds() - session.age_seconds
             trajectory.pin = TrajectoryPin(session.version, session.digest, created_seconds)
@@ -219,6 +236,7 @@ class Dispatcher:
         affinity_keys = compute_affinity_keys(trajectory.request, session_id)
         search = _Search(get_boot_seconds())
         excluded: set[WorkerRecord] = set()
+        min_version = trajectory.request.constraint.min_weight_version or 0
         while True:
             worker = None
             if len(excluded) < MAX_ATTEMPTS_PER_ROUND:
@@ -227,6 +245,9 @@ class Dispatcher:
             if worker is None:
                 await self._wait_for_next_round(trajectory, search)
                 excluded.clear()
+                continue
+            if trajectory.pin is None and worker.serving_version < min_version:
+                excluded.add(worker)
                 continue
             token_count = len(trajectory.token_ids)
             error = await self.links.get_link(worker).run_attempt(trajectory, is_probe)
@@ -254,7 +275,11 @@ class Dispatcher:
         is_overloaded = last_error is not None and last_error.code == ErrorCode.OVERLOADED
         elapsed_seconds = get_boot_seconds() - search.start_seconds
         pin = trajectory.pin
-        if pin is None:
+        min_weight_version = trajectory.request.constraint.min_weight_version
+        if pin is None and min_weight_version and not is_overloaded:
+            if elapsed_seconds >= MIN_VERSION_TIMEOUT_SECONDS or self.is_draining:
+                raise self._describe_missing_version(min_weight_version)
+        elif pin is None:
             if is_overloaded or elapsed_seconds >= self._limits.admission_timeout_seconds:
                 if last_error is None or last_error.code == ErrorCode.WORKER_LOST:
                     raise self.describe_refusal()
@@ -268,7 +293,7 @@ class Dispatcher:
         elif is_overloaded:
             search.start_seconds = get_boot_seconds()  # A holder exists; wait for its capacity.
         else:
-            self._require_placement(pin, elapsed_seconds, last_error)
+            self._require_placement(trajectory, elapsed_seconds, last_error)
         self.waiting_count += 1
         try:
             await asyncio.sleep(search.delay_seconds * random.uniform(0.5, 1.0))
@@ -276,17 +301,29 @@ class Dispatcher:
             self.waiting_count -= 1
         search.delay_seconds = min(2 * search.delay_seconds, MAX_RETRY_DELAY_SECONDS)
 
+    def _describe_missing_version(self, min_weight_version: int) -> RequestRefusedError:
+        if self.is_draining or not self.table.admitting_count:
+            return self.describe_refusal()
+        causes = [f"head_version={self.view.head_version}", self.table.get_reported_cause()]
+        return RequestRefusedError(
+            f"no worker admitted {min_weight_version=} within {MIN_VERSION_TIMEOUT_SECONDS:g} s "
+            f"({'; '.join(filter(None, causes))})"
+        )
+
     def _require_placement(
-        self, pin: TrajectoryPin, elapsed_seconds: float, last_error: GenerationError | None
+        self, trajectory: Trajectory, elapsed_seconds: float, last_error: GenerationError | None
     ) -> None:
         """Ask the planner for a holder of the pinned version, or raise if none will come."""
         timeout_seconds = self._limits.resume_timeout_seconds
-        planner_cause = self._placement.request_holder(pin.version)
+        pin = trajectory.get_pin()
+        planner_cause = self._placement.request_holder(pin.version, trajectory.is_evaluation)
         cause = self._placement.check_log(pin) if elapsed_seconds >= LOG_CHECK_DELAY_SECONDS else ""
         if not cause and last_error is None:
             cause = planner_cause
         if not cause and elapsed_seconds >= timeout_seconds:
             cause = f"no worker accepted it within resume_timeout_seconds={timeout_seconds}"
+            if trajectory.is_evaluation:
+                cause += "; a weight_version gets only the slots that training does not need"
         if not cause:
             return
         detail = f"; last error: {last_error}" if last_error else ""

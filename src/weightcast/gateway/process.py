@@ -9,6 +9,7 @@ from contextlib import closing
 
 from aiohttp import web
 
+from weightcast.api.requests import parse_session_request
 from weightcast.api.server import (
     MIN_VERSION_HEADER,
     SESSION_HEADER,
@@ -20,7 +21,6 @@ from weightcast.api.server import (
 )
 from weightcast.api.trajectory import Trajectory
 from weightcast.config import ClusterConfig, load_config
-from weightcast.engines.fields import refuse_fields
 from weightcast.errors import ErrorCode, InvalidRequestError
 from weightcast.gateway.dispatcher import Dispatcher, open_dispatcher
 from weightcast.gateway.limits import RoutingLimits
@@ -141,10 +141,8 @@ class _GatewayRoutes:
     async def _create_session(self, request: web.Request) -> web.Response:
         # A client with a session's header as its default may also create the next session.
         check_query_and_headers(request, [SESSION_HEADER])
-        body = await read_optional_body(request)
-        names = [name for name, value in body.items() if name != "model" and value is not None]
-        refuse_fields(names, "POST /v1/sessions")
-        return self._format_session(await self._dispatcher.create_session())
+        constraint = parse_session_request(await read_optional_body(request))
+        return self._format_session(await self._dispatcher.create_session(constraint))
 
     async def _get_session(self, request: web.Request) -> web.Response:
         session_id = request.match_info["session_id"]

@@ -91,6 +91,7 @@ class FleetService:
         self._push_addresses: OrderedDict[str, None] = OrderedDict()  # A queue without repeats.
         self._shared_address_deadlines: dict[str, float] = {}
         self._request_deadlines: dict[int, float] = {}
+        self._training_deadlines: dict[int, float] = {}  # The same without evaluations.
         self._unplaceable_start_times: dict[int, float] = {}
         self._unplaceable_causes: dict[int, str] = {}
         # Counts sweeps, so that hosts do not appear silent after this process was paused.
@@ -206,16 +207,24 @@ class FleetService:
     def _request_version(self, _: Connection, message: RequestVersion) -> VersionPlacement:
         version = message.version
         is_new = version not in self._request_deadlines
-        if is_new and len(self._request_deadlines) >= MAX_REQUESTED_VERSION_COUNT:
-            raise LimitExceededError(f"{MAX_REQUESTED_VERSION_COUNT} versions are already awaited")
+        max_count = MAX_REQUESTED_VERSION_COUNT // (2 if message.is_evaluation else 1)
+        if is_new and len(self._request_deadlines) >= max_count:
+            raise LimitExceededError(f"{max_count} versions are already awaited")
         if version < 1:
             return VersionPlacement("versions count from 1")
         if self._should_refuse_version(version):
             return VersionPlacement(self._unplaceable_causes[version])  # Not renewed: it aborts.
         self._request_deadlines[version] = self._clock_seconds + VERSION_REQUEST_LIFETIME_SECONDS
+        if not message.is_evaluation:
+            is_new = version not in self._training_deadlines
+            self._training_deadlines[version] = self._request_deadlines[version]
         if is_new:
             self._is_planning_due.set()
         return VersionPlacement()
+
+    def _find_evaluation_versions(self) -> set[int]:
+        versions = {*self._request_deadlines, *self.sessions.get_open_counts()}
+        return versions.difference(self._training_deadlines, self.sessions.get_training_versions())
 
     def _should_refuse_version(self, version: int) -> bool:
         """A refusal aborts requests, so it must not rest on demand that has already ended."""
@@ -235,10 +244,11 @@ class FleetService:
             self._clock_seconds += SWEEP_INTERVAL_SECONDS
             for address in self.roster.find_silent_hosts(self._clock_seconds):
                 self._remove_host(address, "silent")
-            for version, deadline_seconds in list(self._request_deadlines.items()):
-                if deadline_seconds < self._clock_seconds:
-                    del self._request_deadlines[version]
-                    self._is_planning_due.set()
+            for deadlines in (self._request_deadlines, self._training_deadlines):
+                for version, deadline_seconds in list(deadlines.items()):
+                    if deadline_seconds < self._clock_seconds:
+                        del deadlines[version]
+                        self._is_planning_due.set()
             self.sessions.expire_sessions()
             self._rebuild_trees()
 
@@ -267,6 +277,7 @@ class FleetService:
                 result = self._planner.update_plans(
                     self._request_deadlines,
                     session_counts=self.sessions.get_open_counts(),
+                    evaluation_versions=self._find_evaluation_versions(),
                     is_roster_complete=self._has_roster_settled,
                     now_seconds=loop.time(),
                 )

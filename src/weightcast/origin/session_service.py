@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
 from weightcast.errors import NotReadyError, WeightcastError
@@ -62,6 +62,10 @@ class SessionService:
     def get_open_counts(self) -> Mapping[int, int]:
         """Return the number of open sessions by version."""
         return self._store.open_counts
+
+    def get_training_versions(self) -> Collection[int]:
+        """Return the versions of the open sessions that are not evaluations."""
+        return self._store.training_counts
 
     def expire_sessions(self) -> None:
         if (settings := self._get_settings()) is not None:

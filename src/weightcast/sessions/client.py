@@ -10,12 +10,18 @@ import msgspec
 from weightcast.errors import ConnectionFailedError, LimitExceededError, WeightcastError
 from weightcast.fleet.messages import ReadRosterSummary, RosterSummary
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
-from weightcast.sessions.messages import ReadSession, SessionRecord, SessionRecords, WriteSession
+from weightcast.sessions.messages import (
+    EVALUATION_ID_PREFIX,
+    ReadSession,
+    SessionRecord,
+    SessionRecords,
+    WriteSession,
+)
 from weightcast.system.tasks import run_all
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 
-SESSION_ID_PATTERN = re.compile("[0-9a-f]{32}")
+SESSION_ID_PATTERN = re.compile(f"({EVALUATION_ID_PREFIX})?[0-9a-f]{{32}}")
 WRITE_ATTEMPT_COUNT = 3
 
 
@@ -28,9 +34,12 @@ class SessionClient:
         self._origins = origins
         self._timeout_seconds = timeout_seconds
 
-    async def create_session(self, version: int, digest: str = "") -> SessionRecord:
+    async def create_session(
+        self, version: int, digest: str = "", *, is_evaluation: bool = False
+    ) -> SessionRecord:
         """Pin `version` for `max_pin_seconds`. `digest` is stored for the caller, unchecked."""
-        record = SessionRecord(secrets.token_hex(16), version, digest, age_seconds=0.0)
+        session_id = (EVALUATION_ID_PREFIX if is_evaluation else "") + secrets.token_hex(16)
+        record = SessionRecord(session_id, version, digest, age_seconds=0.0)
         try:
             await self._write_record(record)
         except BaseException:  # No caller will learn the ID, so nothing else would delete it.

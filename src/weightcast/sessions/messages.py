@@ -4,6 +4,8 @@ import msgspec
 
 from weightcast.fleet.messages import ChangeCursor
 
+EVALUATION_ID_PREFIX = "eval-"  # Of a session that was created with `weight_version`.
+
 
 class SessionRecord(msgspec.Struct, frozen=True, array_like=True):
     session_id: str

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from weightcast.errors import LimitExceededError, ProtocolError
 from weightcast.fleet.messages import ChangeCursor
-from weightcast.sessions.messages import SessionChanges, SessionRecord
+from weightcast.sessions.messages import EVALUATION_ID_PREFIX, SessionChanges, SessionRecord
 
 MAX_SESSION_COUNT = 4_000_000  # Deleted sessions count until they would have expired.
 MAX_FIELD_LENGTH = 128
@@ -26,6 +26,7 @@ class SessionStore:
 
     def __init__(self, max_session_count: int = MAX_SESSION_COUNT) -> None:
         self.open_counts: Counter[int] = Counter()  # By version.
+        self.training_counts: Counter[int] = Counter()  # The same without evaluations.
         self._max_session_count = max_session_count
         self._sessions: dict[str, _StoredSession] = {}
         self._creation_heap: list[tuple[float, str]] = []
@@ -49,9 +50,9 @@ class SessionStore:
                 record.version, sys.intern(record.digest), now_seconds - record.age_seconds
             )
             heapq.heappush(self._creation_heap, (stored.creation_seconds, session_id))
-            self._add_open_count(record.version, 1)
+            self._add_open_count(session_id, record.version, 1)
         elif record.version == 0 and stored.version != 0:
-            self._add_open_count(stored.version, -1)
+            self._add_open_count(session_id, stored.version, -1)
             self._sessions[session_id] = _StoredSession(0, "", stored.creation_seconds)
         else:
             return False
@@ -81,15 +82,18 @@ class SessionStore:
     def expire_sessions(self, max_age_seconds: float, now_seconds: float) -> None:
         while self._creation_heap and now_seconds - self._creation_heap[0][0] >= max_age_seconds:
             _, session_id = heapq.heappop(self._creation_heap)
-            self._add_open_count(self._sessions.pop(session_id).version, -1)
+            self._add_open_count(session_id, self._sessions.pop(session_id).version, -1)
         # Trimming moves the whole list, so it waits until a share of the list has expired.
         trim_count = len(self._changed_ids) // 8
         if not any(self._changed_ids[i] in self._sessions for i in reversed(range(trim_count))):
             del self._changed_ids[:trim_count]
             self._trimmed_count += trim_count
 
-    def _add_open_count(self, version: int, increment: int) -> None:
-        if version:
-            self.open_counts[version] += increment
-            if not self.open_counts[version]:
-                del self.open_counts[version]
+    def _add_open_count(self, session_id: str, version: int, increment: int) -> None:
+        counters = [self.open_counts]
+        if not session_id.startswith(EVALUATION_ID_PREFIX):
+            counters.append(self.training_counts)
+        for counts in counters if version else ():
+            counts[version] += increment
+            if not counts[version]:
+                del counts[version]

@@ -85,6 +85,7 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     reload_seconds: float = 0.0  # Expected, for the hand-offs and the load.
     # Reloads in a row that fit before the worker's deadline; 0 unless it could reload now.
     remaining_reload_count: int = 0
+    evaluation_counts: dict[int, int] = {}  # Of any worker: requests that named their version.
 
     @property
     def engine_version(self) -> int:

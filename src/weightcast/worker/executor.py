@@ -179,6 +179,7 @@ class Executor:
             completed_count=self._counters.completed_count,
             handoff_count=self._counters.handoff_count,
             abort_counts=dict(self._counters.abort_counts),
+            evaluation_counts={s.version: n for s in self._served if (n := s.evaluation_count)},
             is_single_version=self._is_single_version,
             refusal_code=refusal.code if refusal else "",
             engine_error=self._stall_message or self._failures.unresolved_message,

@@ -8,6 +8,7 @@ from functools import partial
 
 from aiohttp import web
 
+from weightcast.api.requests import MIN_VERSION_TIMEOUT_SECONDS
 from weightcast.api.responses import ABORT_CODES
 from weightcast.api.server import (
     MIN_VERSION_HEADER,
@@ -37,7 +38,6 @@ from weightcast.worker.statistics import WorkerStatistics
 
 logger = logging.getLogger(__name__)
 
-MIN_VERSION_TIMEOUT_SECONDS = 60.0
 LINK_FLUSH_TIMEOUT_SECONDS = 1.0
 # The same request can never succeed here, so these refusals of a resumed request are aborts.
 _FINAL_CODES = frozenset({"version_evicted", ErrorCode.VERSION_UNAVAILABLE, "pin_timeout"})
@@ -107,8 +107,16 @@ class _WorkerRoutes:
         if SESSION_HEADER in headers:
             raise InvalidRequestError(f"the header {SESSION_HEADER} works only on a gateway")
         self._executor.versions.check_not_member()
-        if MIN_VERSION_HEADER in headers:
-            await self._wait_for_version(headers[MIN_VERSION_HEADER])
+        if (header_value := headers.get(MIN_VERSION_HEADER)) is not None:
+            if not (header_value.isdecimal() and len(header_value) < 20):
+                raise InvalidRequestError(f"{MIN_VERSION_HEADER}={header_value!r} is not a version")
+            await self._wait_for_version(MIN_VERSION_HEADER, int(header_value))
+        if trajectory.pin is None:
+            if min_version := trajectory.request.constraint.min_weight_version:
+                await self._wait_for_version("min_weight_version", min_version)
+            # No digest from the log confirms the version, so the host must be under its lease.
+            if trajectory.is_evaluation and (refusal := self._executor.get_refusal()):
+                raise refusal
         generation = None
         try:
             request = trajectory.create_generation_request(can_hand_off=False)
@@ -119,15 +127,12 @@ class _WorkerRoutes:
         except RequestRefusedError as error:
             if generation is not None:
                 generation.cancel()
-            if trajectory.pin is not None and error.code in _FINAL_CODES:
+            if (trajectory.pin or trajectory.is_evaluation) and error.code in _FINAL_CODES:
                 raise RequestAbortedError(str(error), error.code) from error
             raise
         return generation.cancel
 
-    async def _wait_for_version(self, header_value: str) -> None:
-        if not (header_value.isdecimal() and len(header_value) < 20):
-            raise InvalidRequestError(f"{MIN_VERSION_HEADER}={header_value!r} is not a version")
-        min_version = int(header_value)
+    async def _wait_for_version(self, field_name: str, min_version: int) -> None:
         with suppress(TimeoutError):
             async with asyncio.timeout(MIN_VERSION_TIMEOUT_SECONDS):
                 while not self._is_stopping:
@@ -139,9 +144,7 @@ class _WorkerRoutes:
         state = self._executor.get_state()
         raise self._executor.get_refusal() or RequestRefusedError(
             f"this worker serves version {state.serving_version}, below "
-            f"{MIN_VERSION_HEADER}={min_version}"
-            + f": {state.engine_error}"
-            * bool(state.engine_error)
+            f"{field_name}={min_version}" + f": {state.engine_error}" * bool(state.engine_error)
         )
 
     async def _report_health(self, request: web.Request) -> web.Response:

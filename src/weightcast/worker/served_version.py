@@ -54,6 +54,10 @@ class ServedVersion:
     def has_abort_deadline(self) -> bool:
         return self._abort_deadline < math.inf
 
+    @property
+    def evaluation_count(self) -> int:
+        return sum(generation.request.is_evaluation for generation in self.generations)
+
     def start_generation(
         self, request: GenerationRequest, sink: GenerationSink, counters: GenerationCounters
     ) -> Generation:

@@ -1,0 +1,31 @@
+"""Separates the demand of evaluations, which name their version, from that of training. No I/O."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
+
+from weightcast.fleet.messages import HostReport
+
+
+def find_evaluation_versions(
+    reports: Collection[HostReport],
+    requested_versions: Iterable[int],
+    training_versions: Iterable[int],
+) -> set[int]:
+    """Return the old versions that only evaluations need.
+
+    The two arguments have the versions of the sessions and the waiting requests of each kind.
+    """
+    workers = [worker for report in reports for worker in report.state.workers]
+    versions = {*requested_versions, *(v for worker in workers for v in worker.evaluation_counts)}
+    versions.difference_update(training_versions)
+    for report in reports if versions else ():
+        training_counts = Counter({item.version: item.pin_count for item in report.state.versions})
+        for worker in report.state.workers:
+            counts = worker.evaluation_counts
+            training_counts.subtract(counts)
+            # Its requests may have no file pin.
+            if worker.is_single_version and worker.active_count > sum(counts.values()):
+                versions.discard(worker.engine_version)
+        versions.difference_update(+training_counts)
+    newest_version = max((report.state.current_version for report in reports), default=0)
+    return {version for version in versions if version < newest_version}
