@@ -352,13 +352,19 @@ class Schedule(Generic[SourceT]):
             samples.popleft()
         is_stalled = self._activity_seconds < late_start_seconds
         allowed_share = 0.0 if is_stalled else LATE_MULTIPLE * samples[0].typical_share
+        sender_count = sum(
+            item.congestion_seconds >= late_start_seconds for item in self._sources.values()
+        )
+        # A chunk is also sent twice if its parent changes, as when the links open one by one.
+        has_duplicates = sender_count > self._missing.bit_count()
+        duplicated_mask = self._missing if has_duplicates else self._ever_moved_mask
         groups, orphans = [], unmoved
         seeder_mask = seeder_count = 0  # One group, because there may be a thousand seeders.
         for accepted, source in parents.items():
             orphans &= ~accepted
             mask = accepted & unmoved
             if source.congestion_seconds >= late_start_seconds:
-                mask &= ~self._ever_moved_mask  # A third copy would only share the full link.
+                mask &= ~duplicated_mask  # A third copy would only share the full link.
             late_count = mask.bit_count() - math.ceil(allowed_share * accepted.bit_count())
             # If every tree has a slow root, no parent is behind the typical one.
             if overdue_mask := mask & samples[0].available_mask & ~source.offered:
