@@ -15,6 +15,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 from weightcast.broadcast.messages import SourceRank
 from weightcast.broadcast.state.masks import take_highest
+from weightcast.broadcast.state.topology import STRIPE_COUNT
 
 SourceT = TypeVar("SourceT", bound=Hashable)
 
@@ -27,6 +28,10 @@ RESUBSCRIBE_SECONDS = 2.0  # After this long without a byte, every subscription 
 # ago. The typical parent is the slowest of those that deliver the fastest 40% of the chunks.
 LATE_MULTIPLE = 1.125
 TYPICAL_QUANTILE = 0.4
+# A relay forwards whole chunks, so each level of a tree adds one chunk's time on its stripe. A
+# parent may therefore also lag by the time of this many chunks, or this share of all if it is less.
+DEPTH_CHUNK_COUNT = 3 * STRIPE_COUNT
+MAX_DEPTH_SHARE = 0.125
 # A source ranks last while it has owed offered chunks for this many ticks without sending a byte,
 # or once it has sent this many damaged chunks. Paced ticks add up to more than a source's pause.
 HUNG_TICK_COUNT = 12
@@ -115,6 +120,7 @@ class Schedule(Generic[SourceT]):
         self._seeded_mask = 0  # The chunks that working seeders can send.
         self._slow_mask = 0  # The chunks whose parents have them, but send too slowly.
         self._start_seconds = now_seconds
+        self._depth_seconds = 0.0
         self._typical_seconds = TICK_SECONDS  # For which the typical parent has been sending.
         # The duration and the chunk count of the download until the seeders' assignments arrived.
         self._seeding_progress = TICK_SECONDS, 1
@@ -190,6 +196,10 @@ class Schedule(Generic[SourceT]):
         `reading_keys` are within a long payload, whose next part is not overdue.
         """
         elapsed_seconds, self._tick_seconds = now_seconds - self._tick_seconds, now_seconds
+        if self._missing & received:
+            count = min(DEPTH_CHUNK_COUNT, MAX_DEPTH_SHARE * self._required_mask.bit_count())
+            chunk_seconds = (now_seconds - self._start_seconds) / received.bit_count()
+            self._depth_seconds = min(count * chunk_seconds, PACED_LATE_SECONDS)
         self._missing = self._required_mask & ~received
         late_start_seconds = now_seconds - (PACED_LATE_SECONDS if is_paced else LATE_SECONDS)
         origin_timeout_seconds = self._update_origin_timeout(now_seconds, active_keys)
@@ -348,7 +358,7 @@ class Schedule(Generic[SourceT]):
         samples.append(_Sample(now_seconds, typical_share, self._compute_available_mask()))
         if typical_share:
             self._typical_seconds = now_seconds + TICK_SECONDS - self._start_seconds
-        while samples[1].time_seconds <= late_start_seconds:
+        while samples[1].time_seconds <= min(late_start_seconds, now_seconds - self._depth_seconds):
             samples.popleft()
         is_stalled = self._activity_seconds < late_start_seconds
         allowed_share = 0.0 if is_stalled else LATE_MULTIPLE * samples[0].typical_share
