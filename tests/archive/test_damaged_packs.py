@@ -133,7 +133,11 @@ def publish_invalid_delta(archive: Archive) -> VersionData:
     archive.wait_for_hosts(1)
     second = create_successor(first, seed=1, kept_length=128)
     wrong_base = create_successor(first, seed=2, kept_length=128)
+    for agent in archive.cluster.agents:  # If one found the fault first, nothing would commit.
+        agent.pause()
     asyncio.run(publish_manually(archive.cluster.config, second, wrong_base))
+    for agent in archive.cluster.agents:
+        agent.resume()
     return second
 
 

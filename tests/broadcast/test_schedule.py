@@ -294,3 +294,22 @@ def test_higher_rank_replaces_a_parent_below_half_the_typical_rate(ticks_per_chu
         }
         requested |= receiver.run_tick(**arrivals).get("publisher", change()).requested
     assert (receiver.received, bool(requested)) == (ALL, is_replaced)
+
+
+def test_slow_origin_replaces_a_relay_that_has_evicted_the_version_at_once():
+    receiver = start_behind_slow_origin(20)
+    receiver.offer("relay", 0, sent=2)
+    receiver.run_tick(origin=0, relay=2)
+    assert (receiver.pending["relay"], receiver.pending["origin"] & ODD) == (0, LAST)
+
+
+def test_origin_does_not_replace_a_parent_that_is_being_dialed():
+    receiver = Receiver(origin=EVEN)
+    receiver.schedule.set_sources({"origin": EVEN}, 0.0, ["origin"])
+    receiver.schedule.dialing_mask = ODD
+    receiver.offer("origin", ALL, SourceRank.FALLBACK)
+    receiver.run_tick(origin=1)
+    assert not receiver.pending["origin"] & ODD
+    receiver.schedule.dialing_mask = 0
+    receiver.run_tick(origin=4)
+    assert receiver.pending["origin"] & ODD == LAST

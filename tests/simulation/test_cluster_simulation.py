@@ -14,6 +14,7 @@ from tests.simulation.defects import SIMULATED_DEFECTS, UNIT_TESTED_DEFECTS
 from tests.simulation.results import Result, Run
 
 COMMAND_TIMEOUT_SECONDS = 290
+SHARD_COUNT = 6
 SCHEDULES = sorted(
     {
         "outpaced_host_at_short_intervals",
@@ -60,9 +61,10 @@ def test_random_faults_violate_nothing_and_the_seed_determines_the_trace():
         assert counts[name] > 0, f"no run exercised {name=}"
 
 
-def test_forced_interleavings_violate_nothing():
-    results = run_simulations(*SCHEDULES)
-    assert len(results) == len(SCHEDULES)
+@pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
+def test_forced_interleavings_violate_nothing(shard_index: int):
+    results = run_simulations(*(schedules := SCHEDULES[shard_index::SHARD_COUNT]))
+    assert len(results) == len(schedules)
     assert get_violations(results) == {}
 
 
@@ -74,6 +76,7 @@ def test_forced_interleavings_violate_nothing():
         (7, ["origin_recovery", "host_recovery", "damaged_payload"]),
         (13, ["host_recovery", "relayed_host_recovery"]),
         (34, ["relayed_host_recovery"]),
+        (7100, ["relayed_host_recovery"]),
     ],
 )
 def test_nodes_converge_while_publishing_continues(seed: int, scenarios: list[str]):
@@ -82,8 +85,10 @@ def test_nodes_converge_while_publishing_continues(seed: int, scenarios: list[st
     assert get_violations(results) == {}
 
 
-def test_simulation_detects_each_injected_defect():
-    runs = {Run(item.scenario, 0, name): item for name, item in SIMULATED_DEFECTS.items()}
+@pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
+def test_simulation_detects_each_injected_defect(shard_index: int):
+    defects = list(SIMULATED_DEFECTS.items())[shard_index::SHARD_COUNT]
+    runs = {Run(item.scenario, 0, name): item for name, item in defects}
     violations = get_violations(run_simulations(*(f"{run.scenario}:{run.defect}" for run in runs)))
     missed = {
         run.defect: violations.get(run)

@@ -86,6 +86,7 @@ class _Source:
     failed: int = 0  # It sent these damaged, or too late; any other source is preferred.
     rank: SourceRank = SourceRank.RELAY
     is_assignment_declined: bool = False
+    has_withdrawn: bool = False  # It had chunks, and has evicted the version.
     is_queried: bool = False
     seeded_mask: int = 0  # It is the publisher's rank that encodes these.
     silent_seconds: float = 0.0  # For which it has had subscribed chunks and sent no byte.
@@ -112,6 +113,7 @@ class Schedule(Generic[SourceT]):
     def __init__(self, required_mask: int, now_seconds: float, generator: random.Random) -> None:
         self._required_mask = self._missing = required_mask
         self.supplied_seconds = now_seconds  # When every late chunk last had a source.
+        self.dialing_mask = 0  # The chunks of parents whose links are about to open.
         self._generator = generator
         self._sources: dict[SourceT, _Source] = {}
         self._origins: dict[SourceT, _Source] = {}
@@ -147,6 +149,7 @@ class Schedule(Generic[SourceT]):
         self, key: SourceT, mask: int, rank: SourceRank, is_declined: bool, sent: int
     ) -> None:
         if (source := self._sources.get(key)) is not None:
+            source.has_withdrawn = not mask and bool(sent or source.offered or source.has_withdrawn)
             source.offered, source.rank, source.is_assignment_declined = mask, rank, is_declined
             source.moved &= mask
             source.sent = sent
@@ -228,11 +231,11 @@ class Schedule(Generic[SourceT]):
         if any(item.seeded_mask & item.assigned & self._missing for item in self._origins.values()):
             duration_seconds = now_seconds + TICK_SECONDS - self._start_seconds
             self._seeding_progress = duration_seconds, received.bit_count() + 1
-        awaited = 0
+        awaited = self.dialing_mask
         if late_groups:
             self._seeded_mask = self._compute_seeded_mask()
             self._slow_mask = 0 if is_paced else self._find_slow_chunks()
-            awaited = self._find_awaited_chunks(origin_start_seconds) & ~self._seeded_mask
+            awaited |= self._find_awaited_chunks(origin_start_seconds) & ~self._seeded_mask
             awaited |= self._find_relayed_chunks(late_start_seconds) & self._seeded_mask
         unoffered = 0
         for mask, count in late_groups:
@@ -262,7 +265,8 @@ class Schedule(Generic[SourceT]):
 
     def _get_accepted_chunks(self, source: _Source) -> int:
         """Return the assigned chunks that `source` is expected to send."""
-        if source.is_assignment_declined or source.damaged_count >= MAX_DAMAGED_COUNT:
+        is_declined = source.is_assignment_declined or source.has_withdrawn
+        if is_declined or source.damaged_count >= MAX_DAMAGED_COUNT:
             return 0
         return source.assigned & ~(source.refused | source.failed | self._raw_required)
 
