@@ -47,8 +47,6 @@ class Archive:
 def archive(tmp_path, monkeypatch):
     monkeypatch.setattr(pack_writer, "MIN_DIRECT_BYTES", 0)
     monkeypatch.setattr(pack_writer, "ALLOCATION_BYTES", 5 * MIN_CHUNK_SIZE)
-    monkeypatch.setattr(direct_writer, "MAX_UNWRITTEN_BYTES", MIN_CHUNK_SIZE)
-    monkeypatch.setattr(direct_writer, "MAX_HELD_BYTES", 2 * MIN_CHUNK_SIZE)
     archive = Archive(tmp_path / "upload.pack", len(LENGTHS) * MIN_CHUNK_SIZE)
     with closing(archive.writer):
         yield archive
@@ -87,7 +85,7 @@ def test_payloads_are_readable_before_and_after_the_seal(archive, monkeypatch, c
 
 
 def test_failed_background_write_prevents_the_seal(archive, monkeypatch):
-    monkeypatch.setattr(direct_writer, "MAX_UNWRITTEN_BYTES", sum(LENGTHS))
+    monkeypatch.setattr(direct_writer, "HELD_DIVISOR", 1)
     fail_next_write(monkeypatch, errno.EIO)
     for index in range(len(LENGTHS)):
         archive.add_payload(index)

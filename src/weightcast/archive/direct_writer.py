@@ -8,17 +8,17 @@ from weightcast.system.direct_io import read_pages, set_direct_io, write_pages
 from weightcast.system.threads import ThreadPool
 
 THREAD_COUNT = 4
-MAX_UNWRITTEN_BYTES = 96 * MIB  # Then `start_write` blocks.
-MAX_HELD_BYTES = (
-    192 * MIB
-)  # The newest payloads, the unwritten among them, are relayed from memory.
+# The newest payloads are relayed from memory. At most half of those are unwritten.
+HELD_DIVISOR = 16  # Of the version's size.
+MAX_HELD_BYTES = 256 * MIB
 
 
 class DirectWriter:
     """One thread at a time calls it, except `read_payload`. Later calls raise a write's error."""
 
-    def __init__(self, descriptor: int) -> None:
+    def __init__(self, descriptor: int, version_size: int) -> None:
         self._descriptor = descriptor
+        self._max_held_bytes = min(version_size // HELD_DIVISOR, MAX_HELD_BYTES)
         self._pool = ThreadPool(THREAD_COUNT, thread_name_prefix="pack-writer")
         self._writes: deque[tuple[Future[None], int]] = deque()  # With their lengths.
         self._payloads: dict[int, memoryview] = {}  # By offset, the oldest first.
@@ -32,8 +32,8 @@ class DirectWriter:
         self._payloads[offset] = memoryview(payload)
         self._unwritten_bytes += len(payload)
         self._held_bytes += len(payload)
-        self._wait_for_writes(MAX_UNWRITTEN_BYTES)
-        while self._held_bytes > MAX_HELD_BYTES:
+        self._wait_for_writes(self._max_held_bytes // 2)
+        while self._held_bytes > self._max_held_bytes:
             self._held_bytes -= len(self._payloads.pop(next(iter(self._payloads))))
 
     def read_payload(self, length: int, offset: int) -> memoryview:

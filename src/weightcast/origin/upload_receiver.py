@@ -16,7 +16,6 @@ from weightcast.archive.rebuild import PackSink
 from weightcast.archive.retention import MAX_KEPT_DELTAS_SHARE
 from weightcast.archive.store import ArchiveStore
 from weightcast.broadcast.node import BroadcastNode, Download
-from weightcast.codec.chunk_decoder import prepare_decoders
 from weightcast.errors import (
     ChecksumMismatchError,
     NotReadyError,
@@ -196,7 +195,6 @@ class UploadReceiver:
     async def _store_upload(self, upload: Upload) -> None:
         """Deltas may precede their base, but no entry is accepted until the whole chain is here."""
         manifest = upload.manifest
-        prepare_decoders(manifest.total_size)
         has_base = self._is_base_expected(manifest.base_update_id)
         has_base &= manifest.update_id not in self._store.packs  # Else its deltas were of no use.
         async with self._store.open_writer(manifest) as writer:
