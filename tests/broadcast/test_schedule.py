@@ -32,10 +32,11 @@ def change(assigned=0, requested=0, raw=0, cancelled=0, is_query=False):
 class Receiver:
     """Keeps the clock, and the chunks that each source has been told to send."""
 
-    def __init__(self, **assignments):
+    def __init__(self, prefers_relays=False, **assignments):
         self.now_seconds, self.received, self.is_paced = 0.0, 0, False
         self.schedule = Schedule(create_stripe(CHUNK_COUNT), 0.0, random.Random(1))
-        self.schedule.set_sources(assignments, 0.0)
+        self.schedule.prefers_relays = prefers_relays
+        self.schedule.set_sources(assignments, 0.0, ["origin"] if prefers_relays else [])
         self.pending = dict.fromkeys(assignments, 0)
         self.first_changes = self.run_tick()
 
@@ -313,3 +314,14 @@ def test_origin_does_not_replace_a_parent_that_is_being_dialed():
     receiver.schedule.dialing_mask = 0
     receiver.run_tick(origin=4)
     assert receiver.pending["origin"] & ODD == LAST
+
+
+@pytest.mark.parametrize("offered", [ALL, ODD])
+def test_new_host_takes_from_the_origins_only_what_no_relay_offers(offered):
+    receiver = Receiver(prefers_relays=True, origin=EVEN, relay=ODD)
+    receiver.offer("relay", offered)
+    receiver.offer("origin", ALL, SourceRank.FALLBACK)
+    changes = [receiver.first_changes, *receiver.run_ticks(30, "origin", "relay")]
+    subscriptions = [item["origin"] for item in changes if "origin" in item]
+    assert sum(item.assigned | item.requested for item in subscriptions) == ALL & ~offered
+    assert receiver.received == ALL

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from weightcast.broadcast.download import wait_until_unused
 from weightcast.broadcast.node import BroadcastNode, Download
+from weightcast.broadcast.state.chain_source import NO_LAG, ReceiverLag
 from weightcast.codec.chunk_decoder import prepare_decoders
 from weightcast.format.version_data import VersionData
 from weightcast.store.content import ContentStore
@@ -44,12 +45,12 @@ class Relay:
         self.node.serve_version(self._create_store(data, None), data.compute_chunk_mask())
 
     def start_download(
-        self, data: VersionData, base: VersionData | None, version_lag: int = 0
+        self, data: VersionData, base: VersionData | None, lag: ReceiverLag = NO_LAG
     ) -> Download:
         store = self._create_store(data, base)
         store.relays_compressed_chunks = not self.node.pacer.is_saturated
         download = self._downloads[store] = self.node.start_download(
-            store, data.compute_chunk_mask(), version_lag
+            store, data.compute_chunk_mask(), lag
         )
         return download
 

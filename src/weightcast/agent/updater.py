@@ -14,6 +14,7 @@ from weightcast.agent.staging import StagedUploads
 from weightcast.archive.reader import ArchiveReader
 from weightcast.broadcast.node import Download
 from weightcast.broadcast.pacer import ProgressReporter
+from weightcast.broadcast.state.chain_source import ReceiverLag
 from weightcast.broadcast.state.pacing import MAX_UPDATE_SECONDS, compute_deadline
 from weightcast.errors import (
     ChecksumMismatchError,
@@ -195,7 +196,9 @@ class Updater:
         )
 
     def _start_download(self, data: VersionData) -> Download:
-        lag = get_version(self._head) - max(self._host.get_versions(), default=0)
+        newest_version = max(self._host.get_versions(), default=0)
+        is_new_host = not newest_version and self._staged.get_manifest(data.update_id) is None
+        lag = ReceiverLag(get_version(self._head) - newest_version, is_new_host)
         download = self._relay.start_download(data, self._select_base(data.manifest), lag)
         download.on_end = self._changed.set
         return download

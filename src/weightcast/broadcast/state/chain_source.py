@@ -1,10 +1,19 @@
 """Decides whether a host that skips versions takes its chain of deltas from the origins. No I/O."""
 
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 MIN_ORIGIN_CHUNK_COUNT = 8  # A sparse update can have some dense chunks.
 MIN_CHAIN_LAG = 4  # Past P5's limit. A host that is fewer versions behind stays with its parents.
 MAX_CACHED_LAG = 12  # Relays cache about this many updates of 1%.
+
+
+class ReceiverLag(NamedTuple):
+    version_count: int = 0  # From its newest version to the head.
+    is_new_host: bool = False  # It has no version, and started after the upload.
+
+
+NO_LAG = ReceiverLag()
 
 
 @dataclass(slots=True)

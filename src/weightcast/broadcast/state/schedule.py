@@ -23,6 +23,7 @@ TICK_SECONDS = 0.04
 PACED_TICK_SECONDS = 0.25  # On a saturated core, each wake-up costs as much as a chunk.
 LATE_SECONDS = 0.1
 PACED_LATE_SECONDS = 1.0  # A paced host's parents are usually paced too, and pause at other times.
+RELAY_OFFER_SECONDS = 1.0  # For which a new host waits for its relays, which may be new too.
 RESUBSCRIBE_SECONDS = 2.0  # After this long without a byte, every subscription is repeated.
 # A parent is late if it has this multiple of the share left that the typical one had LATE_SECONDS
 # ago. The typical parent is the slowest of those that deliver the fastest 40% of the chunks.
@@ -78,6 +79,7 @@ class _Source:
     activity_seconds: float  # When it last sent a byte, or was given moved chunks.
     reading_seconds: float = -math.inf  # When a long payload from it was last in progress.
     assigned: int = 0  # It is the parent of these.
+    withheld: int = 0  # Of `assigned`: left to the relays.
     moved: int = 0  # Taken from their parents and requested from this source.
     subscribed: int = 0  # As the source was last told.
     offered: int = 0
@@ -114,6 +116,8 @@ class Schedule(Generic[SourceT]):
         self._required_mask = self._missing = required_mask
         self.supplied_seconds = now_seconds  # When every late chunk last had a source.
         self.dialing_mask = 0  # The chunks of parents whose links are about to open.
+        # Relays may have had the version for long, and then replace the origins as parents too.
+        self.prefers_relays = False
         self._generator = generator
         self._sources: dict[SourceT, _Source] = {}
         self._origins: dict[SourceT, _Source] = {}
@@ -224,6 +228,7 @@ class Schedule(Generic[SourceT]):
             for source in self._sources.values():
                 source.subscribed = source.refused = 0
                 source.is_queried = False
+        undecided = self._withhold_assignments(now_seconds) if self.prefers_relays else 0
         unmoved = self._missing & ~self._update_moved_chunks(
             late_start_seconds, origin_start_seconds
         )
@@ -231,7 +236,7 @@ class Schedule(Generic[SourceT]):
         if any(item.seeded_mask & item.assigned & self._missing for item in self._origins.values()):
             duration_seconds = now_seconds + TICK_SECONDS - self._start_seconds
             self._seeding_progress = duration_seconds, received.bit_count() + 1
-        awaited = self.dialing_mask
+        awaited = self.dialing_mask | undecided
         if late_groups:
             self._seeded_mask = self._compute_seeded_mask()
             self._slow_mask = 0 if is_paced else self._find_slow_chunks()
@@ -268,7 +273,27 @@ class Schedule(Generic[SourceT]):
         is_declined = source.is_assignment_declined or source.has_withdrawn
         if is_declined or source.damaged_count >= MAX_DAMAGED_COUNT:
             return 0
-        return source.assigned & ~(source.refused | source.failed | self._raw_required)
+        return source.assigned & ~(
+            source.withheld | source.refused | source.failed | self._raw_required
+        )
+
+    def _withhold_assignments(self, now_seconds: float) -> int:
+        """Take the relays' offers from the origins, and return the chunks that await an offer."""
+        relays = [source for key, source in self._sources.items() if key not in self._origins]
+        offered = 0
+        for source in relays:
+            offered |= 0 if source.is_faulty else source.offered & ~(source.failed | source.refused)
+        is_early = (elapsed_seconds := now_seconds - self._start_seconds) < RELAY_OFFER_SECONDS
+        undecided = self._required_mask if self.dialing_mask or (relays and is_early) else 0
+        for source in self._origins.values():
+            source.withheld = 0 if source.seeded_mask else offered | undecided
+            source.withheld &= ~source.subscribed | source.moved
+        # If no host had the version, the other roots need time to read their own stripes.
+        return (
+            self._required_mask
+            if relays and elapsed_seconds < 2 * RELAY_OFFER_SECONDS
+            else undecided
+        )
 
     def _update_origin_timeout(self, now_seconds: float, active_keys: Collection[SourceT]) -> float:
         """Return a multiple of the longest wait for a chunk of the fastest origin."""
