@@ -151,6 +151,7 @@ def compare_variants(arguments: argparse.Namespace) -> int:
         variants = list_variants(arguments, cluster.disk_directory)
         for name, options, variables in arguments.run_count * variants:
             gateway.command, gateway.environment = command + options, environment | variables
+            gateway.terminate()
             gateway.restart()
             cluster.wait_until_listening([gateway])
             asyncio.run(wait_for_workers(cluster, arguments.worker_count))

@@ -133,6 +133,21 @@ async def test_link_fault_repeats_and_loses_nothing(fleet, direction, fault):
     assert (resumed.version, resumed.pin_age_seconds > 0) == (1, True)
 
 
+async def test_running_stream_follows_the_batch_interval(fleet, monkeypatch):
+    trajectory = await fleet.start_request(prompt="a", max_tokens=1_000_000, stream=True)
+    await trajectory.wait_until_readable()
+    add_tokens, batch_sizes = Trajectory.add_tokens, []
+
+    def record_batch(self, token_ids, *arguments):
+        batch_sizes.append(len(token_ids))
+        add_tokens(self, token_ids, *arguments)
+
+    monkeypatch.setattr(Trajectory, "add_tokens", record_batch)
+    fleet.dispatcher.links.stream_interval_seconds = 1.0
+    await wait_until_async(lambda: any(size > 20 for size in batch_sizes))
+    assert len(fleet.engine.requests) == 1
+
+
 async def test_logprobs_stop_reason_and_extension_fields_pass_through(fleet):
     """Scenario B26."""
     fields = {"stop_index": 2, "vendor": {"a": [1.5, None]}}

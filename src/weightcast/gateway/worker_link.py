@@ -31,6 +31,7 @@ MIN_LOOP_ITERATIONS_PER_CHECK = 4
 # Keeps the worker from closing the link, and finds a hung worker before a request does.
 KEEPALIVE_SECONDS = 15.0
 MAX_REDIAL_DELAY_SECONDS = 1.0
+MAX_STREAM_INTERVAL_RATIO = 1.25  # Between the interval that a worker has and the current one.
 # Dialing ahead of use takes about half of a core at this rate.
 DIAL_BATCH_COUNT = 16
 DIAL_INTERVAL_SECONDS = 0.02
@@ -61,6 +62,7 @@ class WorkerLink:
         self._silent_seconds = 0.0
         self._unsent_seconds = 0.0
         self._is_answer_due = True
+        self._interval_seconds = 0.0  # The last one sent.
         self.task = create_logged_task(self._run())
 
     async def run_attempt(self, trajectory: Trajectory, is_probe: bool) -> GenerationError | None:
@@ -74,7 +76,7 @@ class WorkerLink:
             self._send(link.Probe(attempt_id))
         else:
             request = trajectory.create_generation_request(can_hand_off=True)
-            interval_seconds = self._pool.stream_interval_seconds
+            interval_seconds = self._interval_seconds = self._pool.stream_interval_seconds
             self._send(
                 link.Start(attempt_id, request, trajectory.request.is_streamed, interval_seconds)
             )
@@ -91,6 +93,8 @@ class WorkerLink:
         """Called every CHECK_INTERVAL_SECONDS."""
         if self._connection_task is None:
             return
+        if self._attempts:
+            self._update_interval()
         timeout_seconds = self._pool.worker_timeout_seconds
         self._unsent_seconds += CHECK_INTERVAL_SECONDS
         if self._attempts or self._is_answer_due:
@@ -106,6 +110,13 @@ class WorkerLink:
         ):
             self._is_answer_due = True
             self._send_event.set()
+
+    def _update_interval(self) -> None:
+        """Otherwise the first streams of a burst would keep the interval of an idle gateway."""
+        intervals = self._interval_seconds, self._pool.stream_interval_seconds
+        if max(intervals) > MAX_STREAM_INTERVAL_RATIO * min(intervals):
+            self._interval_seconds = self._pool.stream_interval_seconds
+            self._send(link.SetInterval(self._interval_seconds))
 
     def _send(self, message: link.GatewayMessage) -> None:
         self._outbox.append(message)

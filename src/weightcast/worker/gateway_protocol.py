@@ -25,6 +25,10 @@ class Start(_Message):
     stream_interval_seconds: float  # For every streamed attempt of this link, from now on.
 
 
+class SetInterval(_Message):
+    stream_interval_seconds: float  # As in `Start`.
+
+
 class Probe(_Message):
     """Asks which version a new request would get. The answer is `Admitted` or `Failed`."""
 
@@ -71,7 +75,7 @@ class Load(_Message):
     received_frame_count: int  # Proves that the other direction works too.
 
 
-GatewayMessage = Start | Probe | Cancel
+GatewayMessage = Start | SetInterval | Probe | Cancel
 WorkerMessage = Admitted | PromptDescribed | Tokens | Failed | Load
 
 gateway_frame_decoder = msgspec.msgpack.Decoder(list[GatewayMessage])

@@ -158,16 +158,20 @@ class _LinkSession:
         self.send(message)
 
     def _handle_message(self, message: link.GatewayMessage) -> None:
+        if isinstance(message, link.SetInterval):
+            self._set_interval(message.stream_interval_seconds)
+            return
         self._cancel_attempt(message.attempt_id)
         if isinstance(message, link.Start):
-            self.stream_batch.interval_seconds = message.stream_interval_seconds
-            self.checkpoint_batch.interval_seconds = max(
-                message.stream_interval_seconds, MIN_CHECKPOINT_INTERVAL_SECONDS
-            )
+            self._set_interval(message.stream_interval_seconds)
             self._start_attempt(message.attempt_id, message.request, message.is_streamed)
         elif isinstance(message, link.Probe):
             self._start_attempt(message.attempt_id, _PROBE_REQUEST, is_streamed=False)
             self._cancel_attempt(message.attempt_id)
+
+    def _set_interval(self, seconds: float) -> None:
+        self.stream_batch.interval_seconds = seconds
+        self.checkpoint_batch.interval_seconds = max(seconds, MIN_CHECKPOINT_INTERVAL_SECONDS)
 
     def _start_attempt(
         self, attempt_id: int, request: GenerationRequest, is_streamed: bool
