@@ -4,10 +4,11 @@ Each plane has its own distribution: the exponent byte of a weight is predictabl
 byte is not. A plane is stored as a 4-byte length, then a zstd frame or, if no larger, itself.
 """
 
+import contextlib
 import struct
 import threading
 from bisect import bisect_left
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
@@ -67,20 +68,38 @@ class PayloadReader:
 
 def encode_planes(values: NDArray[Any], plane_count: int) -> list[bytes | memoryview]:
     """Encode the `plane_count` low bytes of each value; returns the parts of the payload."""
-    return compress_planes(_extract_plane(values, index) for index in range(plane_count))
+    return compress_planes(split_planes(values, plane_count))
 
 
 def split_planes(values: NDArray[Any], plane_count: int) -> list[memoryview]:
     return [_extract_plane(values, index) for index in range(plane_count)]
 
 
-def compress_planes(planes: Iterable[memoryview]) -> list[bytes | memoryview]:
-    parts: list[bytes | memoryview] = []
-    for plane in planes:
-        frame = _contexts.compressor.compress(plane) if _is_compressible(plane) else plane
-        stored = frame if len(frame) < len(plane) else plane
-        parts += (_LENGTH.pack(len(stored)), stored)
-    return parts
+def compress_planes(planes: list[memoryview]) -> list[bytes | memoryview]:
+    """One call compresses them all, because each call hands the GIL over."""
+    stored_planes: list[bytes | memoryview] = [*planes]
+    if indexes := [
+        index for index, plane in enumerate(planes) if plane and _is_compressible(plane)
+    ]:
+        frames = _contexts.compressor.multi_compress_to_buffer([planes[i] for i in indexes])
+        for position, index in enumerate(indexes):
+            if len(frames[position]) < len(planes[index]):
+                stored_planes[index] = frames[position].tobytes()
+    return [part for stored in stored_planes for part in (_LENGTH.pack(len(stored)), stored)]
+
+
+def decompress_planes(reader: PayloadReader, plane_count: int, length: int) -> list[memoryview]:
+    """Decode whole planes of a positive `length` in one call."""
+    planes = [_read_stored_plane(reader) for _ in range(plane_count)]
+    if indexes := [index for index, plane in enumerate(planes) if len(plane) != length]:
+        frames: list[Any] = [planes[index] for index in indexes]
+        with _convert_zstd_errors():
+            for frame in frames:
+                _check_frame_length(frame, length)
+            outputs: Any = _contexts.decompressor.multi_decompress_to_buffer(frames)
+        for position, index in enumerate(indexes):
+            planes[index] = memoryview(outputs[position])
+    return planes
 
 
 class PlaneDecoder:
@@ -88,9 +107,6 @@ class PlaneDecoder:
 
     def __init__(self, reader: PayloadReader, plane_count: int, value_count: int) -> None:
         self._planes = [_open_plane(reader, value_count) for _ in range(plane_count)]
-
-    def read_planes(self, value_count: int) -> list[memoryview]:
-        return [memoryview(read(value_count)) for read in self._planes]
 
     def read_values(self, output: NDArray[Any]) -> None:
         for start in range(0, len(output), BATCH_LENGTH):
@@ -145,20 +161,28 @@ def _open_plane(reader: PayloadReader, length: int) -> Callable[[int], bytes | m
     stored = _read_stored_plane(reader)
     if len(stored) == length:
         return PayloadReader(stored).read_bytes
-    try:
-        # The declared size determines the allocation, so it is checked first.
-        if length == 0 or zstandard.frame_content_size(stored) != length:
-            raise ChecksumMismatchError(f"a plane does not have the expected {length=}")
+    with _convert_zstd_errors():
+        _check_frame_length(stored, length)
         if length <= BATCH_LENGTH:
             return PayloadReader(_contexts.decompressor.decompress(stored, length)).read_bytes
-    except zstandard.ZstdError as error:
-        raise ChecksumMismatchError(f"a plane does not decompress: {error}") from error
     decompressor = zstandard.ZstdDecompressor(max_window_size=1 << _WINDOW_LOG)
     return partial(_read_stream, decompressor.stream_reader(stored))
 
 
 def _read_stream(stream: zstandard.ZstdDecompressionReader, length: int) -> memoryview:
-    try:
+    with _convert_zstd_errors():
         return PayloadReader(stream.read(length)).read_bytes(length)
+
+
+def _check_frame_length(frame: memoryview, length: int) -> None:
+    """The declared size determines the allocation, so it is checked first."""
+    if length == 0 or zstandard.frame_content_size(frame) != length:
+        raise ChecksumMismatchError(f"a plane does not have the expected {length=}")
+
+
+@contextlib.contextmanager
+def _convert_zstd_errors() -> Iterator[None]:
+    try:
+        yield
     except zstandard.ZstdError as error:
         raise ChecksumMismatchError(f"a plane does not decompress: {error}") from error

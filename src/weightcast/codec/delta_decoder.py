@@ -11,6 +11,7 @@ from weightcast.codec.byte_planes import (
     BATCH_LENGTH,
     PayloadReader,
     PlaneDecoder,
+    decompress_planes,
     skip_planes,
 )
 from weightcast.codec.patch_format import BIAS, PATCH_HEADER, PatchKind, Words, split_words
@@ -107,7 +108,7 @@ def read_planes(payload: bytes | memoryview, content_length: int) -> Changes | N
     plane_count = gap_plane_count + 2
     if not 1 <= gap_plane_count <= GAP_PLANE_COUNT or count * plane_count > content_length:
         return None
-    planes = PlaneDecoder(reader, plane_count, count).read_planes(count)
+    planes = decompress_planes(reader, plane_count, count)
     return Changes(planes[:-2], planes[-2:])
 
 

@@ -9,7 +9,7 @@ from weightcast.system.control_group import get_core_count
 from weightcast.system.parallel import MAX_CODING_THREAD_COUNT, run_in_parallel
 from weightcast.system.threads import ThreadPool
 
-MAX_ENCODER_COUNT = 32
+MAX_ENCODER_COUNT = 16  # More threads are slower, because they queue for the GIL.
 
 
 class EncoderPool:
