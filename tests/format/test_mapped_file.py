@@ -2,9 +2,12 @@ import mmap
 import os
 import resource
 
+import numpy
 import pytest
 
+from weightcast.system.huge_pages import HUGE_PAGE_SIZE
 from weightcast.system.mapped_file import MappedFile, map_without_descriptor
+from weightcast.versions.tensors import map_safetensors_files
 
 
 def count_descriptors():
@@ -41,3 +44,16 @@ def test_mapping_without_descriptor_has_the_requested_access(tmp_path):
         file.write(b"new")
     assert (read_only[:], private[:]) == (b"new", b"own")
     assert memoryview(read_only).readonly
+
+
+def test_worker_mapping_is_aligned_like_the_kernels_huge_page_mappings(tmp_path):
+    content = os.urandom(2 * HUGE_PAGE_SIZE + 5000)
+    (tmp_path / "model.safetensors").write_bytes(content)
+    (view,) = map_safetensors_files(tmp_path, is_copy_on_write=False).values()
+    assert view == content
+    reference = mmap.mmap(-1, HUGE_PAGE_SIZE, mmap.MAP_PRIVATE)  # Aligned since Linux 6.7.
+    offset, reference_offset = (
+        numpy.frombuffer(item, numpy.uint8).ctypes.data % HUGE_PAGE_SIZE
+        for item in (view, reference)
+    )
+    assert offset == 0 or reference_offset != 0

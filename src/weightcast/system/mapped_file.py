@@ -13,7 +13,7 @@ from pathlib import Path
 
 from weightcast.errors import InsufficientSpaceError
 from weightcast.system.available_memory import STAT_BLOCK_SIZE, MemoryLimitError, check_file_memory
-from weightcast.system.huge_pages import allocate_huge_pages
+from weightcast.system.huge_pages import HUGE_PAGE_SIZE, allocate_huge_pages
 
 NO_DESCRIPTOR = -1
 ALLOCATION_STEP_BYTES = 4 << 20
@@ -33,12 +33,15 @@ def map_without_descriptor(descriptor: int, size: int, access: int) -> mmap.mmap
     """Like `mmap.mmap(descriptor, size, access=access)`, which keeps a duplicate descriptor open.
 
     Python 3.13 has `trackfd=False` for this. Here the file replaces an anonymous mapping's pages.
+    Use only the first `size` bytes: Linux aligns a mapping, and so can map the file's huge pages
+    whole, only if its length is a multiple of HUGE_PAGE_SIZE.
     """
     import numpy  # Unlike ctypes, it gives the address of a read-only buffer.
 
     protection = mmap.PROT_READ | (0 if access == mmap.ACCESS_READ else mmap.PROT_WRITE)
     flags = (mmap.MAP_PRIVATE if access == mmap.ACCESS_COPY else mmap.MAP_SHARED) | _MAP_FIXED
-    mapping = mmap.mmap(-1, size, mmap.MAP_PRIVATE, protection)
+    padding_size = -size % HUGE_PAGE_SIZE if size > HUGE_PAGE_SIZE else 0
+    mapping = mmap.mmap(-1, size + padding_size, mmap.MAP_PRIVATE, protection)
     address = numpy.frombuffer(mapping, numpy.uint8).ctypes.data
     if _call_mmap(address, size, protection, flags, descriptor, 0) != address:
         error_number = ctypes.get_errno()
@@ -86,7 +89,7 @@ class MappedFile:
             raise
         if not keeps_descriptor:
             self._close_descriptor()
-        self.view = memoryview(bytearray() if self._mapping is None else self._mapping)
+        self.view = memoryview(bytearray() if self._mapping is None else self._mapping)[:size]
 
     @classmethod
     def open_path(cls, path: Path, size: int) -> "MappedFile":

@@ -65,7 +65,7 @@ def map_safetensors_files(directory: Path, *, is_copy_on_write: bool) -> dict[st
         with contextlib.suppress(IsADirectoryError), path.open("rb", buffering=0) as file:
             size = path.stat().st_size
             content = map_without_descriptor(file.fileno(), size, access) if size else b""
-            files[str(path.relative_to(directory))] = memoryview(content)
+            files[str(path.relative_to(directory))] = memoryview(content)[:size]
     return files
 
 
