@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from tests.faults.history import (
     LEARNER_HUNG,
+    ROLLBACK_PUBLISHER,
     Completion,
     Entry,
     History,
@@ -174,6 +175,7 @@ def _check_fencing(log: ObservedLog) -> Iterator[Violation]:
     authors = []
     for _, entry in sorted(log.entries.items()):
         publishers = {attempt.publisher for attempt in log.attempts.get(entry.request_id, ())}
+        publishers.discard(ROLLBACK_PUBLISHER)
         if len(publishers) == 1:  # A request that two publishers sent has no known author.
             authors.append((publishers.pop(), entry))
     earlier_publishers = set()

@@ -173,6 +173,7 @@ class Publish(msgspec.Struct, tag=True, kw_only=True):
         return self.error in (None, "PublishOutcomeUnknownError", LEARNER_DIED, LEARNER_HUNG)
 
 
+ROLLBACK_PUBLISHER = "rollback"  # The `publisher` of a rollback, which fences none.
 LEARNER_DIED = "LearnerDied"
 LEARNER_HUNG = (
     "LearnerHung"  # `publish` outlasted its timeout, and the recorder killed the process.

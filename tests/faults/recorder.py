@@ -165,7 +165,11 @@ class Recorder:
         start = get_time()
         output, detail = self.run_command("versions", "--json")
         entries = output and [
-            Entry(row["version"], row["digest"], row["metadata"].get("request_id"))
+            Entry(
+                row["version"],
+                row["digest"],
+                (row if row.get("rollback_version") else row["metadata"]).get("request_id"),
+            )
             for row in json.loads(output)
         ]
         read = LogRead(start=start, end=get_time(), entries=entries, detail=detail)

@@ -1,7 +1,10 @@
 """Control over versions, under load and faults."""
 
+import pytest
+
 from tests.faults.harness import StartScenario
-from tests.faults.history import Completion
+from tests.faults.history import Completion, Publish
+from tests.faults.rollbacks import record_rollback
 from tests.faults.workload import LoadProfile
 
 
@@ -17,3 +20,39 @@ def test_named_versions_survive_lost_hosts_and_origins(start_scenario: StartScen
     outputs = [c for c in harness.history.get_records(Completion) if c.outcome == "finished"]
     assert any(output.weight_version for output in outputs)
     assert any(output.min_weight_version for output in outputs)
+
+
+@pytest.mark.parametrize("deployment", ["disks", "replicas_on_storage", "in_place"])
+def test_rollbacks_race_with_publishes_and_restarts(
+    start_scenario: StartScenario, tmp_path, deployment
+):
+    fields = {
+        "disks": {},
+        "replicas_on_storage": {
+            "archive_url": (tmp_path / "storage").as_uri(),
+            "partition_count": 2,
+        },
+        "in_place": {"is_in_place": True, "profile": LoadProfile(max_token_count=30)},
+    }
+    harness = start_scenario(seed=18, agent_count=4, **fields[deployment])
+    cluster, recorder = harness.cluster, harness.recorder
+
+    def roll_back_to(version: int) -> int:
+        request_id = f"rollback-{len(harness.history.get_records(Publish))}"
+        operation = record_rollback(harness.history, cluster.config, version, request_id)
+        publish = recorder.run_coroutine(operation)
+        assert publish.version, publish
+        return publish.version
+
+    for process in (cluster.agents[1], cluster.origins[0]):
+        version = harness.advance_fleet(2)
+        recorder.wait_until_served(roll_back_to(version - 1))
+        recorder.start_publishing(0.5)
+        with harness.injector.kill(process):
+            for target in (version, 1, version - 1):
+                last_version = roll_back_to(target)
+            recorder.stop_publishing()
+        recorder.wait_until_served(last_version)
+    harness.advance_fleet()
+    harness.assert_promises_kept()
+    assert len(recorder.learners) == 1

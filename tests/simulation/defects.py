@@ -8,6 +8,7 @@ from tests.support import log_defects
 from tests.support.log_defects import Defect
 from weightcast.agent.admission_writer import AdmissionWriter
 from weightcast.agent.host import Host
+from weightcast.agent.local_copy import LocalCopy
 from weightcast.agent.log_follower import LogFollower
 from weightcast.agent.slot import Slot
 from weightcast.agent.slot_monitor import SlotMonitor
@@ -31,6 +32,7 @@ from weightcast.fleet.planner import RetentionPlanner, _PlanningRound
 from weightcast.fleet.replicas import fold_reports
 from weightcast.gateway.dispatcher import Dispatcher
 from weightcast.gateway.worker_link import WorkerLink
+from weightcast.log.client import LogClient
 from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.content_service import ContentService
@@ -73,6 +75,25 @@ SIMULATED_DEFECTS = {
         "evaluation",
         "P8",
         [Defect(Trajectory.__init__, "request.constraint.weight_version is not None", "False")],
+    ),
+    "rollback_trusts_a_spare_slot": SimulatedDefect(
+        "rollback",
+        "P1",
+        [Defect(LocalCopy._fill_chunk, "if hash_chunk(", "if True or hash_chunk(")],
+    ),
+    "retention_ignores_a_rollback": SimulatedDefect(
+        "rollback_in_full_archive",
+        "P2",
+        [
+            Defect(
+                ArchiveRetention._index_entries,
+                "_versions[update_id] = version",
+                "_versions.setdefault(update_id, version)",
+            )
+        ],
+    ),
+    "rollback_takes_an_epoch": SimulatedDefect(
+        "rollback", "liveness", [Defect(LogClient.append_rollback, "tail.epoch", "tail.epoch + 1")]
     ),
     "minimum_version_is_ignored": SimulatedDefect(
         "minimum_version",

@@ -243,6 +243,39 @@ def request_unpublished_minimum(world: World) -> None:
     world.wait_for_outcome([request])
 
 
+@add_schedule("rollback", origin_count=3, host_count=2)
+def roll_back_during_publish(world: World) -> None:
+    """A rollback takes the number of a stored upload, which has overwritten a spare slot."""
+    world.start_request(world.cluster.workers[0], 6.0)
+    world.advance_fleet()
+    world.wait_until_admitted(world.roll_back_to(1))
+    kernel.sleep(3.0)  # Version 2 is evicted.
+    learner = world.training.learner
+    attempt = start_publish_until(world, LogClient, "append")
+    kernel.sleep(0.5)
+    world.wait_until_admitted(world.roll_back_to(2))
+    kernel.resume(learner.process)
+    if (publish := attempt.result()).version != 5:
+        kernel.fail("liveness", f"a rollback has stopped the learner: {publish}")
+
+
+@add_schedule(
+    "rollback_in_full_archive",
+    model_bytes=256 * KIB,
+    archive_limit_bytes=1792 * KIB,
+    max_pin_seconds=1.0,
+)
+def fill_archive_after_rollback(world: World) -> None:
+    """The oldest pack belongs to a protected version again."""
+    world.advance_fleet(4)
+    world.wait_until_admitted(world.roll_back_to(1))
+    for _ in range(3):
+        kernel.sleep(1.6)
+        world.advance_fleet()
+    kernel.sleep(1.6)
+    require_events(world, "dropped_pack")
+
+
 @add_schedule("deleted_session", origin_count=3, gateway_count=1)
 def restore_origin_that_stored_a_deletion(world: World) -> None:
     """Two origins store the deletion. One gets its old disk back while the other is down."""

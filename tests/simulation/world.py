@@ -17,6 +17,7 @@ from tests.faults.clients import RecordingClient
 from tests.faults.history import Completion, Entry, Fetch, LogRead, Publish, get_time
 from tests.faults.publishers import TrainingRun
 from tests.faults.reference import hash_directory_weights
+from tests.faults.rollbacks import record_rollback
 from tests.faults.workload import LoadProfile, Workload
 from tests.simulation.cluster import ROOT_DIRECTORY, Cluster, ClusterShape, Server
 from tests.simulation.injector import Injector
@@ -137,6 +138,14 @@ class World:
         for _ in range(count):
             self.wait_until(attempt_publish, "liveness", "a publish succeeds")
         return attempts[-1]
+
+    def roll_back_to(self, version: int) -> int:
+        request_id, hashes = f"rollback-{kernel.event_count}", self.cluster.weight_hashes
+        hashes[request_id] = hashes[self.invariants.entries[version - 1].request_id]
+        operation = record_rollback(self.history, self.cluster.config, version, request_id)
+        if (publish := self._call_coroutine(operation)).version is None:
+            kernel.fail("liveness", f"a rollback has failed: {publish}")
+        return publish.version
 
     def advance_fleet(self, count: int = 1, workers: list[Server] | None = None) -> None:
         """Publish `count` versions, each once `workers` (default: all) admit the previous one."""

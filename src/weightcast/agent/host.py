@@ -240,6 +240,15 @@ class Host:
         resident = self._residents.get(version)
         return resident.data if resident and resident.is_adopted else None
 
+    def find_upload(self, update_id: str) -> VersionData | None:
+        """Return any resident version of that upload. After a rollback there can be several."""
+        residents = map(self.get_data, self.get_versions())
+        return next((data for data in residents if data and data.update_id == update_id), None)
+
+    def may_have_content(self, data: VersionData) -> bool:
+        """Return whether the acquired slot of `data` last held the same upload."""
+        return self._filling_slots[data].committed_update_id == data.update_id
+
     def get_state(self) -> HostState:
         reports = self._get_reports()
         pin_counts: Counter[int] = Counter()

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
+from weightcast.agent.local_copy import LocalCopy
 from weightcast.broadcast.download import wait_until_unused
 from weightcast.broadcast.node import BroadcastNode, Download
 from weightcast.broadcast.state.chain_source import NO_LAG, ReceiverLag
@@ -26,6 +27,8 @@ class Relay:
         self._cache = PayloadCache()
         self._downloads: dict[ContentStore, Download] = {}
         self._served_copies: dict[str, VersionData] = {}  # By update ID.
+        self._standby_copies: list[VersionData] = []  # Of served uploads, after a rollback.
+        self._local_copy: LocalCopy | None = None
         self._loop = asyncio.get_running_loop()
 
     async def run(self) -> None:
@@ -42,7 +45,23 @@ class Relay:
             self.node.close()
 
     def serve_version(self, data: VersionData) -> None:
-        self.node.serve_version(self._create_store(data, None), data.compute_chunk_mask())
+        if self.node.has_version(data.update_id):
+            self._standby_copies.append(data)
+        else:
+            self.node.serve_version(self._create_store(data, None), data.compute_chunk_mask())
+
+    async def fill_locally(
+        self, data: VersionData, source: VersionData | None, get_deadline: Callable[[], float]
+    ) -> bool:
+        """See LocalCopy. After a failure, `source` is withdrawn or reported as corrupt."""
+        self._local_copy = copy = LocalCopy(data, source, self.node.pacer)
+        try:
+            is_complete = await copy.run(get_deadline)
+        finally:
+            self._local_copy = None
+        if source is not None and copy.has_mismatch:
+            self._on_corruption(source, "a copy of it differs from its digest")
+        return is_complete
 
     def start_download(
         self, data: VersionData, base: VersionData | None, lag: ReceiverLag = NO_LAG
@@ -56,6 +75,10 @@ class Relay:
 
     async def withdraw_version(self, data: VersionData) -> None:
         """Stop using the files of `data`. A download that had it as its base goes on without."""
+        if data in self._standby_copies:
+            self._standby_copies.remove(data)
+        if self._local_copy is not None and self._local_copy.source is data:
+            await self._local_copy.stop()
         for store, download in list(self._downloads.items()):
             if store.data is data:
                 del self._downloads[store]
@@ -68,6 +91,11 @@ class Relay:
         if self._served_copies.get(data.update_id) is data:  # A reload may discard a second copy.
             del self._served_copies[data.update_id]
             await self.node.withdraw_version(data.update_id)
+            if copies := [
+                item for item in self._standby_copies if item.update_id == data.update_id
+            ]:
+                self._standby_copies.remove(copies[-1])
+                self.serve_version(copies[-1])
 
     def _create_store(self, data: VersionData, base: VersionData | None) -> ContentStore:
         def report_corruption(index: int) -> None:

@@ -61,6 +61,7 @@ class Slot:
         self._may_have_readers = False
         self.size = 0
         self.copy_id = 0  # Changes with each refill, and stays when the agent restarts.
+        self.committed_update_id = ""  # The last. A spare slot may still have its content.
         self.is_corrupt = False  # Then `create_files` replaces the files.
 
     @property
@@ -165,6 +166,7 @@ class Slot:
     def commit(self, entry: LogEntry) -> None:
         """Make the content pinnable as `entry.version`."""
         self._record_modification_times()
+        self.committed_update_id = entry.update_id
         layout.write_entry(self._record_descriptor, entry)
         self.set_header(RecordHeader(SlotState.RESIDENT))
         self._move_to(layout.get_version_directory(self._data_directory, entry.version))

@@ -152,7 +152,11 @@ class SlotPool:
             return self._add_slot()
         return max(
             reversed(self._spare_slots),
-            key=lambda slot: (slot.has_files(manifest), slot.size - slot.count_unallocated_bytes()),
+            key=lambda slot: (
+                slot.committed_update_id == manifest.update_id,
+                slot.has_files(manifest),
+                slot.size - slot.count_unallocated_bytes(),
+            ),
         )
 
     def _add_slot(self) -> Slot | None:

@@ -22,6 +22,7 @@ from weightcast.errors import (
     VersionUnavailableError,
     WeightcastError,
 )
+from weightcast.format.chunk_table import ChunkTable
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
@@ -80,6 +81,7 @@ class Updater:
     def set_head(self, entry: LogEntry) -> None:
         if entry != self._head:
             self._reload_throttle.record_commit()
+        self._recent_entries.pop(entry.update_id, None)  # A rollback makes it the newest again.
         self._head = self._recent_entries[entry.update_id] = entry
         if len(self._commit_times) < REMEMBERED_ENTRY_COUNT and self._is_behind():
             self._commit_times.setdefault(entry.version, time.monotonic())
@@ -147,7 +149,11 @@ class Updater:
             if self._host.get_data(head.version) is None:
                 entry = self._find_target_entry() or head
                 self._downloaded_version = entry.version
-                await self._download_version(await self._acquire_committed_slot(entry))
+                slot_data = await self._acquire_committed_slot(entry)
+                if entry.rollback_version:
+                    await self._restore_version(entry, slot_data)
+                else:
+                    await self._download_version(slot_data)
             elif self._is_evicting(head.version):  # It has just been revoked.
                 await self._host.evict(head.version, 0.0)
             else:
@@ -220,6 +226,29 @@ class Updater:
             if (data := await self._host.acquire_slot(manifest)) is not None:
                 return data
             await asyncio.sleep(POLL_SECONDS)  # A reload took the slot first.
+
+    async def _restore_version(self, entry: LogEntry, data: VersionData) -> None:
+        """Activate a rollback. It is downloaded only if no slot has its content."""
+        host = self._host
+        try:
+            if host.find_upload(entry.update_id) or host.may_have_content(data):
+                data.table = await self._archive.read_table(data.manifest, entry.digests)
+                source = host.find_upload(entry.update_id)
+                if await self._relay.fill_locally(data, source, self._compute_deadline):
+                    if host.get_data(entry.version) is None:  # A reload may have finished first.
+                        host.commit(data, entry)
+                        self._relay.serve_version(data)
+                        self._activate(entry)
+                    return
+                if source is not None:  # The next attempt may get its slot.
+                    return
+                data.table = ChunkTable(data.manifest)
+            if self._node.has_version(entry.update_id):  # Another copy was just added or evicted.
+                await asyncio.sleep(POLL_SECONDS)
+            else:
+                await self._download_version(data)
+        finally:
+            await host.discard_download(data)
 
     async def _download_version(self, data: VersionData, download: Download | None = None) -> None:
         """Fill `data` and activate it if it turns out to be a committed version."""
@@ -301,11 +330,11 @@ class Updater:
                 )
                 if unsupplied_seconds > fallback_seconds or not may_yield:
                     self._node.set_origin_fallback(True)
-            deadline_seconds = compute_deadline(
-                now_seconds, self._host.current_version, self._commit_times
-            )
-            report_progress(download.verified_share, deadline_seconds)
+            report_progress(download.verified_share, self._compute_deadline())
             await wait_for_event(self._changed, POLL_SECONDS)
+
+    def _compute_deadline(self) -> float:
+        return compute_deadline(time.monotonic(), self._host.current_version, self._commit_times)
 
     def _is_behind(self) -> bool:
         return self._head is not None and self._head.version > self._host.current_version
@@ -346,7 +375,11 @@ class Updater:
                 await self._archive.read_version(
                     entry, data, handle_progress, select_batch=throttle.select_batch
                 )
-            if self._node.has_version(entry.update_id):
+            if self._host.get_data(entry.version) is not None:
+                return
+            if self._node.has_version(entry.update_id) and not self._host.find_upload(
+                entry.update_id
+            ):
                 raise VersionUnavailableError(f"version={entry.version} is still being staged")
             self._host.commit(data, entry)
             self._relay.serve_version(data)

@@ -102,6 +102,12 @@ class PackCatalog(ABC):
     def is_usable_base(self, update_id: str) -> bool:
         return self.is_rebuildable(update_id) and self.find_invalid_pack(update_id) is None
 
+    def require_intact_chain(self, update_id: str) -> list[StoredPack]:
+        self.get_pack(update_id)
+        if not self.is_usable_base(update_id):
+            raise VersionUnavailableError(f"a pack that {update_id=} needs is missing or damaged")
+        return self.get_chain(update_id) or []
+
     def has_damaged_chain(self, update_id: str) -> bool:
         """Return whether a stored pack that `update_id` needs is corrupt or invalid."""
         bases = {key: pack.summary.base_update_id for key, pack in self.packs.items()}

@@ -44,6 +44,13 @@ class AbortUpload(Struct, frozen=True):
     update_id: str
 
 
+class HoldUpload(Struct, frozen=True):
+    """Rollback to origin: raise unless the committed upload can also become `version`."""
+
+    update_id: str
+    version: int
+
+
 class PrepareStorage(Struct, frozen=True):
     """`init` to each origin in order: raise unless a new cluster can use `archive_url`."""
 

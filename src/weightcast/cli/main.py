@@ -28,6 +28,7 @@ COMMAND_PANELS = {
     "certificates": "Clients",
     "init": "Clients",
     "publish": "Clients",
+    "rollback": "Clients",
     "versions": "Clients",
     "fetch": "Clients",
     "status": "Clients",

@@ -40,6 +40,8 @@ def run_versions(
                 "metadata": entry.metadata,
                 "publisher_epoch": entry.publisher_epoch,
                 "published_at": entry.published_at,
+                "request_id": entry.request_id,
+                "rollback_version": entry.rollback_version,
             }
             for entry in entries
         ]
@@ -50,6 +52,8 @@ def run_versions(
         print(ROW_FORMAT.format("VERSION", "DIGEST", "PUBLISHED", "PUBLISHER EPOCH", "METADATA"))
         for entry in entries:
             text = json.dumps(entry.metadata, ensure_ascii=False) if entry.metadata else ""
+            if entry.rollback_version:
+                text = f"(rollback to {entry.rollback_version}) {text}"
             row = ROW_FORMAT.format(
                 entry.version, entry.digest, entry.published_at or "-", entry.publisher_epoch, text
             )

@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from msgspec.structs import replace
+
 from weightcast.errors import (
     HeadChangedError,
     PublisherFencedError,
@@ -124,6 +126,28 @@ class LogClient:
             partition_digests=partition_digests,
             published_unix_seconds=time.time(),
         )
+        return await self._append_entry(entry, epoch, expected_head, timeout_seconds)
+
+    async def append_rollback(
+        self, expected_head: LogEntry, target: LogEntry, request_id: str, *, timeout_seconds: float
+    ) -> LogEntry:
+        """Like `append`, for the upload of `target`. It competes within the current epoch."""
+        tails = await self._run(reads.read_majority_tails, _READ_DESCRIPTION, timeout_seconds)
+        entry = replace(
+            target,
+            version=expected_head.version + 1,
+            parent_entry_digest=compute_entry_digest(expected_head),
+            publisher_epoch=expected_head.publisher_epoch,
+            request_id=request_id,
+            published_unix_seconds=time.time(),
+            rollback_version=target.version,
+        )
+        epoch = max(expected_head.publisher_epoch, *(tail.epoch for tail in tails))
+        return await self._append_entry(entry, epoch, expected_head, timeout_seconds)
+
+    async def _append_entry(
+        self, entry: LogEntry, epoch: int, expected_head: LogEntry | None, timeout_seconds: float
+    ) -> LogEntry:
         start_time = time.monotonic()
         quorum = Quorum(await self.read_settings(timeout_seconds=timeout_seconds))
         remaining_seconds = timeout_seconds - (time.monotonic() - start_time)
@@ -144,7 +168,7 @@ class LogClient:
                 return attempt.get_result(entry)
             if attempt.has_proposed:
                 raise PublishOutcomeUnknownError(
-                    f"{error}. It may still be published: retry with request_id={request_id}"
+                    f"{error}. It may still be published: retry with request_id={entry.request_id}"
                 ) from error
             raise
 

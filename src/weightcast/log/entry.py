@@ -34,6 +34,7 @@ class LogEntry(msgspec.Struct, frozen=True):
     # Of the files that each partition's hosts hold. Empty for an unpartitioned version.
     partition_digests: tuple[UploadDigests, ...] = ()
     published_unix_seconds: float = 0.0  # On the publisher's clock, so it orders nothing.
+    rollback_version: int = 0  # The earlier version whose upload a rollback names again.
 
     @property
     def digests(self) -> UploadDigests:

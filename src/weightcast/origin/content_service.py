@@ -34,6 +34,7 @@ from weightcast.origin.upload_receiver import UploadReceiver
 from weightcast.system.tasks import run_all, run_in_thread
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
 from weightcast.transport.server import Server
 
 logger = logging.getLogger(__name__)
@@ -89,6 +90,7 @@ class ContentService:
             archive_limit_bytes,
         )
         log_service.can_accept = self._can_accept
+        server.router.add(messages.HoldUpload, self._hold_upload, Role.PUBLISH)
         server.router.add(messages.ReadManifest, self._read_manifest)
         server.router.add(messages.ReadChunkTable, self._read_chunk_table)
         server.router.add(messages.ReadRange, self._read_range)
@@ -159,6 +161,12 @@ class ContentService:
             self._refill.wakeup.set()
             return False
         return self._store.get_pack(entry.update_id).summary.digests == entry.digests
+
+    async def _hold_upload(self, connection: Connection, message: messages.HoldUpload) -> None:
+        if objects := self._storage.get_archive():
+            await objects.hold_upload(message.update_id, message.version)
+        else:  # Each origin keeps its own copy from `_can_accept` on.
+            self._store.require_intact_chain(message.update_id)
 
     def _open_source(self, update_id: str) -> PackSource | None:
         catalog = self._catalog

@@ -10,6 +10,7 @@ from weightcast.archive import messages
 from weightcast.archive.messages import FullCopyNeed
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.catalog import LOADING_CAUSE, ObjectCatalog
+from weightcast.archive.objects.holds import write_hold
 from weightcast.archive.objects.ownership import HEARTBEAT_INTERVAL_SECONDS, write_heartbeat
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.rebuild import PackSource
@@ -19,6 +20,7 @@ from weightcast.errors import (
     ChecksumMismatchError,
     ConfigurationError,
     NotReadyError,
+    VersionUnavailableError,
     WeightcastError,
 )
 from weightcast.format.manifest import validate_manifest
@@ -128,6 +130,21 @@ class ObjectArchive:
         chain = [item.summary for item in catalog.get_chain(update_id) or ()]
         is_due = is_full_copy_due(get_version(self._log.head) + 1, chain)
         return messages.UploadStored(FullCopyNeed.AFTER_COMMIT if is_due else FullCopyNeed.NONE)
+
+    async def hold_upload(self, update_id: str, version: int) -> None:
+        """Afterward no origin removes the upload's chain while `version` can be pinned."""
+        catalog = self.catalog
+        self._archiver.raise_if_superseded()
+        if not catalog.is_usable_base(update_id):
+            await self._check_chain(update_id)
+            catalog.require_intact_chain(update_id)
+        removed_ids = await catalog.call_storage(write_hold, catalog.bucket, update_id, version)
+        await self._check_chain(update_id)
+        if any(
+            pack.summary.update_id in removed_ids
+            for pack in catalog.require_intact_chain(update_id)
+        ):
+            raise VersionUnavailableError(f"{update_id=} is being removed from the archive")
 
     async def archive_entries(self, version: int) -> None:
         await self._archiver.synchronize_log(version)

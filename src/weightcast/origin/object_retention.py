@@ -1,13 +1,15 @@
 """Which objects leave the archive's storage. Every origin decides alone, from its own log.
 
 One that is behind only keeps more: no rule depends on an upload's age, or on knowing every entry.
+It learns of a rollback from its hold in the storage.
 """
 
 import logging
+import secrets
 from typing import NamedTuple
 
 from weightcast.archive.messages import ArchiveState
-from weightcast.archive.objects import packs
+from weightcast.archive.objects import holds, packs
 from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.retention import PinHorizon, find_required_packs, select_packs_to_drop
@@ -46,6 +48,9 @@ class ObjectRetention:
         self._horizon = PinHorizon()
         self._versions: dict[str, int] = {}  # Of the committed uploads that have objects.
         self._first_kept_version = 1
+        self._held_versions: dict[str, int] = {}  # By update ID, as of the last removal.
+        self._removal_token = secrets.token_hex(8)
+        self._announced_ids: set[str] = set()  # Their removals have begun.
 
     def get_state(self) -> ArchiveState:
         return ArchiveState(
@@ -83,7 +88,25 @@ class ObjectRetention:
         catalog = self._catalog
         for name in removals.unfinished_packs:
             await catalog.call_storage(packs.remove_unfinished_pack, catalog.bucket, name)
-        for name in removals.packs:
+        if removals.packs or self._announced_ids:
+            await self._remove_unless_held(removals.packs)
+
+    async def _remove_unless_held(self, names: list[PackName]) -> None:
+        """After a new hold it removes nothing, and the next plan takes that hold into account."""
+        catalog, token = self._catalog, self._removal_token
+        self._announced_ids |= (update_ids := {name.update_id for name in names})
+        versions = await catalog.call_storage(
+            holds.begin_removals, catalog.bucket, update_ids, token
+        )
+        if versions == self._held_versions:
+            await self._remove_packs(names)
+        self._held_versions = versions
+        await catalog.call_storage(holds.end_removals, catalog.bucket, self._announced_ids, token)
+        self._announced_ids.clear()
+
+    async def _remove_packs(self, names: list[PackName]) -> None:
+        catalog = self._catalog
+        for name in names:
             version = self._versions.get(name.update_id)
             logger.info("dropping pack: version=%s update_id=%s", version, name.update_id)
             catalog.forget_pack(name)
@@ -105,7 +128,11 @@ class ObjectRetention:
             or self._log.find_version(name.update_id)
             for name in names
         }
-        self._versions = {update_id: version for update_id, version in versions.items() if version}
+        self._versions = {
+            key: max(version, self._held_versions.get(key, 0))
+            for key, version in versions.items()
+            if version
+        }
         kept_versions = filter(None, map(self._versions.get, self._catalog.packs))
         self._first_kept_version = min(kept_versions, default=1)
         self._horizon.observe_head(get_version(self._log.head), get_boot_seconds())

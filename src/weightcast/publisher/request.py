@@ -27,6 +27,7 @@ class PublishedVersion:
     metadata: dict[str, Any]
     publisher_epoch: int = 0  # It rises whenever a new publisher takes over.
     published_at: str | None = None  # RFC 3339, on the publisher's clock. Old entries have none.
+    rollback_version: int | None = None  # The version whose content a rollback has restored.
 
     @classmethod
     def from_entry(cls, entry: LogEntry) -> Self:
@@ -39,6 +40,7 @@ class PublishedVersion:
             entry.metadata,
             entry.publisher_epoch,
             published_at if entry.published_unix_seconds else None,
+            entry.rollback_version or None,
         )
 
 

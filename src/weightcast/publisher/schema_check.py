@@ -40,8 +40,10 @@ class SchemaCheck:
     def __init__(self, archive: VersionReader) -> None:
         self._archive = archive
         self._head: _Head | None = None
+        self._has_committed = False
 
     def record_commit(self, digest: str, snapshot: Snapshot) -> None:
+        self._has_committed = True
         self._head = _Head(digest, snapshot.schema, snapshot.data.manifest)
 
     async def check_snapshot(
@@ -53,7 +55,9 @@ class SchemaCheck:
                 f"version {head.version} has partition_count={head.partition_count}, so its "
                 f"replicas cannot serve a version with {partition_count=}. {_REMEDY}"
             )
-        if self._head is None or self._head.digest != head.digest:
+        # A rollback must not make the learner's own schema an error.
+        keeps_schema = self._has_committed and head.rollback_version
+        if self._head is None or not (keeps_schema or self._head.digest == head.digest):
             try:
                 schema = await self._archive.read_schema(head.update_id, timeout_seconds)
             except VersionUnavailableError as error:

@@ -1,0 +1,32 @@
+"""`weightcast rollback`."""
+
+import json
+from typing import Annotated
+
+import typer
+
+from weightcast.cli.options import JsonOption, OriginsOption
+
+
+def run_rollback(
+    version: Annotated[int, typer.Argument(min=1, help="The version whose content to serve.")],
+    request_id: Annotated[
+        str | None, typer.Option(help="A retry with the same ID appends only once.")
+    ] = None,
+    timeout_seconds: Annotated[float | None, typer.Option(help="Default: 300.")] = None,
+    json_output: JsonOption = False,
+    origins: OriginsOption = None,
+) -> None:
+    """Append an archived version's content as the next version. The learner keeps running."""
+    from weightcast.publisher.rollback import roll_back_to
+
+    published = roll_back_to(
+        version, request_id=request_id, timeout_seconds=timeout_seconds, origins=origins
+    )
+    if json_output:
+        print(json.dumps({"version": published.version, "digest": published.digest}))
+    else:
+        print(
+            f"published version {published.version} with the content of version {version}, "
+            f"digest {published.digest}"
+        )

@@ -1,0 +1,160 @@
+"""`weightcast rollback` on real processes, with the archive on disks and on storage."""
+
+import asyncio
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+import weightcast
+from tests.fleet.test_retention_cluster import open_streams, read_outcome
+from tests.gateway.test_version_selection import WORKER_ARGUMENTS, assert_version, wait_for_eviction
+from tests.support.cluster import wait_until
+from tests.support.http_api import create_weights, open_http_api
+from weightcast.archive.fetch import fetch_version
+from weightcast.archive.objects import holds
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.packs import parse_pack_names
+
+
+@pytest.fixture(params=["disks", "storage"])
+def archive_url(request, tmp_path):
+    return (tmp_path / "storage").as_uri() if request.param == "storage" else None
+
+
+def publish_step(publisher, step):
+    weights = {"weight": np.frombuffer(create_weights(step), np.uint8)}
+    return publisher.publish(weights, metadata={"step": step})
+
+
+def fetch_weights(cluster, version, directory):
+    """Return None if the archive has dropped `version`."""
+    options = {"archive_url": cluster.spec.archive_url, "overwrite": True}
+    try:
+        asyncio.run(fetch_version(cluster.config, version, directory / "fetched", **options))
+    except weightcast.VersionUnavailableError:
+        return None
+    return safetensors.numpy.load_file(directory / "fetched/model.safetensors")["weight"].tobytes()
+
+
+async def test_host_reuses_its_bytes_and_the_learner_continues(
+    start_cluster, archive_url, tmp_path
+):
+    cluster = start_cluster(
+        agent_count=1, archive_url=archive_url, worker_arguments=WORKER_ARGUMENTS
+    )
+    (agent,) = cluster.agents
+    records = []
+    async with open_http_api(cluster) as api:
+
+        async def record_output(version):
+            request = {"prompt": "a", "seed": 0, "max_tokens": 3, "min_weight_version": version}
+            _, response = await api.complete(**request)
+            assert response["weight_version"] == version
+            records.append({"request": request, "response": response})
+            return response["choices"][0]["token_ids"]
+
+        with weightcast.Publisher() as publisher:
+            first = publish_step(publisher, 1)
+            first_tokens = await record_output(1)
+            (stream,) = await open_streams(api, 1)
+            publish_step(publisher, 2)
+            second_tokens = await record_output(2)
+            byte_count = await api.read_metric("weightcast_agent_downloaded_bytes_total", agent)
+            assert byte_count > 0
+            output = json.loads(cluster.run_command("rollback", "1", "--json").stdout)
+            assert output == {"version": 3, "digest": first.digest}
+            assert await record_output(3) == first_tokens
+            await wait_for_eviction(api, 2)
+            assert weightcast.roll_back_to(2).metadata == {"step": 2}  # From the spare slot.
+            assert await record_output(4) == second_tokens
+            assert (
+                await api.read_metric("weightcast_agent_downloaded_bytes_total", agent)
+                == byte_count
+            )
+            assert await read_outcome(stream, 1) is None
+            stream.response.close()
+            await assert_version(api, 2, weight_version=2)  # Beside version 4, of the same upload.
+            for step in (5, 6, 7, 8):
+                assert publish_step(publisher, step).version == step
+                await record_output(step)
+            weightcast.roll_back_to(3)
+            assert await record_output(9) == first_tokens
+    versions = json.loads(cluster.run_command("versions", "--json").stdout)
+    assert [item["rollback_version"] for item in versions[:5]] == [None, None, 1, 2, None]
+    (path := tmp_path / "outputs.jsonl").write_text("\n".join(map(json.dumps, records)))
+    assert cluster.run_command("audit", str(path)).returncode == 0
+
+
+def test_rollbacks_race_with_sparse_publishes(start_cluster, archive_url, tmp_path):
+    cluster = start_cluster(agent_count=0, gateway_count=0, archive_url=archive_url)
+    weights, contents = np.frombuffer(create_weights(1), np.uint8).copy(), {}
+    with weightcast.Publisher() as publisher, ThreadPoolExecutor(2) as executor:
+        publish_step(publisher, 1)
+        rollbacks = [executor.submit(weightcast.roll_back_to, 1) for _ in range(8)]
+        for step in range(16):
+            weights[step] ^= 1
+            contents[publisher.publish_async({"weight": weights}).result().version] = bytes(weights)
+        contents |= {item.result().version: create_weights(1) for item in rollbacks}
+    assert sorted(contents) == list(range(2, 26))
+    for version, content in contents.items():
+        assert fetch_weights(cluster, version, tmp_path) == content
+
+
+def test_retries_refusals_and_a_changed_schema(start_cluster):
+    start_cluster(agent_count=0, gateway_count=0, origin_count=1)
+    other_weights = {"other": np.zeros(8, np.uint8)}
+    with weightcast.Publisher() as publisher:
+        publish_step(publisher, 1)
+        publisher.publish(other_weights, allow_schema_change=True)
+        assert [weightcast.roll_back_to(1, request_id="a").version for _ in range(2)] == [3, 3]
+        with pytest.raises(weightcast.RequestConflictError):
+            weightcast.roll_back_to(2, request_id="a")
+        with pytest.raises(weightcast.VersionUnavailableError, match="the latest is 3"):
+            weightcast.roll_back_to(4)
+        with pytest.raises(weightcast.AuthenticationError):
+            weightcast.roll_back_to(1, publish_token="x" * 16)
+        assert publisher.publish(other_weights).version == 4
+
+
+def test_retention_keeps_the_upload_of_a_rollback(start_cluster, archive_url, tmp_path):
+    cluster = start_cluster(
+        agent_count=0,
+        gateway_count=0,
+        archive_url=archive_url,
+        init_arguments=["--max-pin-seconds=1"],
+        origin_arguments=["--archive-limit-bytes=2150000"],
+    )
+    with weightcast.Publisher() as publisher:
+        for step in range(1, 10):
+            publish_step(publisher, step)
+        assert weightcast.roll_back_to(1).version == 10
+        publish_step(publisher, 11)
+
+    def has_dropped_second_version():
+        if archive_url:
+            return len(Bucket(archive_url).list_objects("indexes")) < 10
+        directories = [origin.data_directory / "archive" for origin in cluster.origins]
+        return all(len(list(directory.glob("*.pack"))) < 10 for directory in directories)
+
+    wait_until(has_dropped_second_version)
+    assert fetch_weights(cluster, 10, tmp_path) == create_weights(1)
+    with pytest.raises(weightcast.VersionUnavailableError, match="no longer archived"):
+        weightcast.roll_back_to(2)
+
+
+def test_upload_that_another_origin_is_removing_is_refused(start_cluster, tmp_path):
+    archive_url = (tmp_path / "storage").as_uri()
+    start_cluster(agent_count=0, gateway_count=0, origin_count=1, archive_url=archive_url)
+    with weightcast.Publisher() as publisher:
+        publish_step(publisher, 1)
+    bucket = Bucket(archive_url)
+    update_ids = [name.update_id for name in parse_pack_names(bucket.list_objects("indexes"))]
+    assert holds.begin_removals(bucket, update_ids, "token") == {}
+    with pytest.raises(weightcast.VersionUnavailableError, match="being removed"):
+        weightcast.roll_back_to(1)
+    holds.end_removals(bucket, update_ids, "token")
+    assert weightcast.roll_back_to(1).version == 2
+    assert holds.begin_removals(bucket, update_ids, "token") == {update_ids[0]: 2}
