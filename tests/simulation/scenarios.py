@@ -580,7 +580,8 @@ def pace_only_saturated_host(world: World) -> None:
     machine.update_idle_seconds(kernel.now_seconds)
     machine.saturation_start_seconds = kernel.now_seconds
     kernel.sleep(DETECTION_SECONDS + WINDOW_SECONDS)
-    world.timeout_seconds = ACTIVATION_TIMEOUT_SECONDS
+    strict_machines.append(machine)
+    world.timeout_seconds = 10.0  # With its pages, the update takes 8.2 s at 3% of the core.
     world.advance_fleet()
     require_events(world, "paced_window")
 
