@@ -137,13 +137,22 @@ class Recorder:
         self.get_served_versions()
         self._served_versions = dict.fromkeys(self._served_versions, 0)
 
-    def wait_until_served(self, version: int, workers: Sequence[str] | None = None) -> None:
+    def wait_until_served(
+        self,
+        version: int,
+        workers: Sequence[str] | None = None,
+        timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS,
+    ) -> None:
         def find_lagging_workers() -> dict[str, int]:
             served = self.get_served_versions()
             return {w: served[w] for w in workers or served if served[w] < version}
 
         try:
-            wait_until(lambda: not find_lagging_workers(), f"every worker served {version=}")
+            wait_until(
+                lambda: not find_lagging_workers(),
+                f"every worker served {version=}",
+                timeout_seconds,
+            )
         except TimeoutError as error:
             raise TimeoutError(f"{error}; lagging: {find_lagging_workers()}") from None
 
@@ -208,9 +217,12 @@ class Recorder:
 
     def finish_recording(self) -> None:
         """After the last repair: publish, wait for every worker, drain, and read the log."""
+        setup, timeout_seconds = self.history.setup, RECOVERY_TIMEOUT_SECONDS
+        if setup.is_in_place:  # A session whose deletion failed holds a keeper until it expires.
+            timeout_seconds += setup.max_pin_seconds
         try:
             self.stop_publishing()
-            self.wait_until_served(self.publish_versions())
+            self.wait_until_served(self.publish_versions(), timeout_seconds=timeout_seconds)
         finally:
             self._workload.stop()
             self._stop_reading.set()
