@@ -76,6 +76,10 @@ async def run_benchmark(cluster: LocalCluster, model_bytes: int) -> None:
                     await complete(gateway_address, first.digest, weight_version=first.version)
                 with measure_duration("weightcast rollback"):
                     cluster.run_command("rollback", str(head.version))
+                with measure_duration("revoke_version"):
+                    weightcast.revoke_version(first.version)
+                with measure_duration("weightcast revoke"):
+                    cluster.run_command("revoke", str(second.version))
 
 
 def main() -> None:

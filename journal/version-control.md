@@ -28,3 +28,15 @@ would remove the upload.
 A host does not give one slot two numbers: pins, evictions and recovery all identify a slot by its version. Renaming the slot would
 evict the old version on every host at once. So a host verifies a spare slot or copies a resident one, which took 0.11-0.21 s for 256 MiB
 against 0.23-0.46 s for a download on loopback. That misses the goal of a time that is independent of the size.
+
+## Revocation
+
+The revoked versions only grow, so origins merge them and need no ballot. They reach hosts in the log's notices.
+
+| Option for hosts that are cut off | Result |
+|---|---|
+| Stop all tokens when the lease ends | `revoke` would wait at most a minute, but every outage of the origins would end all trajectories |
+| A second lease for gateways and clients | It leaves out direct requests, and any client that has exited would delay `revoke` |
+| Workers stop `max_pin_seconds` after the lease, and origins remember each host that long | Chosen. No request that was admitted under a lease ends sooner. A lost host delays the confirmation, but not the effect on the others |
+
+A worker reads the admission record at most every 0.1 s instead of for each token, so `revoke` waits twice that after the last confirmation.

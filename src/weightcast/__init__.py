@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from weightcast.publisher.lookup import find_versions as find_versions
     from weightcast.publisher.publisher import Publisher as Publisher
     from weightcast.publisher.request import PublishedVersion as PublishedVersion
+    from weightcast.publisher.revocation import revoke_version as revoke_version
     from weightcast.publisher.rollback import roll_back_to as roll_back_to
     from weightcast.replica.replica_versions import ReplicaPin as ReplicaPin
     from weightcast.replica.replica_versions import ReplicaVersions as ReplicaVersions
@@ -41,6 +42,7 @@ _EXPORT_MODULES = {
     "RawTensor": "weightcast.tensors.flat_tensor",
     "TlsConfig": "weightcast.config",
     "find_versions": "weightcast.publisher.lookup",
+    "revoke_version": "weightcast.publisher.revocation",
     "roll_back_to": "weightcast.publisher.rollback",
 }
 

@@ -12,6 +12,7 @@ class ErrorCode(StrEnum):
     NOT_REPLICA_LEADER = auto()
     OVERLOADED = auto()
     VERSION_EVICTED = auto()
+    VERSION_REVOKED = auto()
     VERSION_UNAVAILABLE = auto()
     PIN_TIMEOUT = auto()
     WORKER_LOST = auto()
@@ -144,3 +145,9 @@ class ProtocolVersionError(ProtocolError, AuthenticationError):
 
 class VersionLoadError(WeightcastError):
     """The version is published, but the engines of too many workers cannot load it."""
+
+
+class VersionRevokedError(RequestAbortedError):
+    """An operator has revoked the pinned version."""
+
+    default_code: str = ErrorCode.VERSION_REVOKED

@@ -15,6 +15,7 @@ from tests.faults.timeline import FaultTimeline, overlaps
 REFUSAL_CODES = {"not_ready", "version_lag_exceeded", "lease_expired", "overloaded"}
 ABORT_CODES = {
     "version_evicted",
+    "version_revoked",
     "version_unavailable",
     "pin_timeout",
     "worker_lost",

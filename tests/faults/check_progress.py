@@ -178,6 +178,8 @@ def check_completion(
         start, end, session_id = completion.start, completion.end, completion.session_id
         if completion.address not in setup.gateways or completion.error_code not in ABORT_CODES:
             continue
+        if completion.error_code == "version_revoked":  # `check_revocations` requires its cause.
+            continue
         if session_id and (
             session_id not in session_versions or deletion_starts.get(session_id, math.inf) < end
         ):

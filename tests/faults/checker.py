@@ -12,6 +12,7 @@ from tests.faults.branches import check_lost_versions, split_history
 from tests.faults.check_availability import check_availability, check_previous_version
 from tests.faults.check_log import ObservedLog, Violation, check_log
 from tests.faults.history import Completion, Fault, Fetch, History, LogRead, Publish, Session
+from tests.faults.revocations import check_revocations
 from tests.faults.timeline import FaultTimeline, overlaps
 
 EXAMPLES_PER_PROMISE = 4
@@ -53,6 +54,7 @@ def check_history(history: History, *, is_throughput_checked: bool = False) -> R
         *check_lost_versions(history, branches),
         *check_outputs.check_endings(history, timeline),
         *check_outputs.check_sessions(history),
+        *check_revocations(history, timeline),
         *check_outputs.check_seeds(history),
     ]
     update_spans, request_ids = {}, set()

@@ -239,8 +239,18 @@ def format_server_target(worker_address: str) -> str:
     return f"{worker_address}/server"
 
 
+class Revocation(msgspec.Struct, tag=True, kw_only=True):
+    """One call of `revoke`."""
+
+    version: int
+    start: float
+    end: float
+    is_confirmed: bool
+
+
 Record = (
     Setup
+    | Revocation
     | Completion
     | Session
     | LostSession

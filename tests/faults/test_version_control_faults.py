@@ -4,6 +4,7 @@ import pytest
 
 from tests.faults.harness import StartScenario
 from tests.faults.history import Completion, Publish
+from tests.faults.revocations import record_revocation
 from tests.faults.rollbacks import record_rollback
 from tests.faults.workload import LoadProfile
 
@@ -56,3 +57,26 @@ def test_rollbacks_race_with_publishes_and_restarts(
     harness.advance_fleet()
     harness.assert_promises_kept()
     assert len(recorder.learners) == 1
+
+
+@pytest.mark.parametrize("fields", [{}, {"is_in_place": True, "partition_count": 2}])
+def test_revocations_hold_while_processes_are_paused_or_lost(start_scenario: StartScenario, fields):
+    # Direct requests would prolong a keeper's version, for which `advance_fleet` waits.
+    client_counts = {"worker_client_count": 0} if fields else {"evaluation_client_count": 2}
+    profile = LoadProfile(max_token_count=30, **client_counts)
+    harness = start_scenario(seed=19, agent_count=4, profile=profile, **fields)
+    cluster, injector, recorder = harness.cluster, harness.injector, harness.recorder
+    for inject, process in (
+        (injector.pause, cluster.workers[0]),
+        (injector.kill, cluster.origins[0]),
+    ):
+        version = harness.advance_fleet()
+        streams = [harness.start_request(cluster.gateways[0], 3000) for _ in range(4)]
+        recorder.publish_versions()
+        with inject(process):
+            operation = record_revocation(harness.history, cluster.config, version, 30.0)
+            assert recorder.run_coroutine(operation)
+        for completion, future in streams:
+            future.result()
+            assert completion.error_code == "version_revoked", completion
+    harness.assert_promises_kept()

@@ -39,6 +39,7 @@ DETECTING_SCENARIOS = {
     "cluster_restart_assumes_short_leases": "lease_and_cluster_restart",
     "release_leaves_admission_open": "lease_release",
     "late_release_ends_newer_lease": "lease_release",
+    "recovery_skips_revocations": "revocation",
     "recovery_skips_leases": "lease_and_restart",
     "cluster_restart_forgets_leases": "lease_and_cluster_restart",
     "clean_stop_saves_no_lease": "lease_and_clean_restart",

@@ -32,7 +32,8 @@ def publish_step(step: int) -> dict:
 def read_versions(cluster: LocalCluster) -> list[dict]:
     result = cluster.run_command("versions", "--json", "--timeout-seconds", "60")
     assert result.returncode == 0, result.stderr
-    return json.loads(result.stdout)
+    names = "version", "digest", "metadata"
+    return [{name: item[name] for name in names} for item in json.loads(result.stdout)]
 
 
 def read_health(origin: ServerProcess) -> str:

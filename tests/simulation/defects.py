@@ -33,6 +33,7 @@ from weightcast.fleet.replicas import fold_reports
 from weightcast.gateway.dispatcher import Dispatcher
 from weightcast.gateway.worker_link import WorkerLink
 from weightcast.log.client import LogClient
+from weightcast.log.replica import Replica
 from weightcast.origin.archive_refill import ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.content_service import ContentService
@@ -55,6 +56,7 @@ from weightcast.worker.executor import Executor
 from weightcast.worker.fallback_file import FallbackFile
 from weightcast.worker.generation import Generation
 from weightcast.worker.reload_schedule import ReloadSchedule
+from weightcast.worker.revocation_check import RevocationCheck
 from weightcast.worker.served_version import ServedVersion
 
 
@@ -94,6 +96,21 @@ SIMULATED_DEFECTS = {
     ),
     "rollback_takes_an_epoch": SimulatedDefect(
         "rollback", "liveness", [Defect(LogClient.append_rollback, "tail.epoch", "tail.epoch + 1")]
+    ),
+    "revocation_awaits_no_host": SimulatedDefect(
+        "revocation_with_silent_host",
+        "revocation",
+        [Defect(Replica._revoke_version, "if awaits_hosts", "if False")],
+    ),
+    "silent_host_generates_indefinitely": SimulatedDefect(
+        "revocation_with_silent_host",
+        "revocation",
+        [Defect(RevocationCheck.find_error, "> self._generation_deadline_seconds", "< 0")],
+    ),
+    "worker_ignores_revocations": SimulatedDefect(
+        "revocation_and_restarts",
+        "P8",
+        [Defect(RevocationCheck.find_error, "version in self._revoked_versions", "False")],
     ),
     "minimum_version_is_ignored": SimulatedDefect(
         "minimum_version",

@@ -276,6 +276,64 @@ def fill_archive_after_rollback(world: World) -> None:
     require_events(world, "dropped_pack")
 
 
+@add_schedule(
+    "revocation_with_silent_host", gateway_count=1, lease_seconds=1.0, max_pin_seconds=5.0
+)
+def revoke_past_paused_agent(world: World) -> None:
+    """The worker learns of nothing, and gets pinned work long after its lease has ended."""
+    (gateway,), (worker,) = world.cluster.gateways, world.cluster.workers
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    first = Completion(
+        address=gateway.address,
+        prompt="a",
+        seed=0,
+        max_tokens=200,
+        is_stream=True,
+        start=get_time(),
+    )
+    resume_token = world.run_coroutine(world.client.send_completion(first, None, 1)).result()
+    world.start_request(worker, 4.8)
+    with world.injector.pause(*world.cluster.agents):
+        world.publish_versions()
+        revocation = world.run_function(world.revoke_version, 1, 9.0)
+        kernel.sleep(4.5)
+        resumption = Completion(
+            address=worker.address,
+            prompt="a",
+            seed=0,
+            max_tokens=200,
+            is_stream=True,
+            start=get_time(),
+            resumed_version=1,
+            resumed_token_ids=first.token_ids,
+        )
+        world.run_coroutine(world.client.send_completion(resumption, resume_token)).result()
+        revocation.result()
+    if not resumption.token_ids:
+        kernel.fail("coverage", f"the worker has refused {resumption}")
+
+
+@add_schedule("revocation_and_restarts", origin_count=3, gateway_count=1)
+def restart_after_revocation(world: World) -> None:
+    """The gateway is cut off meanwhile. Then each origin, and the host, loses its disk."""
+    (gateway,), cluster = world.cluster.gateways, world.cluster
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    request = world.start_request(gateway, 5.0)
+    world.advance_fleet()
+    with world.injector.partition(gateway.machine, "both", [o.machine for o in cluster.origins]):
+        world.revoke_version(1, 1.0)
+        world.wait_for_outcome([request], "version_revoked")
+    world.advance_fleet()
+    for servers in (*([origin] for origin in cluster.origins), cluster.agents + cluster.workers):
+        with world.injector.kill(*servers, disk="empty"):
+            pass
+        world.wait_until(partial(world.read_health, servers[-1]), "liveness", "it has recovered")
+    world.wait_until(partial(world.read_health, gateway), "liveness", "the gateway is healthy")
+    request = world.start_request(gateway, 0.25, weight_version=1)
+    if request.error_code != "version_revoked":
+        kernel.fail("revocation", f"the revocation is lost: {request}")
+
+
 @add_schedule("deleted_session", origin_count=3, gateway_count=1)
 def restore_origin_that_stored_a_deletion(world: World) -> None:
     """Two origins store the deletion. One gets its old disk back while the other is down."""

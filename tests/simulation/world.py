@@ -17,6 +17,7 @@ from tests.faults.clients import RecordingClient
 from tests.faults.history import Completion, Entry, Fetch, LogRead, Publish, get_time
 from tests.faults.publishers import TrainingRun
 from tests.faults.reference import hash_directory_weights
+from tests.faults.revocations import record_revocation
 from tests.faults.rollbacks import record_rollback
 from tests.faults.workload import LoadProfile, Workload
 from tests.simulation.cluster import ROOT_DIRECTORY, Cluster, ClusterShape, Server
@@ -146,6 +147,11 @@ class World:
         if (publish := self._call_coroutine(operation)).version is None:
             kernel.fail("liveness", f"a rollback has failed: {publish}")
         return publish.version
+
+    def revoke_version(self, version: int, timeout_seconds: float) -> None:
+        operation = record_revocation(self.history, self.cluster.config, version, timeout_seconds)
+        if not self._call_coroutine(operation):
+            kernel.fail("liveness", f"{version=} was not revoked within {timeout_seconds=}")
 
     def advance_fleet(self, count: int = 1, workers: list[Server] | None = None) -> None:
         """Publish `count` versions, each once `workers` (default: all) admit the previous one."""

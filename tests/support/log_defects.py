@@ -135,6 +135,9 @@ DEFECTS = {
     "late_release_ends_newer_lease": Defect(
         LeaseTable.release, " and lease.sequence <= sequence", ""
     ),
+    "recovery_skips_revocations": Defect(
+        Replica.merge_states, "(state.acceptor.revoked_versions)", "(())"
+    ),
     "recovery_skips_leases": Defect(Replica.merge_states, "merge(state.leases)", "merge([])"),
     "cluster_restart_forgets_leases": Defect(
         Replica.merge_states, "self.leases.assume_unknown_leases()", "pass"

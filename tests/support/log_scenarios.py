@@ -6,7 +6,7 @@ from typing import Any
 
 from tests.support.log_model_checker import LEASE_SECONDS, Context, Program, Scenario
 from weightcast.errors import HeadChangedError, PublisherFencedError
-from weightcast.log import proposer, reads
+from weightcast.log import proposer, reads, revocations
 from weightcast.log.entry import LogEntry, compute_entry_digest, get_version
 from weightcast.log.lease_holder import LeaseHolder
 from weightcast.log.messages import Ballot, Proposal, Vote
@@ -81,6 +81,20 @@ def take_over(context: Context):
 def read_head(context: Context):
     head = yield from reads.read_head(context.quorum)
     context.facts.update(chosen=head, read_version=get_version(head))
+
+
+def revoke_first_version(context: Context):
+    yield from revocations.store_revocation(context.quorum, 1, awaits_hosts=False)
+    context.facts["is_revoked"] = True
+
+
+def read_revocations(context: Context):
+    versions = yield from revocations.read_revoked_versions(context.quorum)
+    context.facts["revoked_count"] = len(versions)
+
+
+def check_revocation(facts: Facts, *_: object) -> str | None:
+    return "a read missed a stored revocation" if facts[1].get("revoked_count") == 0 else None
 
 
 def create_holder(context: Context) -> LeaseHolder:
@@ -267,6 +281,15 @@ SCENARIOS = {
         disk_kinds=("initial",),
         restarts_together=True,
         restores_backup=True,
+    ),
+    "revocation": Scenario(
+        (
+            Program(revoke_first_version),
+            Program(read_revocations, lambda facts: "is_revoked" in facts[0]),
+        ),
+        check_revocation,
+        lambda facts, replicas, _: "revoked_count" in facts[1] and has_recovered(replicas),
+        initial_entries=create_log(2),
     ),
     "lease_and_restart": LEASE,
     "lease_and_cluster_restart": replace(RESTARTED_LEASE, disk_kinds=("current",), tick_count=1),

@@ -35,10 +35,13 @@ class AdmissionWriter:
         self._on_change = on_change
         self.reset()
 
-    def reset(self, refusal_cause: str = "") -> None:
+    def reset(self, refusal_cause: str = "", revoked_versions: tuple[int, ...] = ()) -> None:
         """Close admission and take a new `agent_id`. Removes the lease callbacks."""
         self.record = replace(
-            self._initial_record, agent_id=uuid.uuid4().hex, refusal_cause=refusal_cause
+            self._initial_record,
+            agent_id=uuid.uuid4().hex,
+            refusal_cause=refusal_cause,
+            revoked_versions=revoked_versions,
         )
         self.lease_callbacks: list[Callable[[int], None]] = []
         self._refusal_code: str = ErrorCode.NOT_READY  # As last announced.

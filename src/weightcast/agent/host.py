@@ -1,6 +1,7 @@
 """The versions on one host: slots, activation, admission and eviction, as workers see them."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import os
@@ -22,7 +23,7 @@ from weightcast.log.entry import ClusterSettings, LogEntry
 from weightcast.system.directories import LOCK_FILE, lock_directory
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.system.tasks import cancel_tasks, run_all, start_task
-from weightcast.versions.admission import write_admission_record
+from weightcast.versions.admission import read_admission_record, write_admission_record
 from weightcast.versions.layout import (
     ADMISSION_FILE,
     SLOTS_DIRECTORY,
@@ -112,9 +113,12 @@ class Host:
                 raise ConfigurationError(
                     f"{path} was not created by an agent, which would delete its content"
                 )
+        revoked_versions: tuple[int, ...] = ()
+        with contextlib.suppress(ConfigurationError):  # The record has another format.
+            revoked_versions = read_admission_record(self._directory).revoked_versions
         try:
             self._admission.descriptor = _open_admission_file(self._directory)
-            self._admission.reset()
+            self._admission.reset(revoked_versions=revoked_versions)
             versions = await asyncio.to_thread(self._pool.recover_versions)
             self._open_link()
         except OSError as error:
@@ -132,7 +136,7 @@ class Host:
         """
         self._change_callbacks.clear()
         self._update_error = ""
-        self._admission.reset(truncate_cause(cause))
+        self._admission.reset(truncate_cause(cause), self._admission.record.revoked_versions)
         self._open_link()
         for version, resident in list(self._residents.items()):
             resident.is_adopted = False
@@ -343,6 +347,11 @@ class Host:
         self._admission.update(
             deadline_boot_seconds=deadline_boot_seconds, refusal_code=refusal_code
         )
+
+    def apply_revocations(self, versions: set[int], is_complete: bool) -> None:
+        """Unless `is_complete`, the versions that an earlier agent recorded stay revoked."""
+        versions = versions.union(() if is_complete else self._admission.record.revoked_versions)
+        self._admission.update(revoked_versions=tuple(sorted(versions)))
 
     def set_head_version(self, version: int) -> None:
         self._engine_notices.head_version = version  # Sent in answer to each worker's next report.

@@ -13,7 +13,7 @@ from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest
 from weightcast.log.lease_duration import LeaseDurationPolicy
 from weightcast.log.lease_holder import LeaseHolder
 from weightcast.log.lease_table import MAX_HOLDER_ID_LENGTH, exceeds_lag
-from weightcast.log.messages import LogNotice, ReleaseLease, WatchLog
+from weightcast.log.messages import ConfirmRevocations, LogNotice, ReleaseLease, WatchLog
 from weightcast.log.rounds import Quorum
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.system.tasks import run_all
@@ -39,7 +39,8 @@ class LogFollower:
     `settings` is set before either is first called. `on_version` receives each chosen or requested
     version before the lease is checked against it. `address` names the host in its lease.
     `exchange_holder_id` receives this holder's ID, and returns that of an earlier one whose lease
-    can no longer admit a request, or an empty string.
+    can no longer admit a request, or an empty string. `on_revocations(versions, is_complete)`
+    must take effect before it returns; the set is complete once a majority has granted a lease.
 
     Entries form a hash chain, so a log that has `head` has every earlier entry too. An origin's log
     can lose entries only while it is stopped, and its notice precedes its votes on each connection.
@@ -54,6 +55,7 @@ class LogFollower:
         on_version: Callable[[int], None] = lambda version: None,
         address: str = "",
         exchange_holder_id: Callable[[str], str] = lambda holder_id: "",
+        on_revocations: Callable[[set[int], bool], None] = lambda versions, is_complete: None,
     ) -> None:
         self.settings: ClusterSettings | None = None
         self.head: LogEntry | None = None
@@ -62,6 +64,8 @@ class LogFollower:
         self._on_head = on_head
         self._on_admission = on_admission
         self._on_version = on_version
+        self._on_revocations = on_revocations
+        self._revoked_versions: set[int] = set()
         self._holder_id = f"{secrets.token_hex(8)}@{address}"[:MAX_HOLDER_ID_LENGTH]
         self._exchange_holder_id = exchange_holder_id
         self._previous_holder_id = ""
@@ -92,7 +96,7 @@ class LogFollower:
             self._holder_id,
             get_version(head),
             get_boot_seconds,
-            self._on_admission,
+            self._set_admission,
             self._can_trust_votes,
         )
         holder.set_serving_version(self._serving_version)
@@ -141,6 +145,11 @@ class LogFollower:
                 if not is_renewed:
                     delay_seconds = min(MAX_RETRY_SECONDS, interval_seconds / 4)
             await wait_for_event(self._renewal_requested, delay_seconds * random.uniform(0.5, 1))
+
+    def _set_admission(self, deadline_boot_seconds: float, refusal_code: str) -> None:
+        if deadline_boot_seconds:
+            self._on_revocations(self._revoked_versions, True)
+        self._on_admission(deadline_boot_seconds, refusal_code)
 
     def _can_trust_votes(self) -> bool:
         """Origins grant a lease on a number, so one of the voters must have this host's entries."""
@@ -202,6 +211,10 @@ class LogFollower:
             logger.warning("notice from another cluster: origin=%s", connection.peer)
             self._confirmation_requested.set()
             return
+        if versions := notice.revoked_versions:
+            self._revoked_versions.update(versions)
+            self._on_revocations(self._revoked_versions, False)
+            connection.send(ConfirmRevocations(notice.cluster_id, self._holder_id, versions))
         if connection not in self._confirmations:
             self._confirmations[connection] = False
             connection.add_close_callback(lambda: self._confirmations.pop(connection))

@@ -95,6 +95,7 @@ async def serve_agent(
             host.observe_version,
             advertised_address,
             functools.partial(exchange_holder_id, data_directory, advertised_address),
+            host.apply_revocations,
         )
         host.add_lease_callback(follower.set_serving_version)
         reporter = FleetReporter(

@@ -30,6 +30,7 @@ ABORT_CODES = (
     ErrorCode.PIN_TIMEOUT,
     ErrorCode.SESSION_EXPIRED,
     ErrorCode.VERSION_EVICTED,
+    ErrorCode.VERSION_REVOKED,
     ErrorCode.VERSION_UNAVAILABLE,
     ErrorCode.WORKER_LOST,
 )

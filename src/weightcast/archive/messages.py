@@ -94,6 +94,12 @@ class ArchiveEntries(Struct, frozen=True):
     version: int
 
 
+class ArchiveRevocation(Struct, frozen=True):
+    """To an origin: reply once the storage records that `version` is revoked."""
+
+    version: int
+
+
 class WatchUploads(Struct, frozen=True):
     """Agent to origin: push the upload in progress, if any, and every later one."""
 

@@ -44,7 +44,7 @@ class _Audit:
         self, version: int, entry: LogEntry | None, directory: VersionDirectory
     ) -> None:
         if entry is None:
-            self._conclude_all(version, Outcome.MISMATCHED, "this version was never published")
+            self.conclude_all(version, Outcome.MISMATCHED, "this version was never published")
             return
         batches = self._read_matching_batches(entry)
         try:
@@ -81,7 +81,7 @@ class _Audit:
             if matching_claims:
                 yield matching_claims
 
-    def _conclude_all(self, version: int, outcome: Outcome, message: str) -> None:
+    def conclude_all(self, version: int, outcome: Outcome, message: str) -> None:
         for batch in self._spool.read_batches(version, MAX_BATCH_TOKEN_COUNT):
             for claim in batch:
                 self._record_finding(claim, outcome, message)
@@ -132,7 +132,7 @@ async def audit_file(
             raise InvalidRecordError(f"{path} has no records")
         if not spool.token_counts:
             return report
-        head = await log.read_head()
+        head, revoked_versions = await log.read_head(), await log.read_revoked_versions()
         directory = VersionDirectory(reader, scratch_directory)
         stack.callback(directory.close)
         processes, tolerances = [], Tolerances(logprob_tolerance, external_logprob_tolerance)
@@ -142,6 +142,9 @@ async def audit_file(
             await processes[-1].start()  # It imports its modules while the first version loads.
         audit = _Audit(spool, processes, report, on_progress)
         for version in sorted(spool.token_counts):
+            if version in revoked_versions:
+                audit.conclude_all(version, Outcome.REVOKED, "this version has been revoked")
+                continue
             is_published = head is not None and 1 <= version <= head.version
             entry = await log.read_entry(version) if is_published else None
             await audit.check_version(version, entry, directory)

@@ -16,6 +16,7 @@ class Outcome(StrEnum):
     VERIFIED = "verified"
     WITHIN_TOLERANCE = "within_tolerance"  # An external server's logprobs are near the version's.
     MISMATCHED = "mismatched"  # It differs from the version that it claims.
+    REVOKED = "revoked"  # It is not recomputed.
     UNAVAILABLE = "unavailable"  # The weights of its version are no longer archived.
     INVALID = "invalid"  # The line is not a record, or its engine cannot run here.
     SKIPPED = "skipped"  # A refusal or an abort: there is no output.
@@ -32,6 +33,7 @@ class AuditReport(msgspec.Struct):
     verified_count: int = 0
     within_tolerance_count: int = 0
     mismatched_count: int = 0
+    revoked_count: int = 0
     unavailable_count: int = 0
     invalid_count: int = 0
     skipped_count: int = 0
@@ -42,7 +44,7 @@ class AuditReport(msgspec.Struct):
 
     @property
     def exit_status(self) -> int:
-        if self.mismatched_count:
+        if self.mismatched_count or self.revoked_count:
             return MISMATCH_EXIT_STATUS
         if self.invalid_count:
             return INVALID_EXIT_STATUS
@@ -55,7 +57,12 @@ class AuditReport(msgspec.Struct):
     def add_finding(self, finding: Finding) -> None:
         count = getattr(self, f"{finding.outcome}_count") + 1
         setattr(self, f"{finding.outcome}_count", count)
-        is_problem = finding.outcome in (Outcome.MISMATCHED, Outcome.INVALID, Outcome.SKIPPED)
+        is_problem = finding.outcome in (
+            Outcome.MISMATCHED,
+            Outcome.REVOKED,
+            Outcome.INVALID,
+            Outcome.SKIPPED,
+        )
         if is_problem and count <= MAX_REPORTED_FINDING_COUNT:
             self.findings.append(finding)
 
@@ -67,6 +74,7 @@ class AuditReport(msgspec.Struct):
         )
         for count, description in (
             (self.within_tolerance_count, "within the logprob tolerance (not exact)"),
+            (self.revoked_count, "revoked"),
             (self.unavailable_count, "no longer archived"),
             (self.invalid_count, "invalid"),
             (self.skipped_count, "skipped (refused or aborted)"),

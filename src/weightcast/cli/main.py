@@ -29,6 +29,7 @@ COMMAND_PANELS = {
     "init": "Clients",
     "publish": "Clients",
     "rollback": "Clients",
+    "revoke": "Clients",
     "versions": "Clients",
     "fetch": "Clients",
     "status": "Clients",

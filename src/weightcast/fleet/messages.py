@@ -114,6 +114,7 @@ class RosterUpdate(msgspec.Struct, frozen=True):
     head_version: int
     settings: ClusterSettings | None
     session_counts: dict[int, int]  # Open sessions by version.
+    revoked_versions: tuple[int, ...] = ()
 
 
 class RequestVersion(msgspec.Struct, frozen=True):

@@ -39,6 +39,7 @@ class FleetView:
     def __init__(self, origins: OriginConnections) -> None:
         self.hosts: dict[str, HostReport] = {}  # By agent address.
         self.head_version = 0
+        self.revoked_versions: tuple[int, ...] = ()
         self.settings: ClusterSettings | None = None
         self._origins = origins
         self._update_seconds = time.monotonic()
@@ -134,6 +135,7 @@ class FleetView:
         # A recovering origin may be behind. A restore of the log can lower the head.
         if update.summary.is_settled or update.head_version > self.head_version:
             self.head_version = update.head_version
+        self.revoked_versions = update.revoked_versions
         self.settings = update.settings or self.settings
         if update.is_snapshot:
             self._unconfirmed_addresses = set(self.hosts)

@@ -26,6 +26,7 @@ from weightcast.errors import (
     LimitExceededError,
     RequestAbortedError,
     RequestRefusedError,
+    VersionRevokedError,
     WeightcastError,
 )
 from weightcast.fleet.view import FleetView
@@ -107,6 +108,7 @@ class Dispatcher:
         if session_id is not None:
             await self._join_session(trajectory, session_id)
         elif trajectory.pin is None and (version := trajectory.request.constraint.weight_version):
+            self._check_not_revoked(version)
             trajectory.pin = await self._resolver.create_pin(version)
             self._placement.request_holder(version, True)  # Heartbeats can miss short requests.
         self._reserve_request()
@@ -128,6 +130,7 @@ class Dispatcher:
             pin = await self._resolver.create_pin(version)
         else:
             pin = await self._probe_admission(constraint)
+        self._check_not_revoked(pin.version)
         with _convert_session_errors():
             return await self._sessions.create_session(
                 pin.version, pin.digest, is_evaluation=bool(version)
@@ -138,6 +141,7 @@ class Dispatcher:
             session = await self._sessions.get_session(session_id)
         if session is None:
             raise _create_session_expired_error(session_id)
+        self._check_not_revoked(session.version)
         return session
 
     async def delete_session(self, session_id: str) -> None:
@@ -195,6 +199,11 @@ class Dispatcher:
 
     def _publish_request_count(self) -> None:
         self.table.shared_state.set_own_request_count(len(self._tasks))
+
+    def _check_not_revoked(self, version: int) -> None:
+        """It saves a wait for a holder. Workers enforce a revocation, whatever the view's age."""
+        if version in self.view.revoked_versions:
+            raise VersionRevokedError(f"version {version} has been revoked")
 
     async def _probe_admission(self, constraint: VersionConstraint) -> TrajectoryPin:
         probe = Trajectory(CompletionRequest(prompt="", max_tokens=1, constraint=constraint))
@@ -255,6 +264,8 @@ class Dispatcher:
                 return
             if isinstance(error, InvalidRequestError):
                 raise error
+            if error.code == ErrorCode.VERSION_REVOKED:
+                raise VersionRevokedError(str(error))
             if error.code == ErrorCode.PIN_TIMEOUT:
                 raise RequestAbortedError(str(error), code=error.code)
             if len(trajectory.token_ids) > token_count:
@@ -316,6 +327,7 @@ class Dispatcher:
         """Ask the planner for a holder of the pinned version, or raise if none will come."""
         timeout_seconds = self._limits.resume_timeout_seconds
         pin = trajectory.get_pin()
+        self._check_not_revoked(pin.version)
         planner_cause = self._placement.request_holder(pin.version, trajectory.is_evaluation)
         cause = self._placement.check_log(pin) if elapsed_seconds >= LOG_CHECK_DELAY_SECONDS else ""
         if not cause and last_error is None:

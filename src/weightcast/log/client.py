@@ -15,7 +15,7 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.format.chunk_table import UploadDigests
-from weightcast.log import proposer, reads
+from weightcast.log import proposer, reads, revocations
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import (
     ClusterSettings,
@@ -82,6 +82,22 @@ class LogClient:
         return await self._run(
             lambda quorum: reads.find_request(quorum, request_id),
             _READ_DESCRIPTION,
+            timeout_seconds,
+        )
+
+    async def read_revoked_versions(
+        self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> set[int]:
+        return await self._run(
+            revocations.read_revoked_versions, _READ_DESCRIPTION, timeout_seconds
+        )
+
+    async def store_revocation(
+        self, version: int, timeout_seconds: float, *, awaits_hosts: bool
+    ) -> None:
+        await self._run(
+            lambda quorum: revocations.store_revocation(quorum, version, awaits_hosts=awaits_hosts),
+            f"{'confirm' if awaits_hosts else 'store'} the revocation of version {version}",
             timeout_seconds,
         )
 

@@ -94,6 +94,8 @@ class LeaseTable:
         """Keep the latest lease of each holder."""
         now_seconds = self._clock()
         for record in records:
+            if record.version < 0:  # It belongs to the HostTable.
+                continue
             lease = _Lease(record.sequence, record.version, now_seconds + record.remaining_seconds)
             self._leases[record.holder_id] = max(lease, self._leases.get(record.holder_id, lease))
 

@@ -1,14 +1,22 @@
 """The messages of the manifest log and of the lag leases."""
 
+from collections.abc import Collection
 from enum import Enum
 
 import msgspec
 
 from weightcast.config import MIB
+from weightcast.errors import LimitExceededError
 from weightcast.log.entry import MAX_ENTRY_BYTES, ClusterSettings, LogEntry
 
 MAX_PAGE_BYTES = 8 * MIB  # A quarter of a frame.
 MAX_PAGE_ENTRY_COUNT = MAX_PAGE_BYTES // MAX_ENTRY_BYTES
+MAX_REVOKED_VERSION_COUNT = 256  # A host's admission record has space for twice as many.
+
+
+def check_revocation_count(revoked_versions: Collection[int], version: int) -> None:
+    if version not in revoked_versions and len(revoked_versions) >= MAX_REVOKED_VERSION_COUNT:
+        raise LimitExceededError(f"{MAX_REVOKED_VERSION_COUNT} versions are already revoked")
 
 
 class Ballot(msgspec.Struct, frozen=True, order=True, array_like=True):
@@ -31,6 +39,7 @@ class AcceptorState(msgspec.Struct, frozen=True):
     epoch: int = 0  # A promise for every version: ballots of lower epochs are refused.
     promised: Ballot = Ballot()
     accepted: Proposal | None = None
+    revoked_versions: tuple[int, ...] = ()  # Ascending.
 
 
 class LeaseRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -99,6 +108,18 @@ class ReleaseLease(ClusterRequest, frozen=True):
     sequence: int
 
 
+class RevokeVersion(ClusterRequest, frozen=True):
+    version: int  # Below the head.
+    awaits_hosts: bool  # Defer the vote while a host that may generate has not confirmed it.
+
+
+class ConfirmRevocations(ClusterRequest, frozen=True):
+    """A host has written `versions` to its admission record."""
+
+    holder_id: str
+    versions: tuple[int, ...]
+
+
 class ReadTail(ClusterRequest, frozen=True):
     pass
 
@@ -107,6 +128,7 @@ class LogTail(msgspec.Struct, frozen=True):
     epoch: int
     head: LogEntry | None
     accepted_version: int
+    revoked_versions: tuple[int, ...] = ()
 
 
 class ReadEntries(ClusterRequest, frozen=True):
@@ -157,3 +179,4 @@ class LogNotice(msgspec.Struct, frozen=True):
     cluster_id: str
     head: LogEntry | None
     requested_version: int  # A version that waits for leases to end, or 0.
+    revoked_versions: tuple[int, ...] = ()

@@ -140,6 +140,7 @@ def catch_up(replica: Replica, quorum: Quorum) -> Operation[bool]:
     while replica.head_version < head_version:
         for entry in (yield from read_page(quorum, replica.head_version + 1, head_version)):
             replica.learn_entry(entry)
+    replica.learn_revocations(v for tail in tails.values() for v in tail.revoked_versions)
     accepted_versions = [replica.accepted_version, *(t.accepted_version for t in tails.values())]
     return max(accepted_versions) > replica.head_version
 

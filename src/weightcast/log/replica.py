@@ -13,7 +13,9 @@ from weightcast.errors import ConfigurationError, NotReadyError, ProtocolError
 from weightcast.log import messages
 from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest, get_version
 from weightcast.log.evicted_entries import EvictedEntries, EvictedEntriesError
-from weightcast.log.lease_table import LeaseTable
+from weightcast.log.host_table import HostTable
+from weightcast.log.lease_holder import USABLE_LEASE_FRACTION
+from weightcast.log.lease_table import UNKNOWN_HOLDER_ID, LeaseTable
 from weightcast.log.messages import AcceptorState, Ballot, EntryPage, Outcome, ReplicaState, Vote
 
 DURABLE_REQUEST_TYPES = (
@@ -22,6 +24,7 @@ DURABLE_REQUEST_TYPES = (
     messages.Prepare,
     messages.Accept,
     messages.Commit,
+    messages.RevokeVersion,
 )
 UNINITIALIZED_REASON = "the cluster is not initialized: run `weightcast init`"
 
@@ -36,7 +39,7 @@ class Replica:
         clock: Callable[[], float],
         can_accept: Callable[[LogEntry], bool],
         evicted: EvictedEntries | None = None,
-        saved_leases: Iterable[messages.LeaseRecord] | None = None,
+        saved_leases: Sequence[messages.LeaseRecord] | None = None,
     ) -> None:
         """`saved_leases` is the table of the previous process, if that stopped cleanly."""
         self.origin_count = origin_count
@@ -45,6 +48,8 @@ class Replica:
         self.entries = list(entries)  # Chosen; they follow the evicted ones.
         self.leases = LeaseTable(0.0, clock)  # Recovery replaces it.
         self.leases.merge(saved_leases or ())
+        self.hosts = HostTable(clock)
+        self.hosts.merge_records(saved_leases or ())
         self.has_saved_leases = saved_leases is not None
         # A current disk cannot be told from an old one, so every start begins with recovery.
         self.is_active = False
@@ -143,6 +148,10 @@ class Replica:
         elif 0 < entry.version <= self.head_version and not self._matches_entry(entry):
             raise ProtocolError(f"two different entries are chosen as version {entry.version}")
 
+    def learn_revocations(self, versions: Iterable[int]) -> None:
+        revoked_versions = tuple(sorted({*self.acceptor.revoked_versions, *versions}))
+        self.acceptor = replace(self.acceptor, revoked_versions=revoked_versions)
+
     def get_state(self, first_version: int | None) -> ReplicaState:
         page = self._get_page(first_version or self.head_version + 1, self.head_version)
         return ReplicaState(
@@ -151,7 +160,7 @@ class Replica:
             self.origin_count,
             self.acceptor,
             page,
-            self.leases.get_records(),
+            self.leases.get_records() + self.hosts.get_records(),
             self.has_saved_leases,
         )
 
@@ -159,7 +168,7 @@ class Replica:
         """Return `saved_leases` for the next process."""
         has_whole_table = self.is_active or self.has_saved_leases
         self.is_active, self.inactive_reason = False, "the origin is stopping"
-        return self.leases.get_records() if has_whole_table else None
+        return self.leases.get_records() + self.hosts.get_records() if has_whole_table else None
 
     def merge_states(
         self, settings: ClusterSettings, states: Sequence[ReplicaState], has_every_lease: bool
@@ -173,14 +182,30 @@ class Replica:
             epoch=max([self.acceptor.epoch, *(state.acceptor.epoch for state in states)]),
             promised=max(acceptor.promised for acceptor in acceptors),
             accepted=max(proposals, key=lambda proposal: proposal.ballot, default=None),
+            revoked_versions=self.acceptor.revoked_versions,
         )
         own_leases = self.leases.get_records()
         self.leases = LeaseTable(settings.lease_seconds, self._clock)
         self.leases.merge(own_leases)
         for state in states:
             self.leases.merge(state.leases)
+            self.hosts.merge_records(state.leases)
+            self.learn_revocations(state.acceptor.revoked_versions)
         if not has_every_lease and self.accepted_version > 0:  # An empty log had no holders.
             self.leases.assume_unknown_leases()
+            self._record_host(UNKNOWN_HOLDER_ID)
+
+    def _record_host(self, holder_id: str, applied_versions: tuple[int, ...] = ()) -> None:
+        settings = self.acceptor.settings
+        assert settings is not None, "only an initialized replica has hosts"
+        seconds = (settings.lease_seconds + settings.max_pin_seconds) / USABLE_LEASE_FRACTION
+        self.hosts.record_host(holder_id, seconds, applied_versions)
+
+    def _revoke_version(self, version: int, awaits_hosts: bool) -> Vote:
+        messages.check_revocation_count(self.acceptor.revoked_versions, version)
+        self.learn_revocations([version])
+        reason = self.hosts.describe_wait(version) if awaits_hosts else ""
+        return self._create_vote(Outcome.DEFERRED if reason else Outcome.GRANTED, reason=reason)
 
     def _handle_cluster_request(self, request: messages.ClusterRequest) -> msgspec.Struct | None:
         match request:
@@ -189,10 +214,21 @@ class Replica:
             case messages.AcquireLease(_, holder_id, sequence, version, duration_seconds):
                 record = messages.LeaseRecord(holder_id, sequence, version, duration_seconds)
                 is_granted = self.leases.grant(record, self.accepted_version)
+                if is_granted:
+                    self._record_host(holder_id)
                 vote = self._create_vote(Outcome.GRANTED if is_granted else Outcome.DEFERRED)
                 return replace(vote, lease_count=len(self.leases))
             case messages.ReleaseLease(_, holder_id, sequence):
                 self.leases.release(holder_id, sequence)
+                return None
+            case messages.RevokeVersion(_, version, awaits_hosts):
+                return self._check_caught_up(version + 1) or self._revoke_version(
+                    version, awaits_hosts
+                )
+            case messages.ConfirmRevocations(_, holder_id, versions):
+                if holder_id != UNKNOWN_HOLDER_ID:
+                    known_versions = set(self.acceptor.revoked_versions).intersection(versions)
+                    self._record_host(holder_id, tuple(known_versions))
                 return None
             case messages.AcquireEpoch(_, epoch):
                 return self._grant_epoch(epoch)
@@ -208,7 +244,12 @@ class Replica:
                 self._learn_from_proposer(entry)
                 return self._check_caught_up(entry.version) or self._create_vote(Outcome.GRANTED)
             case messages.ReadTail():
-                return messages.LogTail(self.acceptor.epoch, self.head, self.accepted_version)
+                return messages.LogTail(
+                    self.acceptor.epoch,
+                    self.head,
+                    self.accepted_version,
+                    self.acceptor.revoked_versions,
+                )
             case messages.ReadEntries(_, first_version, last_version):
                 return self._get_page(first_version, last_version)
             case messages.FindRequest(_, request_id):
@@ -279,7 +320,9 @@ class Replica:
 
     def _accept_proposal(self, proposal: messages.Proposal) -> Vote:
         ballot = proposal.ballot
-        self.acceptor = AcceptorState(self.acceptor.settings, ballot.epoch, ballot, proposal)
+        self.acceptor = replace(
+            self.acceptor, epoch=ballot.epoch, promised=ballot, accepted=proposal
+        )
         return self._create_vote(Outcome.GRANTED)
 
     def _get_page(self, first_version: int, last_version: int) -> EntryPage:

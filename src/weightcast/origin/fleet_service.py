@@ -201,7 +201,8 @@ class FleetService:
             self.get_summary(),
             get_version(self._log.head),
             self._log.settings,
-            dict(self.sessions.get_open_counts()),
+            self._get_session_counts(),
+            self._log.revoked_versions,
         )
 
     def _request_version(self, _: Connection, message: RequestVersion) -> VersionPlacement:
@@ -221,6 +222,10 @@ class FleetService:
         if is_new:
             self._is_planning_due.set()
         return VersionPlacement()
+
+    def _get_session_counts(self) -> dict[int, int]:
+        counts, revoked_versions = self.sessions.get_open_counts(), self._log.revoked_versions
+        return {v: count for v, count in counts.items() if v not in revoked_versions}
 
     def _find_evaluation_versions(self) -> set[int]:
         versions = {*self._request_deadlines, *self.sessions.get_open_counts()}
@@ -276,7 +281,7 @@ class FleetService:
             if any(link.selection_id for link in self._links.values()):
                 result = self._planner.update_plans(
                     self._request_deadlines,
-                    session_counts=self.sessions.get_open_counts(),
+                    session_counts=self._get_session_counts(),
                     evaluation_versions=self._find_evaluation_versions(),
                     is_roster_complete=self._has_roster_settled,
                     now_seconds=loop.time(),

@@ -43,6 +43,7 @@ _FLEET_REQUEST_TYPES = (
     messages.ConfirmIncarnation,
     messages.AcquireLease,
     messages.ReleaseLease,
+    messages.ConfirmRevocations,
 )
 
 
@@ -81,6 +82,8 @@ class LogService:
         self._saved_version = self._announced_version = self._replica.head_version
         self._corrupt_versions: range | None = None
         self._announced_request = 0
+        self._announced_revocations = self.revoked_versions
+        self._is_revocation_deferred = False  # Since the last repair.
         self._head_callbacks: list[Callable[[], object]] = []
         self._watchers: set[Connection] = set()
         self._repair_requested = asyncio.Event()
@@ -114,6 +117,10 @@ class LogService:
         return self._replica.acceptor.epoch
 
     @property
+    def revoked_versions(self) -> tuple[int, ...]:
+        return self._replica.acceptor.revoked_versions
+
+    @property
     def lease_count(self) -> int:
         return len(self._replica.leases)
 
@@ -144,6 +151,10 @@ class LogService:
             self._replica.learn_entry(entry)
         self._announce_changes()
         await self._save_replica()
+
+    def learn_revocations(self, versions: Iterable[int]) -> None:
+        self._replica.learn_revocations(versions)
+        self._announce_changes()
 
     def get_undecided_entries(self) -> list[LogEntry]:
         """Return the accepted entries that may yet be chosen. Their weights must be kept."""
@@ -191,6 +202,8 @@ class LogService:
     async def _handle_durable_request(self, _: Connection, request: msgspec.Struct) -> Reply:
         reply = await self._handle_with_storage(request)
         self._announce_changes()  # A chosen entry is final, so its notice need not wait for fsync.
+        if isinstance(request, messages.RevokeVersion) and isinstance(reply, messages.Vote):
+            self._is_revocation_deferred = reply.outcome is messages.Outcome.DEFERRED
         if self._replica.is_behind:
             self._repair_requested.set()
         await self._save_replica()
@@ -268,6 +281,10 @@ class LogService:
                 undecided_version = None
                 self._log_wait(str(error))
             replica.leases.remove_expired()
+            replica.hosts.remove_expired()
+            if self._is_revocation_deferred:  # A confirmation expires with its host's record.
+                self._is_revocation_deferred = False
+                self._notify_watchers(self._watchers)
             seconds = RESOLUTION_DELAY_SECONDS if undecided_version else REPAIR_INTERVAL_SECONDS
             await wait_for_event(self._repair_requested, seconds * random.uniform(0.5, 1.5))
 
@@ -303,7 +320,9 @@ class LogService:
             return
         has_new_head = replica.head_version > self._announced_version
         requested_version = replica.leases.requested_version
-        if has_new_head or requested_version > self._announced_request:
+        has_revocation = self.revoked_versions != self._announced_revocations
+        self._announced_revocations = self.revoked_versions
+        if has_new_head or has_revocation or requested_version > self._announced_request:
             self._notify_watchers(self._watchers)
         self._announced_version = replica.head_version
         self._announced_request = requested_version
@@ -320,7 +339,9 @@ class LogService:
     def _notify_watchers(self, watchers: set[Connection]) -> None:
         if self.is_active and self.settings is not None:
             requested_version = self._replica.leases.requested_version
-            notice = messages.LogNotice(self.settings.cluster_id, self.head, requested_version)
+            notice = messages.LogNotice(
+                self.settings.cluster_id, self.head, requested_version, self.revoked_versions
+            )
             for connection in watchers:
                 connection.send(notice)
 

@@ -13,6 +13,7 @@ from weightcast.archive.objects.catalog import LOADING_CAUSE, ObjectCatalog
 from weightcast.archive.objects.holds import write_hold
 from weightcast.archive.objects.ownership import HEARTBEAT_INTERVAL_SECONDS, write_heartbeat
 from weightcast.archive.objects.packs import PackName
+from weightcast.archive.objects.revocations import list_revoked_versions
 from weightcast.archive.rebuild import PackSource
 from weightcast.archive.retention import is_full_copy_due
 from weightcast.broadcast.node import BroadcastNode
@@ -200,6 +201,10 @@ class ObjectArchive:
         """A removal is decided before the ownership is confirmed, so it harms no later cluster."""
         self._scan_requested.clear()
         start_seconds = time.monotonic()
+        if (catalog := self.catalog).is_loading:  # An earlier cluster may have revoked versions.
+            self._log.learn_revocations(
+                await catalog.call_storage(list_revoked_versions, catalog.bucket)
+            )
         removals = await self._retention.plan_removals()
         await self._archiver.synchronize_log()
         self.catalog.is_loading = False

@@ -3,7 +3,7 @@
 import asyncio
 
 from weightcast.archive import messages
-from weightcast.archive.objects import ownership
+from weightcast.archive.objects import ownership, revocations
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.errors import ConfigurationError, NotReadyError
@@ -33,6 +33,7 @@ class StorageService:
         router.add(messages.PrepareStorage, self._prepare_storage, Role.PUBLISH)
         router.add(messages.BeginObjectUpload, self._begin_upload, Role.PUBLISH)
         router.add(messages.FinishObjectUpload, self._finish_upload, Role.PUBLISH)
+        router.add(messages.ArchiveRevocation, self._archive_revocation, Role.PUBLISH)
         router.add(messages.ArchiveEntries, self._archive_entries, Role.PUBLISH)
 
     def get_archive(self) -> ObjectArchive | None:
@@ -68,6 +69,14 @@ class StorageService:
         self, connection: Connection, message: messages.ArchiveEntries
     ) -> None:
         await self._require_archive().archive_entries(message.version)
+
+    async def _archive_revocation(
+        self, connection: Connection, message: messages.ArchiveRevocation
+    ) -> None:
+        archive = self._require_archive()
+        await archive.archive_entries(message.version)  # It raises for a superseded cluster.
+        catalog = archive.catalog
+        await catalog.call_storage(revocations.write_revocation, catalog.bucket, message.version)
 
     async def _prepare_storage(
         self, connection: Connection, message: messages.PrepareStorage

@@ -75,6 +75,10 @@ async def _append_after_head(
     head = await log.read_head(timeout_seconds=request.read_timeout_seconds)
     if head is None or head.version < target.version:
         raise VersionUnavailableError(f"the origins no longer have version {target.version}")
+    if target.version in await log.read_revoked_versions(
+        timeout_seconds=request.read_timeout_seconds
+    ):
+        raise VersionUnavailableError(f"version {target.version} has been revoked")
     if head.partition_count != target.partition_count:
         raise SchemaChangeError(
             f"version {target.version} has partition_count={target.partition_count}, but the fleet "

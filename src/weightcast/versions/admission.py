@@ -16,6 +16,7 @@ from weightcast.errors import ErrorCode, RequestRefusedError
 from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.versions.layout import ADMISSION_FILE, LAYOUT_FORMAT_VERSION, check_format_version
 
+REVOCATION_CACHE_SECONDS = 0.1  # How long a worker relies on the `revoked_versions` that it read.
 _HEADER = struct.Struct("<HHI")  # Format version, payload length, CRC-32 of the payload.
 _MAX_RECORD_SIZE = 4096
 _READ_ATTEMPT_COUNT = 8  # A read that overlaps a write fails its checksum.
@@ -42,6 +43,7 @@ class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
     replica: str = ""
     leader_address: str = ""  # Of the replica's process with partition 0, if known.
     head_version: int = 0  # Set only for a replica's leader.
+    revoked_versions: tuple[int, ...] = ()  # They outlast a restart of the agent.
 
     def get_refusal_code(self, now_boot_seconds: float) -> str:
         """Return why the host refuses new requests, or an empty string if it admits them."""

@@ -31,6 +31,7 @@ from weightcast.worker.fallback_file import Fallback, FallbackFile
 from weightcast.worker.generation import Generation, GenerationCounters
 from weightcast.worker.load_failures import LoadFailure, LoadFailures
 from weightcast.worker.reload_schedule import ReloadSchedule
+from weightcast.worker.revocation_check import RevocationCheck
 from weightcast.worker.served_version import ServedVersion
 
 logger = logging.getLogger(__name__)
@@ -67,6 +68,7 @@ class Executor:
         self._capacity = capacity
         self._counters = GenerationCounters()
         self._served: list[ServedVersion] = []  # Includes those that are retiring.
+        self._revocations = RevocationCheck(agent_directory)
         self._failures = LoadFailures()
         # The last that new requests got. No other old version can return to service (P3).
         self._admitted_version, self._admitted_digest = 0, ""
@@ -118,6 +120,7 @@ class Executor:
             while True:
                 self._wakeup.clear()
                 self._update_served_versions()
+                self._revocations.read_record()
                 self._detect_stall()
                 self._announce_state()
                 await wait_for_event(self._wakeup, REPORT_INTERVAL_SECONDS)
@@ -146,13 +149,15 @@ class Executor:
             raise RequestRefusedError(message, ErrorCode.OVERLOADED)
         if request.version is None:
             served = self._admit_new_request()
+        elif error := self._revocations.find_error(request.version):
+            raise error
         else:
             served = self._select_pinned_version(request.version, request.digest)
         max_pin_seconds = self.max_pin_seconds
         if max_pin_seconds is not None and request.pin_age_seconds >= max_pin_seconds:
             message = f"pin_age_seconds={request.pin_age_seconds:.1f} exceeds {max_pin_seconds=}"
             raise RequestAbortedError(message, ErrorCode.PIN_TIMEOUT)
-        generation = served.start_generation(request, sink, self._counters)
+        generation = served.start_generation(request, sink, self._counters, self._revocations)
         if max_pin_seconds is not None:
             generation.set_pin_timeout(max_pin_seconds)
         return generation
@@ -242,7 +247,11 @@ class Executor:
     def _check_serving_version(self) -> tuple[ServedVersion, int]:
         """Return the version for a new request, and the host's current version."""
         serving = self._get_serving_version()
-        if serving is not None and serving.pin.is_valid():
+        if (
+            serving is not None
+            and serving.pin.is_valid()
+            and not self._revocations.is_revoked(serving.version)
+        ):
             if serving.version != self._admitted_version:
                 self._fallback_file.remove_fallback()
             try:
@@ -256,6 +265,8 @@ class Executor:
         message = message or f"the engine is loading {version=}"
         if kept_version := self._get_kept_version():
             message = f"the engine keeps version={kept_version} for in-flight requests only"
+        if serving is not None and self._revocations.is_revoked(serving.version):
+            message = f"version {serving.version} has been revoked, and no newer one is loaded yet"
         is_behind = self._admitted_version and exceeds_lag(self._admitted_version, version)
         raise RequestRefusedError(
             message, ErrorCode.VERSION_LAG_EXCEEDED if is_behind else ErrorCode.NOT_READY

@@ -15,6 +15,7 @@ from weightcast.engines.interface import (
 from weightcast.errors import ErrorCode
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.pin import VersionPin
+from weightcast.worker.revocation_check import RevocationCheck
 
 _MAX_FIRST_STEP_COUNT = 256
 
@@ -45,6 +46,7 @@ class Generation:
         pin: VersionPin,
         model: Model,
         counters: GenerationCounters,
+        revocations: RevocationCheck,
         on_end: Callable[["Generation"], None],
     ) -> None:
         self.request = request
@@ -55,6 +57,7 @@ class Generation:
         self._pin = pin
         self._model = model
         self._counters = counters
+        self._revocations = revocations
         self._on_end = on_end
         self._cancel_engine: Callable[[], None] | None = None
         self._timers: dict[str, asyncio.TimerHandle] = {}
@@ -140,6 +143,8 @@ class Generation:
             )
         elif get_boot_seconds() > self._pin_deadline_boot_seconds:  # The timer may be late.
             self._abort_expired()
+        elif error := self._revocations.find_error(self.version):
+            self.abort(error.code, str(error))
         return self._sink
 
     def _abort_expired(self) -> None:

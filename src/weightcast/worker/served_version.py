@@ -15,6 +15,7 @@ from weightcast.versions.pin import VersionPin
 from weightcast.versions.state import truncate_cause
 from weightcast.worker.generation import Generation, GenerationCounters
 from weightcast.worker.load_failures import LoadFailures
+from weightcast.worker.revocation_check import RevocationCheck
 
 logger = logging.getLogger(__name__)
 
@@ -59,10 +60,16 @@ class ServedVersion:
         return sum(generation.request.is_evaluation for generation in self.generations)
 
     def start_generation(
-        self, request: GenerationRequest, sink: GenerationSink, counters: GenerationCounters
+        self,
+        request: GenerationRequest,
+        sink: GenerationSink,
+        counters: GenerationCounters,
+        revocations: RevocationCheck,
     ) -> Generation:
         """If the model is still loading, the request waits for it."""
-        generation = Generation(request, sink, self.pin, self._model, counters, self._remove)
+        generation = Generation(
+            request, sink, self.pin, self._model, counters, revocations, self._remove
+        )
         if self.is_loaded:
             generation.start_engine()
         self.generations.add(generation)

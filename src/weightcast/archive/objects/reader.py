@@ -8,6 +8,7 @@ from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.catalog import MAX_REBUILD_COUNT, ObjectCatalog
 from weightcast.archive.objects.log import ArchivedLog
 from weightcast.archive.objects.packs import PackName
+from weightcast.archive.objects.revocations import list_revoked_versions
 from weightcast.archive.reader import ProgressCallback
 from weightcast.archive.rebuild import PackSource, read_pack_schema
 from weightcast.broadcast.state.masks import ALL_CHUNKS
@@ -32,7 +33,7 @@ class ObjectLogReader:
     """An EntryReader. It keeps the head version that it first finds."""
 
     def __init__(self, bucket: Bucket) -> None:
-        self._url = bucket.url
+        self._bucket = bucket
         self._log = ArchivedLog(bucket)
         self._head_version: int | None = None
 
@@ -52,10 +53,13 @@ class ObjectLogReader:
         versions = range(1, await self._read_head_version() + 1)
         return await asyncio.to_thread(self._log.read_entries, versions)
 
+    async def read_revoked_versions(self) -> set[int]:
+        return await asyncio.to_thread(list_revoked_versions, self._bucket)
+
     async def _read_head_version(self) -> int:
         if self._head_version is None:
             if (record := await asyncio.to_thread(self._log.find_last_record)) is None:
-                raise ConfigurationError(f"there is no archive at {self._url}")
+                raise ConfigurationError(f"there is no archive at {self._bucket.url}")
             self._head_version = record.head_version
         return self._head_version
 

@@ -1,0 +1,13 @@
+"""The revoked versions as empty objects, which outlast the cluster. All functions block."""
+
+from weightcast.archive.objects.bucket import Bucket
+
+_PREFIX = "revocations"
+
+
+def write_revocation(bucket: Bucket, version: int) -> None:
+    bucket.create_object(f"{_PREFIX}/{version}", b"")
+
+
+def list_revoked_versions(bucket: Bucket) -> set[int]:
+    return set(map(int, filter(str.isdecimal, bucket.list_objects(_PREFIX))))

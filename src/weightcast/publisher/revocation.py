@@ -1,0 +1,63 @@
+"""Revokes a version, and waits until no worker can generate on it."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+
+from weightcast.archive.client import ArchiveClient
+from weightcast.archive.messages import ArchiveRevocation
+from weightcast.config import ClusterConfig, TlsConfig, load_config
+from weightcast.errors import ConfigurationError, OperationTimeoutError, WeightcastError
+from weightcast.log.client import LogClient
+from weightcast.log.messages import check_revocation_count
+from weightcast.publisher.request import PublishRequest
+from weightcast.system.loop_thread import LoopThread
+from weightcast.transport.connection import Empty
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
+from weightcast.versions.admission import REVOCATION_CACHE_SECONDS
+
+
+def revoke_version(
+    version: int,
+    *,
+    timeout_seconds: float = 60.0,
+    origins: str | Sequence[str] | None = None,
+    publish_token: str | None = None,
+    tls: TlsConfig | None = None,
+) -> None:
+    """End the requests and sessions on `version`, permanently. Idempotent.
+
+    No token that is computed after it returns reaches a client. If a host does not confirm in
+    time, it raises OperationTimeoutError, and the version stays revoked.
+    """
+    if type(version) is not int:
+        raise ConfigurationError(f"{version=} is not an integer")
+    config = load_config(origins, publish_token=publish_token, tls=tls)
+    with contextlib.closing(LoopThread()) as loop:
+        loop.run(commit_revocation(config, version, timeout_seconds))
+
+
+async def commit_revocation(config: ClusterConfig, version: int, timeout_seconds: float) -> None:
+    request = PublishRequest(0, None, False, timeout_seconds, None)
+    async with OriginConnections(config, Role.PUBLISH) as origins:
+        log = LogClient(origins)
+        entry = await log.read_entry(version, timeout_seconds=request.remaining_seconds)
+        if entry == await log.read_head(timeout_seconds=request.remaining_seconds):
+            raise ConfigurationError(
+                f"version {version} is the head: run `weightcast rollback VERSION` first"
+            )
+        versions = await log.read_revoked_versions(timeout_seconds=request.remaining_seconds)
+        check_revocation_count(versions, version)
+        await log.store_revocation(version, request.remaining_seconds, awaits_hosts=False)
+        try:
+            if (await log.read_settings()).archive_url:
+                message = ArchiveRevocation(version)
+                await ArchiveClient(origins).call_any(message, Empty, request.remaining_seconds)
+            await log.store_revocation(version, request.remaining_seconds, awaits_hosts=True)
+        except WeightcastError as error:
+            raise OperationTimeoutError(
+                f"version {version} is revoked, and connected hosts have been told, but: {error}. "
+                "Repeat the call to keep waiting"
+            ) from error
+    await asyncio.sleep(2 * REVOCATION_CACHE_SECONDS)
