@@ -37,7 +37,6 @@ class VersionResolver:
 
     def __init__(self, origins: OriginConnections, view: FleetView) -> None:
         self._origins = origins
-        self._archive = ArchiveClient(origins)
         self._view = view
         self._queries: dict[int, _Query] = {}
 
@@ -83,7 +82,9 @@ class VersionResolver:
             message = ReadManifest(entry.update_id)
             try:
                 with suppress(ConnectionFailedError):  # The reload decides.
-                    await self._archive.call_any(message, Manifest, ORIGIN_REPLY_TIMEOUT_SECONDS)
+                    await ArchiveClient(self._origins).call_any(
+                        message, Manifest, ORIGIN_REPLY_TIMEOUT_SECONDS
+                    )
             except VersionUnavailableError as error:
                 raise VersionUnavailableError(
                     "the archive no longer has its weights, and no host holds them"
