@@ -48,6 +48,37 @@ average of 30 to 90. Compare within a row; the absolute figures are low and nois
   runs after the accept fix gave 158,000, 129,000 and 199,000 with 10 worker processes, and 170,000, 243,000 and 117,000 with 16. The gateways used 1.7-3.0 of
   their 4 cores, so something else was the limit, probably the shared CPU. One run on an idle machine gave 330,000.
 
+## The start of an RL batch
+With 32,000 streams opened at once on 2,000 workers and four gateways, the slowest first token took 12.5 s, and each gateway's one core was
+saturated. The target is 2 s.
+
+**The limit.** A burst of 8,000 costs at least 3.3 CPU-seconds here, 0.4 ms per stream, so no single process reaches 2 s. A slow burst also
+costs more, because its first streams already send their later events. The profile is flat: socket writes 17%, HTTP parsing 11%, the event
+loop 8%, and creating the sample group and routing under 5% each. Removing groups and affinity would thus gain a tenth, so they are unchanged.
+
+`benchmarks/gateway_burst.py --baseline COMMIT --process-counts 1 4 8`: one machine's share, on eight cores of a machine that other jobs kept
+67-96% busy, without steal time. Three alternating runs; each gateway gets two bursts. The wall times above 20 s are mostly waiting for a core.
+
+| Gateway | Slowest first token in s: first burst | Second burst | CPU-seconds, first burst | Cores afterward | Resident MiB |
+|---|---|---|---|---|---|
+| Dials on first use | 38.1, 73.4, 7.7 | 8.5, 25.6, 9.3 | 11.8, 17.0, 7.1 | 0.2-0.8 | 280 |
+| Dials ahead | 8.6, 5.4, 7.7 | 8.7, 6.8, 6.4 | 6.7, 5.3, 6.9 | 0.6-0.8 | 280 |
+| And 4 processes | 1.45, 1.26, 2.00 | 1.52, 1.64, 2.47 | 4.5, 4.5, 3.9 | 1.0-1.2 | 580 |
+| And 8 processes (chosen) | 1.37, 0.69, 1.42 | 1.79, 0.78, 1.69 | 3.9, 3.3, 4.7 | 1.3-1.5 | 960 |
+
+| Question | Choice | Rejected, and why (reasoned, not measured) |
+|---|---|---|
+| Division of the work | Whole gateways, each with a link to every worker | HTTP processes around one routing process: links and relaying would stay on one core |
+| The port | Children inherit the socket, and the kernel kills them with their parent | `SO_REUSEPORT`: a second gateway would bind silently, and a paused process would keep its share of new connections |
+| When children start | One process per 250 workers or 2,000 requests | One per core: every small cluster pays. By load alone: the burst is over before a child has dialed |
+| Routes, load and the request limit | Shared memory without locks | Private state: with four separate gateways, prefix hits fall from 87% to 76% (affinity.md) |
+| Metrics | Each process publishes its samples in that memory | Querying the others at a scrape: a paused one makes counters decrease |
+
+- **Cost of the shared route table**, measured: choosing a worker takes 5 µs instead of 2-4, and with a new 8 KB prompt 50-69 µs instead of 24-30.
+- **Batch intervals.** Four processes first used 1.25 cores after the burst, twice as much as one. A link learned the interval only with a new
+  stream, and most links now have one, so the early streams were never batched. Links now get each change of over 25%, which gave 1.0-1.2 cores.
+  The last three rows include it. The rest is probably frames: streams on different links share none.
+
 ## Headroom
 The profile of a short request is flat: aiohttp's parsing, routing and writing and the event loop take over half, and no function of ours
 more than 6%. A hand-written HTTP server might halve the cost; a second gateway does the same, so aiohttp stays. At one minute per trajectory,

@@ -147,7 +147,7 @@ async def test_port_is_exclusive_and_sigkill_frees_it_although_children_are_paus
     [
         (0, 0, 8, 8 * GIB, 1),
         (200, 2000, 8, 8 * GIB, 1),
-        (2000, 0, 8, 8 * GIB, 4),
+        (1000, 0, 8, 8 * GIB, 4),
         (4, 10_000, 8, 8 * GIB, 5),
         (100_000, 0, 64, 1024 * GIB, 8),
         (2000, 0, 2, 8 * GIB, 2),

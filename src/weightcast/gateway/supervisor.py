@@ -27,7 +27,7 @@ logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL_SECONDS = 1.0
 # A process takes seconds to start and to dial, so the fleet's size must predict a burst.
-WORKERS_PER_PROCESS = 500
+WORKERS_PER_PROCESS = 250
 REQUESTS_PER_PROCESS = 2000
 _PROCESS_BYTES = 64 * MIB
 _WORKER_LINK_BYTES = 32 * KIB
