@@ -101,8 +101,8 @@ async def test_patched_engine_equals_one_that_starts_from_the_slot(fleet, learne
         assert read_last_count(worker, "written_bytes") <= max_written_share * model_bytes
         assert read_last_count(worker, "verified_bytes") >= model_bytes
         assert read_last_count(worker, "unverified_parameter_count") == 0
-    fleet.servers[0].terminate()
-    fleet.servers[0].start()
+    fleet.servers[0].terminate(10)  # It ends the ranks, but can wait for the worker's connection.
+    fleet.servers[0].restart()
     await fleet.wait_for_version(5)
     assert read_last_count(worker, "written_bytes") == 0
     assert await learner.check_logprobs(fleet) == logprobs

@@ -130,4 +130,4 @@ async def open_vllm_fleet() -> AsyncIterator[VllmFleet]:
             finally:
                 for process in (*fleet.servers, *cluster.workers):
                     print(f"--- {process.name}\n{process.read_log(250)}", file=sys.stderr)
-                    process.terminate()  # After SIGKILL, vLLM leaves its shared memory.
+                    process.terminate(10)
