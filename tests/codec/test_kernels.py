@@ -3,14 +3,17 @@
 import logging
 import platform
 from itertools import pairwise
+from types import SimpleNamespace
 
 import numpy
 import pytest
+import zstandard
 from blake3 import blake3
 from hypothesis import given, settings, strategies
 from xxhash import xxh3_128_digest
 
 from tests.support.weights import generate_bf16_words, perturb_words
+from weightcast.codec import byte_planes
 from weightcast.codec.delta_decoder import (
     patch_in_kernel,
     read_planes,
@@ -156,6 +159,19 @@ def test_damaged_payload_gives_an_error_or_the_checksum_of_the_written_bytes(ker
         else:
             assert checksum == xxh3_128_digest(output)
     assert 0 < error_count < len(payload)
+
+
+def test_zstandard_without_batch_methods_gives_the_same_delta(kernels, monkeypatch):
+    """conda-forge's build lacks them."""
+    base_words = generate_bf16_words(2 * LEAF_SIZE)
+    content, base = view_bytes(perturb_words(base_words, 0.2)), view_bytes(base_words)
+    payload, contexts = encode_delta(content, base), byte_planes._contexts
+    monkeypatch.setattr(zstandard, "backend_features", {"buffer_types"})
+    for name in ("compress", "decompress"):
+        method = getattr(getattr(contexts, f"{name}or"), name)
+        monkeypatch.setattr(contexts, f"{name}or", SimpleNamespace(**{name: method}))
+    assert encode_delta(content, base) == payload
+    assert patch_in_kernel(payload, base, base) == xxh3_128_digest(content)
 
 
 def test_buffers_of_unequal_lengths_are_refused(kernels):

@@ -76,30 +76,32 @@ def split_planes(values: NDArray[Any], plane_count: int) -> list[memoryview]:
 
 
 def compress_planes(planes: list[memoryview]) -> list[bytes | memoryview]:
-    """One call compresses them all, because each call hands the GIL over."""
-    stored_planes: list[bytes | memoryview] = [*planes]
-    if indexes := [
-        index for index, plane in enumerate(planes) if plane and _is_compressible(plane)
-    ]:
-        frames = _contexts.compressor.multi_compress_to_buffer([planes[i] for i in indexes])
-        for position, index in enumerate(indexes):
-            if len(frames[position]) < len(planes[index]):
-                stored_planes[index] = frames[position].tobytes()
+    stored_planes = planes.copy()
+    indexes = [index for index, plane in enumerate(planes) if plane and _is_compressible(plane)]
+    frames = _process_buffers(_contexts.compressor, "compress", [planes[i] for i in indexes])
+    for index, frame in zip(indexes, frames, strict=True):
+        stored_planes[index] = min(planes[index], frame, key=len)
     return [part for stored in stored_planes for part in (_LENGTH.pack(len(stored)), stored)]
 
 
 def decompress_planes(reader: PayloadReader, plane_count: int, length: int) -> list[memoryview]:
-    """Decode whole planes of a positive `length` in one call."""
+    """Decode whole planes of `length` bytes."""
     planes = [_read_stored_plane(reader) for _ in range(plane_count)]
-    if indexes := [index for index, plane in enumerate(planes) if len(plane) != length]:
-        frames: list[Any] = [planes[index] for index in indexes]
-        with _convert_zstd_errors():
-            for frame in frames:
-                _check_frame_length(frame, length)
-            outputs: Any = _contexts.decompressor.multi_decompress_to_buffer(frames)
-        for position, index in enumerate(indexes):
-            planes[index] = memoryview(outputs[position])
-    return planes
+    frames = [plane for plane in planes if len(plane) != length]
+    with _convert_zstd_errors():
+        for frame in frames:
+            _check_frame_length(frame, length)
+        outputs = _process_buffers(_contexts.decompressor, "decompress", frames)
+    return [plane if len(plane) == length else outputs.pop(0) for plane in planes]
+
+
+def _process_buffers(context: Any, method_name: str, buffers: list[memoryview]) -> list[memoryview]:
+    """Release the GIL only once. A zstandard that links the system's libzstd cannot do that."""
+    batch_method_name = f"multi_{method_name}_to_buffer"
+    if not buffers or batch_method_name not in zstandard.backend_features:
+        return [memoryview(getattr(context, method_name)(buffer)) for buffer in buffers]
+    outputs = getattr(context, batch_method_name)(buffers)
+    return [memoryview(outputs[index]) for index in range(len(buffers))]
 
 
 class PlaneDecoder:
