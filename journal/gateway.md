@@ -66,6 +66,8 @@ loop 8%, and creating the sample group and routing under 5% each. Removing group
 | And 4 processes | 1.45, 1.26, 2.00 | 1.52, 1.64, 2.47 | 4.5, 4.5, 3.9 | 1.0-1.2 | 580 |
 | And 8 processes (chosen) | 1.37, 0.69, 1.42 | 1.79, 0.78, 1.69 | 3.9, 3.3, 4.7 | 1.3-1.5 | 960 |
 
+One later run with eight processes took 5.04 s and 6.0 CPU-seconds while the machine had no idle time, and 0.78 s for its second burst.
+
 | Question | Choice | Rejected, and why (reasoned, not measured) |
 |---|---|---|
 | Division of the work | Whole gateways, each with a link to every worker | HTTP processes around one routing process: links and relaying would stay on one core |
