@@ -4,10 +4,13 @@ import re
 from pathlib import Path
 
 import pytest
+import typer
 import yaml
 
 from tests.support.http_api import publish_version
 from tests.support.operations import run_commands, send_request
+from weightcast.cli.main import create_app
+from weightcast.transport.certificates import create_certificates
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 SECRETS_BY_FILE = {
@@ -29,22 +32,47 @@ def read_systemd_examples():
         yield command.split(), {*variables, *(SECRETS_BY_FILE[name] for name in files)}
 
 
+def read_resources(file_name):
+    return list(yaml.safe_load_all((DEPLOY_DIRECTORY / "kubernetes" / file_name).read_text()))
+
+
+def list_containers(resources):
+    for resource in resources:
+        pod = resource.get("spec", {}).get("template", {}).get("spec", {})
+        yield from (*pod.get("initContainers", ()), *pod.get("containers", ()))
+
+
 def read_kubernetes_examples():
     """Yield the arguments and the variable names of each container."""
-    for resource in yaml.safe_load_all(
-        (DEPLOY_DIRECTORY / "kubernetes/weightcast.yaml").read_text()
-    ):
-        pod = resource.get("spec", {}).get("template", {}).get("spec", {})
-        for container in (*pod.get("initContainers", ()), *pod.get("containers", ())):
-            names = {variable["name"] for variable in container["env"]}
-            if "envFrom" in container:
-                names.add("WEIGHTCAST_ORIGINS")
-            yield [part for text in container["args"] for part in text.split("=")], names
+    config_map, *resources = read_resources("weightcast.yaml")
+    for container in list_containers(resources):
+        names = {variable["name"] for variable in container["env"]}
+        if "envFrom" in container:
+            names.update(config_map["data"])
+        yield [part for text in container["args"] for part in text.split("=")], names
+
+
+def test_the_vllm_containers_have_valid_arguments_and_share_the_socket():
+    commands = typer.main.get_command(create_app()).commands
+    _, server, worker = list_containers(read_resources("vllm.yaml"))
+    server_options, worker_options = (
+        commands[name].make_context(name, arguments).params
+        for name, *arguments in (server["args"], worker["args"])
+    )
+    socket_path = Path(worker_options["server_url"].removeprefix("unix:"))
+    assert str(socket_path) in map(str, server_options.values())
+    assert server_options["agent_directory"] == worker_options["agent_directory"]
+    (mount,) = worker["volumeMounts"]
+    assert mount in server["volumeMounts"]
+    assert socket_path.parents[1] == Path(mount["mountPath"])  # A volume's root is not private.
 
 
 @pytest.mark.parametrize("read_examples", [read_systemd_examples, read_kubernetes_examples])
-def test_the_examples_form_a_working_cluster(start_cluster, read_examples):
-    cluster = start_cluster(origin_count=1, agent_count=1, should_initialize=False)
+def test_the_examples_form_a_working_cluster_with_tls(start_cluster, read_examples, tmp_path):
+    tls = create_certificates(tmp_path, ["127.0.0.1"], "server", 1)
+    cluster = start_cluster(
+        origin_count=1, agent_count=1, should_initialize=False, tls=tls, ip_address="127.0.0.1"
+    )
     examples = {"init": (["init"], set(cluster.variables))}
     examples |= {arguments[0]: (arguments, names) for arguments, names in read_examples()}
 
