@@ -33,7 +33,10 @@ def test_rollbacks_race_with_publishes_and_restarts(
             "archive_url": (tmp_path / "storage").as_uri(),
             "partition_count": 2,
         },
-        "in_place": {"is_in_place": True, "profile": LoadProfile(max_token_count=30)},
+        "in_place": {
+            "is_in_place": True,
+            "profile": LoadProfile(max_token_count=30, worker_client_count=0),
+        },
     }
     harness = start_scenario(seed=18, agent_count=4, **fields[deployment])
     cluster, recorder = harness.cluster, harness.recorder
