@@ -15,20 +15,21 @@ needs another copy of the model, and loses the ties between tensors.
 | A segment that casts the requested range with numpy | Chosen. Every input already consists of segments, so mappings, generators, files and ranks share it |
 
 Measured with 1 GiB of float32 in 32 tensors, sparse updates through `publish_async`, on 4 cores of a machine with a load average
-of 90 and 0.2% steal time. The runs alternated, and each time is one of a run's last four publishes:
+of 74 to 90 and at most 0.2% steal time. The runs alternated, and each time is one of a run's last four publishes:
 
 | | Runs | Growth of the peak resident set | Learner blocked |
 |---|---|---|---|
-| `dtype="bfloat16"` | 3 | 719 to 720 MiB | 0.42 to 0.56 s |
-| The caller casts with torch | 2 | 1,224 to 1,226 MiB | 0.13 to 0.41 s |
+| `dtype="bfloat16"`, with numpy alone | 3 | 719 to 720 MiB | 0.42 to 0.56 s |
+| The same, with a compiled kernel | 3 | 716 to 732 MiB | 0.18 to 0.32 s |
+| The caller casts with torch | 5 | 1,224 to 1,319 MiB | 0.12 to 0.41 s; median 0.15 s |
 
-So it saves the copy and costs time: numpy makes seven passes over each block, in the cache, where torch makes one. A compiled
-kernel beside those of the delta codec could close that gap. A tensor on an accelerator crosses the bus at its original width.
+numpy makes seven passes over each block, and the kernel one. The cast saves the copy, but still blocks the learner longer than
+torch's does. A tensor on an accelerator crosses the bus at its original width.
 
 ## What "equal to torch" means
 
 - torch rounds float64 through float32, which differs from rounding once. The test has values just beside each tie.
-- A NaN stays a NaN, but its payload bits are not compared.
+- A NaN stays a NaN, but its payload bits are not compared with torch's. The kernel and numpy write the same ones.
 
 ## Details that would have given wrong results
 

@@ -35,14 +35,17 @@ def cast_tensor(tensor, dtype):
     return TensorCast.from_arguments(dtype, None).cast_tensor(flatten_tensor("a", tensor)).content
 
 
+@pytest.mark.usefixtures("each_implementation")
 @pytest.mark.parametrize("source_dtype", [*TARGET_DTYPES, torch.float64])
 @pytest.mark.parametrize("dtype", TARGET_DTYPES)
 def test_every_value_is_rounded_as_torch_rounds_it(source_dtype, dtype):
     values = create_values(source_dtype)
     content = bytearray(read_segment(cast_tensor(values, dtype), 1 << 30))
     actual, expected = torch.frombuffer(content, dtype=dtype), values.to(dtype)
-    is_number = ~expected.isnan()  # The bits of torch's NaN depend on its position in the tensor.
+    is_number = ~expected.isnan()
     assert torch.equal(~actual.isnan(), is_number)
+    if source_dtype != dtype == torch.bfloat16:  # Both implementations must give one digest.
+        assert actual[~is_number].view(torch.int16).unique().tolist() == [0x7FC0]
     assert torch.equal(actual[is_number].view(torch.uint8), expected[is_number].view(torch.uint8))
 
 

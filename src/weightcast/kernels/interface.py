@@ -12,6 +12,8 @@ from typing import NamedTuple
 from weightcast.config import KIB
 
 LEAF_SIZE = 256 * KIB  # Of the Merkle tree in format/digest.py, and of the smallest chunk.
+BFLOAT16_NAN = 0x7FC0
+CAST_STEP_SIZE = 64  # The widest vector.
 DIGEST_SIZE = 32
 CHECKSUM_SIZE = 16
 STEP_SIZE = 16 * KIB  # Every pass over a step and its base finds them in the L1 cache.
@@ -50,6 +52,13 @@ class Kernels:
     _scan_chunk: Callable[..., int]
     _check_changes: Callable[..., int]
     _patch_chunk: Callable[..., int]
+    _round_to_bfloat16: Callable[..., int]
+
+    def round_to_bfloat16(self, values: memoryview, output: memoryview) -> None:
+        """`values` are float32, and their size is a multiple of CAST_STEP_SIZE."""
+        if values.nbytes % CAST_STEP_SIZE or values.nbytes != 2 * output.nbytes or output.readonly:
+            raise ValueError(f"cannot cast {values.nbytes=} into {output.nbytes=}")
+        _call_kernel(self._round_to_bfloat16, values, output, output.nbytes)
 
     def hash_leaves(self, content: memoryview) -> list[bytes]:
         digests = bytearray(_count_leaves(content.nbytes) * DIGEST_SIZE)

@@ -18,6 +18,8 @@ from numpy.typing import NDArray
 from weightcast.errors import ConfigurationError, InvalidWeightsError
 from weightcast.format.model_files import CONFIGURATION_NAME
 from weightcast.format.safetensors import DTYPE_BITS, DTYPE_NAMES
+from weightcast.kernels.interface import BFLOAT16_NAN, CAST_STEP_SIZE
+from weightcast.kernels.loader import get_kernels
 from weightcast.tensors.file_selection import Patterns, list_patterns
 from weightcast.tensors.flat_tensor import FlatTensor
 from weightcast.tensors.source import MemorySegment, Segment, SourceFile
@@ -28,7 +30,6 @@ logger = logging.getLogger(__name__)
 BLOCK_ELEMENT_COUNT = 1 << 17  # A block's intermediate values stay in the L2 cache.
 _STORED_TYPES = {"F64": "<f8", "F32": "<f4", "F16": "<f2", "BF16": "<u2"}
 _TARGET_DTYPES = {DTYPE_NAMES[dtype]: dtype for dtype in ("BF16", "F16", "F32")}
-_BFLOAT16_NAN = 0x7FC0
 
 
 @dataclass(frozen=True)
@@ -122,6 +123,10 @@ class CastSegment(msgspec.Struct, gc=False):
 def _round_float32(values: NDArray[numpy.float32], dtype: str) -> NDArray[Any]:
     if dtype != "BF16":
         return values.astype(_STORED_TYPES[dtype], copy=False)
+    if (kernels := get_kernels()) and values.nbytes % CAST_STEP_SIZE == 0:
+        result = numpy.empty(len(values), numpy.uint16)
+        kernels.round_to_bfloat16(values.data, result.data)
+        return result
     bits = values.view(numpy.uint32)
     rounded = bits >> 16
     rounded &= 1
@@ -130,7 +135,7 @@ def _round_float32(values: NDArray[numpy.float32], dtype: str) -> NDArray[Any]:
     rounded >>= 16
     result = rounded.astype(numpy.uint16)
     if numpy.isnan(values.max()):  # The carry may have turned a NaN into infinity or zero.
-        result[numpy.isnan(values)] = _BFLOAT16_NAN
+        result[numpy.isnan(values)] = BFLOAT16_NAN
     return result
 
 
