@@ -32,6 +32,7 @@ def build_profile(options: argparse.Namespace) -> LoadProfile:
         worker_client_count=options.client_count // 8,
         session_client_count=options.client_count // 8,
         long_client_count=options.client_count // 8,
+        evaluation_client_count=options.evaluation_client_count,
         min_token_count=options.min_tokens,
         max_token_count=options.max_tokens,
         step_interval_seconds=options.step_interval_seconds,
@@ -106,6 +107,7 @@ def run_campaign(options: argparse.Namespace) -> int:
         agent_count=options.agent_count,
         partition_count=options.partition_count,
         workers_per_agent=options.workers_per_agent,
+        gateway_process_count=options.gateway_process_count,
         python_client_count=options.python_client_count,
         zone_count=options.zone_count,
         has_tls=options.tls,
@@ -132,6 +134,7 @@ def run_campaign(options: argparse.Namespace) -> int:
             has_privileges=is_privileged,
             restores_origins=options.restore_origins,
             publishes_unloadable_versions=options.unloadable_versions,
+            controls_versions=options.control_versions,
             publish_interval_seconds=options.publish_interval_seconds,
         )
         defects = []
@@ -172,6 +175,7 @@ def parse_options() -> argparse.Namespace:
         add_numbers(subparser, seed=1, model_mib=4.0, client_count=48, min_tokens=4, max_tokens=300)
         add_numbers(subparser, step_interval_seconds=0.02, probe_interval_seconds=0.1)
         add_numbers(subparser, step_read_bytes=65536, stream_fraction=0.85, archive_limit_mib=0.0)
+        add_numbers(subparser, evaluation_client_count=0)
         subparser.add_argument(
             "--partition-count",
             type=int,
@@ -199,7 +203,7 @@ def parse_options() -> argparse.Namespace:
     add_numbers(campaign, fault_count=200, output_count=100_000, version_count=6)
     add_numbers(campaign, python_client_count=1, zone_count=2, max_pin_seconds=120.0)
     add_numbers(campaign, host_core_count=0, link_mbit=1000.0, load_seconds=0.2)
-    add_numbers(campaign, lease_seconds=2.0, min_lease_seconds=2.0)
+    add_numbers(campaign, lease_seconds=2.0, min_lease_seconds=2.0, gateway_process_count=0)
     add_numbers(campaign, origin_count=3, agent_count=8, workers_per_agent=1)
     add_numbers(campaign, rank_count=1, publish_interval_seconds=PUBLISH_INTERVAL_SECONDS)
     campaign.add_argument(
@@ -214,7 +218,12 @@ def parse_options() -> argparse.Namespace:
     campaign.add_argument(
         "--unloadable-versions", action="store_true", help="publish some that lack a tensor"
     )
+    campaign.add_argument(
+        "--control-versions", action="store_true", help="roll back and revoke during the faults"
+    )
     options = parser.parse_args()
+    if getattr(options, "control_versions", False) and options.restore_origins:
+        parser.error("--control-versions names versions by number, which --restore-origins reuses")
     if getattr(options, "unloadable_versions", False) and options.engine == "standin":
         parser.error("--unloadable-versions needs another --engine: standin loads any tensors")
     if getattr(options, "restore_origins", False) and options.archive_url:

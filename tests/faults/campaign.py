@@ -1,13 +1,17 @@
 """A seeded random schedule of overlapping faults on every role."""
 
 import random
+import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from functools import partial
 
 from tests.faults.harness import Harness
 from tests.faults.history import Completion, Fault
+from tests.faults.revocations import record_revocation
+from tests.faults.rollbacks import record_rollback
 from weightcast.devtools.cluster.network import NetworkHost
 from weightcast.devtools.cluster.process import ServerProcess
 
@@ -18,6 +22,7 @@ ROUNDS_PER_CONVERGENCE = 6
 BURST_VERSION_COUNT = 8
 HOST_FAILURE_SECONDS = 6.0  # Longer than a gateway takes to give up on a silent worker.
 STEADY_SECONDS = 4.0
+REVOCATION_TIMEOUT_SECONDS = 5.0
 LONG_PAUSE_SECONDS = 27.0  # A publish has a timeout of 20 s, and a rank waits 5 s longer.
 
 
@@ -31,10 +36,12 @@ class Campaign:
         has_privileges: bool,
         restores_origins: bool = False,
         publishes_unloadable_versions: bool = False,
+        controls_versions: bool = False,
         publish_interval_seconds: float = PUBLISH_INTERVAL_SECONDS,
     ) -> None:
         self._restores_origins = restores_origins
         self._publishes_unloadable_versions = publishes_unloadable_versions
+        self._controls_versions = controls_versions
         self._publish_interval_seconds = publish_interval_seconds
         self._harness = harness
         self._cluster = harness.cluster
@@ -42,6 +49,7 @@ class Campaign:
         self._has_privileges = has_privileges
         self._generator = random.Random(f"campaign-{harness.history.setup.seed}")
         self._overlay_generator = random.Random(f"overlay-{harness.history.setup.seed}")
+        self._control_generator = random.Random(f"control-{harness.history.setup.seed}")
         self._unreliable_origin = self._cluster.origins[0]
 
     def run(self, fault_count: int, output_count: int = 0) -> None:
@@ -54,9 +62,10 @@ class Campaign:
                 self._injector.save_disk(agent)
             self._unreliable_origin = self._generator.choice(self._cluster.origins)
             harness.recorder.start_publishing(self._publish_interval_seconds)
-            for _ in range(ROUNDS_PER_CONVERGENCE):
-                with self._draw_overlay():
-                    self._run_round()
+            with self._control_versions() if self._controls_versions else nullcontext():
+                for _ in range(ROUNDS_PER_CONVERGENCE):
+                    with self._draw_overlay():
+                        self._run_round()
             if self._cluster.spec.zone_count > 1:
                 self._run_zone_outage()
             if harness.history.setup.rank_count > 1:
@@ -100,6 +109,31 @@ class Campaign:
         if draw < 0.3 and zone_count > 1 and self._has_privileges:
             return self._injector.partition_zone(generator.randrange(zone_count))
         return nullcontext()
+
+    @contextmanager
+    def _control_versions(self) -> Iterator[None]:
+        """Roll back and revoke in the background, so that both race with faults and publishes."""
+        generator, recorder = self._control_generator, self._harness.recorder
+        history, config, stop = self._harness.history, self._cluster.config, threading.Event()
+
+        def control_repeatedly() -> None:
+            while not stop.wait(generator.uniform(0, 3.0)):
+                version = max(1, recorder.training.head_version - generator.choice([0, 1, 1, 2, 8]))
+                if generator.random() < 0.6:
+                    request_id = f"rollback-{generator.getrandbits(64):x}"
+                    operation = record_rollback(history, config, version, request_id)
+                else:
+                    timeout_seconds = REVOCATION_TIMEOUT_SECONDS
+                    operation = record_revocation(history, config, version, timeout_seconds)
+                recorder.run_coroutine(operation)
+
+        with ThreadPoolExecutor(1) as executor:
+            task = executor.submit(control_repeatedly)
+            try:
+                yield
+            finally:
+                stop.set()
+        task.result()
 
     def _run_zone_outage(self) -> None:
         generator, injector = self._overlay_generator, self._injector

@@ -60,6 +60,7 @@ class Scenario:
     workers_per_agent: int = 1
     partition_count: int = 1  # Consecutive agents form a replica.
     gateway_count: int = 2
+    gateway_process_count: int = 0  # 0 keeps the default of `weightcast gateway`.
     python_client_count: int = 0  # Processes that serve `weightcast.Client` as further gateways.
     zone_count: int = 1
     has_tls: bool = False
@@ -295,7 +296,7 @@ def _scan_file_bytes(directory: Path, suffixes: Sequence[str]) -> int:
 
 def _build_spec(scenario: Scenario, log_directory: Path, tls_directory: Path) -> ClusterSpec:
     tls = TlsConfig(str(tls_directory / "ca.pem"), str(tls_directory / "server.pem"))
-    limit_bytes = scenario.archive_limit_bytes
+    limit_bytes, process_count = scenario.archive_limit_bytes, scenario.gateway_process_count
     standin_arguments = [
         f"--step-interval-seconds={scenario.profile.step_interval_seconds}",
         f"--step-read-bytes={scenario.step_read_bytes}",
@@ -315,6 +316,7 @@ def _build_spec(scenario: Scenario, log_directory: Path, tls_directory: Path) ->
             f"--max-pin-seconds={scenario.max_pin_seconds}",
         ],
         origin_arguments=[f"--archive-limit-bytes={limit_bytes}"] if limit_bytes else [],
+        gateway_arguments=[f"--process-count={process_count}"] if process_count else [],
         archive_url=scenario.archive_url,
         worker_arguments=[
             *(standin_arguments if scenario.engine == "standin" else ()),
