@@ -18,7 +18,7 @@ from weightcast.system.parallel import MAX_THREAD_COUNT
 
 
 class Comparison:
-    """`snapshot` has borrowed the files of `base`. Only `run` is for the caller's thread."""
+    """`snapshot` has borrowed the files of `base`. The learner calls `run` and `fail_upload`."""
 
     def __init__(
         self,
@@ -43,24 +43,24 @@ class Comparison:
         self._run_lock = threading.Lock()
 
     def run(self) -> None:
-        """Afterward the caller may change its weights. If it raises, the upload fails too."""
+        """Afterward the caller may change its weights. If it raises, call `fail_upload`."""
         thread_count = MAX_ENCODER_COUNT if self.manifest.is_sparse else MAX_THREAD_COUNT
-        try:
-            with self._run_lock:
-                self._encoders.run_in_parallel(
-                    self._compare_window, list(self._window_events), thread_count
-                )
-                if not self._is_stopped:
-                    self._snapshot.detach_source()
-        except BaseException as error:
-            error_class = type(error) if isinstance(error, WeightcastError) else WeightcastError
-            self._error = error_class(
-                f"nothing was published: reading the weights raised {error!r}"
+        with self._run_lock:
+            self._encoders.run_in_parallel(
+                self._compare_window, list(self._window_events), thread_count
             )
-            raise
-        finally:
-            for event in (*self._window_events.values(), self._has_ended):
-                event.set()
+            if not self._is_stopped:
+                self._snapshot.detach_source()
+        self._end_waits()
+
+    def fail_upload(self, error: BaseException) -> bool:
+        """Return False if `run` has completed, so that the upload continues."""
+        if self._has_ended.is_set():
+            return False
+        error_class = type(error) if isinstance(error, WeightcastError) else WeightcastError
+        self._error = error_class(f"nothing was published: reading the weights raised {error!r}")
+        self._end_waits()
+        return True
 
     def take_results(self, window: ChunkRange, request: PublishRequest) -> list[ChunkResult]:
         self._wait_for_event(self._window_events[window], request)
@@ -87,6 +87,10 @@ class Comparison:
         self._base.add_uncommitted_deltas(window, manifest.chunk_size, results)
         self._results[window] = results
         self._window_events[window].set()
+
+    def _end_waits(self) -> None:
+        for event in (*self._window_events.values(), self._has_ended):
+            event.set()
 
     def _wait_for_event(self, event: threading.Event, request: PublishRequest) -> None:
         if not event.wait(request.remaining_seconds):

@@ -21,6 +21,7 @@ from weightcast.publisher.metrics import PublisherMetrics
 from weightcast.publisher.publish_future import PublishFuture
 from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishedVersion, PublishRequest
+from weightcast.publisher.reservation import PublishReservation
 from weightcast.publisher.session import PublishSession
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import SnapshotFactory
@@ -153,10 +154,12 @@ class Publisher:
             FilePatterns.from_arguments(include, exclude),
             TensorCast.from_arguments(dtype, keep_dtype),
         )
-        snapshot, _ = self._start_publish(weights, extra_files, request, is_async=False)
+        reservation = PublishReservation(self._publish_lock)
         try:
-            return self._finish_publish(snapshot, request)
+            self._start_publish(weights, extra_files, request, reservation, is_async=False)
+            return self._finish_publish(request, reservation, None)
         finally:
+            reservation.release()
             self.metrics.record_call(request)
 
     @_guard_call
@@ -189,27 +192,38 @@ class Publisher:
             FilePatterns.from_arguments(include, exclude),
             TensorCast.from_arguments(dtype, keep_dtype),
         )
-        snapshot, comparison = self._start_publish(weights, extra_files, request, is_async=True)
-        future = PublishFuture(request)
+        reservation, future = PublishReservation(self._publish_lock), PublishFuture(request)
 
         def finish_publish() -> None:
+            if not reservation.take_ownership():
+                return
             try:
-                published = self._finish_publish(snapshot, request)
+                published = self._finish_publish(request, reservation, comparison)
             except BaseException as error:
                 future.set_exception(error)
             else:
                 future.set_result(published)
 
         thread = threading.Thread(target=finish_publish, name="weightcast-publish")
-        self._async_publishes[future] = thread
-        with contextlib.ExitStack() as afterward:
-            try:
+        try:
+            comparison = self._start_publish(
+                weights, extra_files, request, reservation, is_async=True
+            )
+            self._async_publishes[future], has_thread = thread, False
+            with contextlib.suppress(RuntimeError):  # At the thread limit, or at exit.
                 thread.start()
-            except RuntimeError:  # The process is at its thread limit, or is exiting.
-                afterward.callback(finish_publish)
-            finally:  # The thread waits for it, even if a signal handler has raised in `start`.
-                if comparison is not None:
-                    _run_comparison(comparison, future)
+                has_thread = True
+            if comparison is not None:
+                comparison.run()
+            if not has_thread:
+                finish_publish()
+        except BaseException as error:
+            if reservation.take_ownership():
+                self._async_publishes.pop(future, None)
+                reservation.release()
+            elif comparison is not None and comparison.fail_upload(error):
+                future.add_done_callback(lambda _: future.exception())  # The caller gets it now.
+            raise
         self.metrics.record_call(request)
         return future
 
@@ -261,35 +275,30 @@ class Publisher:
         weights: Weights,
         extra_files: PathLike | None,
         request: PublishRequest,
+        reservation: PublishReservation,
         *,
         is_async: bool,
-    ) -> tuple[Snapshot, Comparison | None]:
-        """Take the lock, which `_finish_publish` releases, and lay out the weights.
+    ) -> Comparison | None:
+        """Take the lock and lay out the weights. The caller releases `reservation`.
 
         With `is_async`, it copies them, unless it returns a comparison for the caller to run.
         """
         if os.getpid() != self._process_id:
             raise ConfigurationError("a Publisher cannot be used after fork; create a new one")
         self._wait_for_futures(request.remaining_seconds)
-        if not self._publish_lock.acquire(timeout=request.remaining_seconds):
+        if not reservation.acquire_lock(request.remaining_seconds):
             raise request.create_timeout_error("the previous publish has not finished")
-        with contextlib.ExitStack() as cleanup:
-            cleanup.callback(self._publish_lock.release)
-            if self._is_closed:
-                raise ConfigurationError("this Publisher is closed")
-            with self._group.disconnect_on_local_error():
-                self._check_request(request)
-                self._wait_for_preallocation()
-                snapshot = self._create_snapshot(weights, extra_files, request)
-                cleanup.callback(snapshot.release)
-                self._prepare_later_publishes(snapshot)
-                comparison = None
-                if is_async and not (
-                    comparison := self._session.plan_comparison(snapshot, request)
-                ):
-                    self._group.run_on_all(snapshot.copy_all, None, request)
-            cleanup.pop_all()
-        return snapshot, comparison
+        if self._is_closed:
+            raise ConfigurationError("this Publisher is closed")
+        with self._group.disconnect_on_local_error():
+            self._check_request(request)
+            self._wait_for_preallocation()
+            reservation.snapshot = snapshot = self._create_snapshot(weights, extra_files, request)
+            self._prepare_later_publishes(snapshot)
+            comparison = self._session.plan_comparison(snapshot, request) if is_async else None
+            if is_async and comparison is None:
+                self._group.run_on_all(snapshot.copy_all, None, request)
+        return comparison
 
     def _wait_for_futures(self, timeout_seconds: float | None) -> None:
         """A future gets its outcome after the lock is released, so that callbacks may publish."""
@@ -322,10 +331,16 @@ class Publisher:
         request.scale_default_timeout(snapshot.data.manifest.total_size)
         return snapshot
 
-    def _finish_publish(self, snapshot: Snapshot, request: PublishRequest) -> PublishedVersion:
+    def _finish_publish(
+        self,
+        request: PublishRequest,
+        reservation: PublishReservation,
+        comparison: Comparison | None,
+    ) -> PublishedVersion:
+        assert reservation.snapshot is not None, "the publish has not started"
         try:
             with self._group.disconnect_on_local_error():
-                entry = self._session.publish(snapshot, request)
+                entry = self._session.publish(reservation.snapshot, request, comparison)
         except BaseException:
             self.metrics.record_failure()
             raise
@@ -333,7 +348,7 @@ class Publisher:
             self.metrics.record_commit(request, entry.version)
             return PublishedVersion.from_entry(entry)
         finally:
-            self._publish_lock.release()
+            reservation.release()
 
     def _prepare_later_publishes(self, snapshot: Snapshot) -> None:
         min_size = MIN_SPOOLED_SIZE_FOR_KERNELS if snapshot.is_spooled else MIN_SIZE_FOR_KERNELS
@@ -359,14 +374,6 @@ class Publisher:
     def _wait_for_preallocation(self) -> None:
         if self._preallocation is not None:
             self._preallocation.join()
-
-
-def _run_comparison(comparison: Comparison, future: PublishFuture) -> None:
-    try:
-        comparison.run()
-    except BaseException:
-        future.add_done_callback(lambda _: future.exception())  # The caller gets the error now.
-        raise
 
 
 def _raise_unretrieved_error(futures: list[PublishFuture]) -> None:

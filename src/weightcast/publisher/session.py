@@ -87,7 +87,7 @@ class PublishSession:
         return self._get_progress()
 
     def plan_comparison(self, snapshot: Snapshot, request: PublishRequest) -> Comparison | None:
-        """Return None unless every rank can overwrite its base now. `publish` must follow.
+        """Return None unless every rank can overwrite its base now. Pass it on to `publish`.
 
         It does not ask the log, so the deltas are lost if the base turns out not to be the head.
         """
@@ -102,7 +102,7 @@ class PublishSession:
         self._close_upload()
         snapshot.allocate_files(base)
         windows = snapshot.list_windows(manifest, base)
-        self._comparison = Comparison(
+        return Comparison(
             snapshot,
             base,
             manifest,
@@ -110,10 +110,12 @@ class PublishSession:
             self._encoders,
             allows_dense_deltas=self._was_limited_by_link and manifest.is_sparse,
         )
-        return self._comparison
 
-    def publish(self, snapshot: Snapshot, request: PublishRequest) -> LogEntry:
+    def publish(
+        self, snapshot: Snapshot, request: PublishRequest, comparison: Comparison | None
+    ) -> LogEntry:
         """Takes ownership of `snapshot`: it becomes the base, or its files are released."""
+        self._comparison = comparison
         request.end_phase("snapshot")
         if self._headers_and_schema and self._headers_and_schema[0] == snapshot.headers:
             snapshot.schema = self._headers_and_schema[1]  # Saves building it and comparing it.
