@@ -230,7 +230,8 @@ spec:
             timeoutSeconds: 10
             failureThreshold: 6
           resources:
-            requests: {cpu: "1", memory: 1Gi}
+            # Up to 8 processes of one core and about 120 MiB each, and 1 GiB for streams.
+            requests: {cpu: "8", memory: 2Gi}
           lifecycle: # New requests arrive until every node has removed the pod from the Service.
             preStop: {exec: {command: [sleep, "10"]}}
           volumeMounts: [{name: tls, mountPath: /tls}]

@@ -10,6 +10,7 @@ import yaml
 from tests.support.http_api import publish_version
 from tests.support.operations import run_commands, send_request
 from weightcast.cli.main import create_app
+from weightcast.gateway.limits import MAX_PROCESS_COUNT
 from weightcast.transport.certificates import create_certificates
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
@@ -65,6 +66,14 @@ def test_the_vllm_containers_have_valid_arguments_and_share_the_socket():
     (mount,) = worker["volumeMounts"]
     assert mount in server["volumeMounts"]
     assert socket_path.parents[1] == Path(mount["mountPath"])  # A volume's root is not private.
+
+
+def test_the_gateway_requests_resources_for_all_of_its_processes():
+    containers = list_containers(read_resources("weightcast.yaml"))
+    (requests,) = [c["resources"]["requests"] for c in containers if c["name"] == "gateway"]
+    assert int(requests["cpu"]) >= MAX_PROCESS_COUNT
+    # Each process takes about 120 MiB, and half of the memory is for streams.
+    assert 1024 * int(requests["memory"].removesuffix("Gi")) >= 2 * 120 * MAX_PROCESS_COUNT
 
 
 @pytest.mark.parametrize("read_examples", [read_systemd_examples, read_kubernetes_examples])
