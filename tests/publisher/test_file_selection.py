@@ -13,6 +13,7 @@ RUN_FILES = (
     "config.yaml run_config.json params.json eval_answers.jsonl train.log train.py rollouts.pt "
     "README.md logs/config.json data/train.bin training_args.bin"
 )
+ROLLOUTS = "rollouts/step_1.safetensors rollouts/model_outputs.safetensors rollouts/config.json"
 
 
 def write_layout(directory, names):
@@ -38,6 +39,14 @@ def write_layout(directory, names):
         ("policy.pt", "optimizer.pt config.yaml replay_buffer.pkl rollouts.pt"),
         ("layer0.npy layer1.npy", "data/train.bin"),
         ("final/model.safetensors", "rollouts.pkl answers.npy"),
+        ("final/model.safetensors final/config.json", ROLLOUTS),
+        ("final/adapter_model.safetensors", ROLLOUTS),
+        ("policy/a.safetensors value/head.safetensors draft_model/weights.safetensors", ROLLOUTS),
+        (
+            "model_index.json unet/config.json unet/diffusion_pytorch_model.fp16.safetensors "
+            "text_encoder/model.safetensors vae/pytorch_model.bin scheduler/scheduler_config.json",
+            f"single_file.safetensors {ROLLOUTS}",
+        ),
         (
             "policy/model.safetensors value/model.safetensors tokenizer/tokenizer.json",
             "policy/config.yaml logs/config.json data/train.bin",
@@ -112,6 +121,26 @@ def test_data_files_of_a_run_are_not_taken_for_its_weights(tmp_path):
     write_layout(tmp_path, f"checkpoint-500/model.safetensors answers.npy {RUN_FILES}")
     with pytest.raises(InvalidWeightsError, match="pass the directory of one checkpoint"):
         take_snapshot(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        f"checkpoint-500/model.safetensors {ROLLOUTS}",
+        "checkpoint-500/model.safetensors rollouts.safetensors",
+        "final/model.safetensors rollouts.safetensors",
+    ],
+)
+def test_run_without_an_unambiguous_model_is_refused(tmp_path, names):
+    write_layout(tmp_path, names)
+    with pytest.raises(InvalidWeightsError, match="pass the directory of one checkpoint"):
+        take_snapshot(tmp_path)
+
+
+def test_model_configuration_identifies_a_component_with_any_names(tmp_path):
+    write_layout(tmp_path, f"encoder/part.safetensors {ROLLOUTS}")
+    (tmp_path / "encoder/config.json").write_text('{"model_type": "custom"}')
+    assert take_snapshot(tmp_path).keys() == {"encoder/config.json", "encoder/part.safetensors"}
 
 
 def test_adapter_is_bound_to_the_values_of_its_base_model_in_any_sharding(tmp_path):

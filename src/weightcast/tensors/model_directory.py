@@ -5,6 +5,7 @@ import re
 from collections.abc import Set
 from pathlib import Path
 
+from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import (
     ADAPTER_CONFIGURATION_NAME,
     ADAPTER_STEM,
@@ -48,6 +49,15 @@ _MODEL_NAME = compile_patterns("""
     *model* *weight* *param* *checkpoint* *ckpt* consolidated* policy* actor* critic*
     *.distcp *.ggml *.onnx* *.keras *.tflite *.nemo *.engine
 """)
+# Data sets and rollouts are saved as safetensors too, so that suffix alone identifies no model.
+_LOADER_WEIGHT_NAME = re.compile(
+    r"(((adapter_|(diffusion_)?pytorch_)?model|consolidated)([.].*|-\d.*)?"
+    r"[.](safetensors|bin)|.*[.]gguf|.*[.]safetensors[.]index[.].*json)",
+    re.IGNORECASE,
+)
+_COMPONENT_NAME = re.compile(r"(policy|value|actor|critic)(_head)?|(.*[-_])?model", re.IGNORECASE)
+_MODEL_TYPE_KEYS = frozenset({"model_type", "architectures", "_class_name"})
+_PIPELINE_INDEX_NAME = "model_index.json"
 _STEP_DIRECTORY_NAME = re.compile(r"(checkpoint|ckpt|(global_)?step|epoch|iter)[-_]?\d+")
 _SHARD_NAME = re.compile(r"model-\d+-of-\d+\.safetensors")
 # The `.fp16` of `model.fp16.safetensors`, `model.fp16-00001-of-00002.safetensors` and their index.
@@ -77,6 +87,19 @@ def select_model_names(directory: Path, names: Set[str], *, skips_weights: bool)
         for path in (directory / name).glob("*")
     ):
         weight_names = set()  # A run's directory, whose own files are data.
+    elif (
+        weight_names
+        and not any(map(_MODEL_NAME.match, weight_names))
+        and not _has_model_layout(directory, file_names)
+        and any(_has_model(directory / name) for name in directory_names)
+    ):
+        if _PIPELINE_INDEX_NAME not in file_names:
+            raise InvalidWeightsError(
+                f"{directory} has a model in a subdirectory, and {min(weight_names)!r} may be "
+                "data: pass the directory of one checkpoint, or omit one of the two with "
+                "exclude=PATTERN or --exclude"
+            )
+        weight_names = set()
     if any(name.startswith("consolidated") for name in weight_names):
         selected |= file_names & {"params.json"}  # The configuration of that layout.
     # Without weights of its own, a model has components, such as `policy/` and `value/`.
@@ -89,8 +112,23 @@ def _is_model_name(name: str) -> bool:
 
 
 def _is_component(directory: Path) -> bool:
-    return not _STEP_DIRECTORY_NAME.fullmatch(directory.name) and any(
-        pattern.match(path.name) for path in directory.glob("*") for pattern in _CHECKPOINT_FORMATS
+    return not _STEP_DIRECTORY_NAME.fullmatch(directory.name) and _has_model(directory)
+
+
+def _has_model(directory: Path) -> bool:
+    """Return whether a name or a configuration identifies files of `directory` as weights."""
+    names = {path.name for path in directory.glob("*")}
+    if not any(pattern.match(name) for name in names for pattern in _CHECKPOINT_FORMATS):
+        return False
+    return bool(_COMPONENT_NAME.fullmatch(directory.name)) or _has_model_layout(directory, names)
+
+
+def _has_model_layout(directory: Path, names: Set[str]) -> bool:
+    if any(map(_LOADER_WEIGHT_NAME.fullmatch, names)):
+        return True
+    path = directory / CONFIGURATION_NAME
+    return path.is_file() and not _MODEL_TYPE_KEYS.isdisjoint(
+        decode_configuration(_read_file(path), str(path))
     )
 
 
