@@ -79,7 +79,7 @@ def test_scan_and_patch_match_numpy_and_the_libraries(kernels, length, changes):
     leaves = (content[start:][:LEAF_SIZE] for start in range(0, length, LEAF_SIZE))
     assert scan.leaf_digests == [blake3(leaf).digest() for leaf in leaves]
     assert (scan.checksum, scan.base_checksum) == (xxh3_128_digest(content), xxh3_128_digest(base))
-    assert kernels.prove_changes(read_planes(payload, length), scan)
+    assert kernels.prove_changes([(*read_planes([(payload, length)]), scan)])
     assert patch_in_kernel(payload, base, output) == scan.checksum
     assert bytes(output) == bytes(content)
     subtract_delta(payload, output, output)
@@ -123,7 +123,7 @@ def test_planes_that_are_damaged_after_the_scan_fail_the_proof(kernels, plane_in
     content = view_bytes(perturb_words(base_words, 0.01))
     scan = kernels.scan_chunk([content], view_bytes(base_words), allocate_view(LEAF_SIZE))
     [*scan.changes.gap_planes, *scan.changes.difference_planes][plane_index][7] ^= 1
-    assert not kernels.prove_changes(scan.changes, scan)
+    assert not kernels.prove_changes([(scan.changes, scan)])
 
 
 @pytest.mark.parametrize("changed_words", [slice(None), slice(None, None, 2), slice(-50_000, None)])

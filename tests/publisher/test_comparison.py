@@ -11,7 +11,7 @@ import safetensors.numpy
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast import Publisher, RequestConflictError
 from weightcast.config import MIB
-from weightcast.publisher import base_keeper, base_proof
+from weightcast.publisher import base_keeper, base_proof, snapshot
 from weightcast.publisher.comparison import Comparison
 from weightcast.publisher.log_writer import LogWriter
 from weightcast.publisher.upload_buffer import UploadBuffer
@@ -82,6 +82,27 @@ def test_dense_update_keeps_its_deltas_and_its_compression(publisher, publish_wo
     assert publish_words(words) < 0.8 * words.nbytes
     assert publisher._snapshots.memory_pool.max_free_versions == 0
     assert publish_words(words + 1) < MAX_DELTA_SIZE  # Dense deltas take a second copy.
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_one_window_holds_staged_frozen_and_replaced_chunks(
+    publisher, fetch_version, monkeypatch, caplog, is_async
+):
+    monkeypatch.setattr(snapshot, "_MIN_WINDOW_COUNT", 1)
+    word_counts = [3 * MIB, 3 * MIB + 1, 100, 5 * MIB, 3 * MIB, 77, 3 * MIB]
+    model = {f"w{i}": generate_bf16_words(count, seed=i) for i, count in enumerate(word_counts)}
+    publisher.publish(model, allow_schema_change=True)
+    for seed in (10, 11):
+        model |= {name: perturb_words(model[name], 0.01) for name in ("w0", "w2", "w4", "w6")}
+        model["w1"] = generate_bf16_words(word_counts[1], seed=seed)
+        initial_bytes = publisher.encoded_bytes
+        published = (
+            publisher.publish_async(model).result() if is_async else publisher.publish(model)
+        )
+        actual = safetensors.numpy.load_file(fetch_version(published.version) / "model.safetensors")
+        assert all(numpy.array_equal(actual[name], words) for name, words in model.items())
+        assert publisher.encoded_bytes - initial_bytes < 1.2 * model["w1"].nbytes
+    assert "sending chunks raw" not in caplog.text
 
 
 def test_deltas_are_dropped_if_the_base_is_not_proved(publish_words, monkeypatch):

@@ -84,15 +84,16 @@ def compress_planes(planes: list[memoryview]) -> list[bytes | memoryview]:
     return [part for stored in stored_planes for part in (_LENGTH.pack(len(stored)), stored)]
 
 
-def decompress_planes(reader: PayloadReader, plane_count: int, length: int) -> list[memoryview]:
-    """Decode whole planes of `length` bytes."""
-    planes = [_read_stored_plane(reader) for _ in range(plane_count)]
-    frames = [plane for plane in planes if len(plane) != length]
+def decompress_planes(planes: list[tuple[memoryview, int]]) -> list[memoryview]:
+    """Decode whole planes, each given as stored and with its length."""
+    frames = [(plane, length) for plane, length in planes if len(plane) != length]
     with _convert_zstd_errors():
-        for frame in frames:
+        for frame, length in frames:
             _check_frame_length(frame, length)
-        outputs = _process_buffers(_contexts.decompressor, "decompress", frames)
-    return [plane if len(plane) == length else outputs.pop(0) for plane in planes]
+        outputs = _process_buffers(
+            _contexts.decompressor, "decompress", [item for item, _ in frames]
+        )
+    return [plane if len(plane) == length else outputs.pop(0) for plane, length in planes]
 
 
 def _process_buffers(context: Any, method_name: str, buffers: list[memoryview]) -> list[memoryview]:
@@ -125,7 +126,7 @@ class PlaneDecoder:
 
 def skip_planes(reader: PayloadReader, plane_count: int) -> None:
     for _ in range(plane_count):
-        _read_stored_plane(reader)
+        read_stored_plane(reader)
 
 
 def sample_values(values: NDArray[Any]) -> NDArray[Any]:
@@ -154,13 +155,13 @@ def _is_compressible(plane: memoryview) -> bool:
     )
 
 
-def _read_stored_plane(reader: PayloadReader) -> memoryview:
+def read_stored_plane(reader: PayloadReader) -> memoryview:
     return reader.read_bytes(*_LENGTH.unpack(reader.read_bytes(_LENGTH.size)))
 
 
 def _open_plane(reader: PayloadReader, length: int) -> Callable[[int], bytes | memoryview]:
     """Return a function that returns the given number of the plane's next bytes."""
-    stored = _read_stored_plane(reader)
+    stored = read_stored_plane(reader)
     if len(stored) == length:
         return PayloadReader(stored).read_bytes
     with _convert_zstd_errors():

@@ -1,7 +1,7 @@
 """Applies patches. A malformed one raises ChecksumMismatchError."""
 
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import islice, pairwise
 
 import numpy
 from numpy.typing import NDArray
@@ -12,6 +12,7 @@ from weightcast.codec.byte_planes import (
     PayloadReader,
     PlaneDecoder,
     decompress_planes,
+    read_stored_plane,
     skip_planes,
 )
 from weightcast.codec.patch_format import BIAS, PATCH_HEADER, PatchKind, Words, split_words
@@ -88,28 +89,36 @@ def patch_in_kernel(
 
     Return None, and write nothing, unless a loaded kernel supports the delta.
     """
-    if not (kernels := get_kernels(len(output))) or not (
-        changes := read_planes(payload, len(output))
-    ):
+    kernels = get_kernels(len(output))
+    if kernels is None or not (decoded := read_planes([(payload, len(output))])):
         return None
+    [changes] = decoded
     if (checksum := kernels.patch_chunk(source, changes, output, sign)) is None:
         raise ChecksumMismatchError(f"a patch changes a word beyond {len(output)} bytes")
     return checksum
 
 
-def read_planes(payload: bytes | memoryview, content_length: int) -> Changes | None:
-    """Return None unless `payload` is one sparse patch, with planes no larger than the content."""
-    if not _is_single_sparse_patch(payload, content_length):
-        return None
-    reader = PayloadReader(payload)
-    _, gap_plane_count, count, _, _ = PATCH_HEADER.unpack(reader.read_bytes(PATCH_HEADER.size))
-    if count == 0:
-        return Changes([], [memoryview(b"")] * 2)
-    plane_count = gap_plane_count + 2
-    if not 1 <= gap_plane_count <= GAP_PLANE_COUNT or count * plane_count > content_length:
-        return None
-    planes = decompress_planes(reader, plane_count, count)
-    return Changes(planes[:-2], planes[-2:])
+def read_planes(deltas: list[tuple[bytes | memoryview, int]]) -> list[Changes] | None:
+    """Decode payloads, each given with its content's length.
+
+    Return None unless each is one sparse patch, with planes no larger than the content.
+    """
+    stored_planes: list[tuple[memoryview, int]] = []
+    plane_counts = []
+    for payload, content_length in deltas:
+        if not _is_single_sparse_patch(payload, content_length):
+            return None
+        reader = PayloadReader(payload)
+        _, gap_plane_count, count, _, _ = PATCH_HEADER.unpack(reader.read_bytes(PATCH_HEADER.size))
+        plane_counts.append(plane_count := gap_plane_count + 2 if count else 0)
+        if count and (
+            not 1 <= gap_plane_count <= GAP_PLANE_COUNT or count * plane_count > content_length
+        ):
+            return None
+        stored_planes += ((read_stored_plane(reader), count) for _ in range(plane_count))
+    planes = iter(decompress_planes(stored_planes))
+    groups = (list(islice(planes, count)) or [memoryview(b"")] * 2 for count in plane_counts)
+    return [Changes(group[:-2], group[-2:]) for group in groups]
 
 
 def _is_single_sparse_patch(payload: bytes | memoryview, content_length: int) -> bool:

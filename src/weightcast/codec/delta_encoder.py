@@ -1,6 +1,6 @@
 """Finds the words that differ between two buffers, and writes them as patches."""
 
-from itertools import groupby
+from itertools import groupby, islice
 
 import numpy
 from numpy.typing import NDArray
@@ -127,10 +127,22 @@ def _encode_sparse_patch(
     return encode_changes(changes, offset, len(content)) + split_words(content)[1]
 
 
-def encode_changes(changes: Changes, offset: int, length: int) -> bytes:
+def encode_all_changes(chunks: list[tuple[Changes, int]]) -> list[bytes]:
+    """Return a patch for each chunk's changes and length. One call compresses them all."""
+    groups = [[*changes.gap_planes, *changes.difference_planes] for changes, _ in chunks]
+    parts = iter(compress_planes([plane for group in groups for plane in group]))
+    return [
+        encode_changes(changes, 0, length, list(islice(parts, 2 * len(group))))
+        for (changes, length), group in zip(chunks, groups, strict=True)
+    ]
+
+
+def encode_changes(
+    changes: Changes, offset: int, length: int, plane_parts: list[bytes | memoryview] | None = None
+) -> bytes:
     """Return a sparse patch without its tail. Every sparse patch comes from this function."""
     gap_planes, difference_planes = changes
     if not (change_count := len(gap_planes[0])):
         return PATCH_HEADER.pack(PatchKind.SPARSE, 0, 0, offset, length)
     header = PATCH_HEADER.pack(PatchKind.SPARSE, len(gap_planes), change_count, offset, length)
-    return b"".join([header, *compress_planes([*gap_planes, *difference_planes])])
+    return b"".join([header, *(plane_parts or compress_planes([*gap_planes, *difference_planes]))])

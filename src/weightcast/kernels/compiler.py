@@ -8,7 +8,7 @@ from llvmlite import ir
 from weightcast.kernels.blake3_kernel import hash_leaves
 from weightcast.kernels.builder import define_function
 from weightcast.kernels.cast_kernel import round_to_bfloat16
-from weightcast.kernels.delta_kernel import check_changes, patch_chunk, scan_chunk
+from weightcast.kernels.delta_kernel import check_chunks, patch_chunk, scan_chunks
 from weightcast.kernels.interface import Kernels
 
 
@@ -28,7 +28,7 @@ def compile_kernels(cpu_name: str | None = None, lane_count: int | None = None) 
     source.triple, source.data_layout = machine.triple, str(machine.target_data)
     functions = [
         define_function(source, definition, lane_count or (16 if "+avx512f" in features else 8))
-        for definition in (hash_leaves, scan_chunk, check_changes, patch_chunk, round_to_bfloat16)
+        for definition in (hash_leaves, scan_chunks, check_chunks, patch_chunk, round_to_bfloat16)
     ]
     module = llvm.parse_assembly(str(source))
     passes = llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options(speed_level=1))

@@ -3,6 +3,8 @@
 interface.py describes the arguments.
 """
 
+from collections.abc import Callable
+
 from llvmlite import ir
 
 from weightcast.kernels.blake3_kernel import CHAINING_VALUES_SIZE, hash_step
@@ -23,6 +25,22 @@ _WORDS_TYPE = ir.VectorType(INT16, _MASK_WORD_COUNT)
 # mispredicted half of the time.
 _OFFSET_BATCH_LENGTH = 4
 _FINGERPRINT_MULTIPLIER = 0x9E3779B97F4A7C15
+
+
+def scan_chunks(builder: Builder, calls: Value, call_count: Value) -> None:
+    _run_calls(scan_chunk, calls, call_count)
+
+
+def check_chunks(builder: Builder, calls: Value, call_count: Value) -> None:
+    _run_calls(check_changes, calls, call_count)
+
+
+def _run_calls(definition: Callable[..., object], calls: Value, call_count: Value) -> None:
+    """Each row of `calls` has the arguments of one call, and its result replaces the first."""
+    builder, row_size = calls.builder, 8 * (definition.__code__.co_argcount - 1)
+    with builder.loop_range(call_count * row_size, row_size) as offset:
+        arguments = [builder.load_value(calls + offset + item) for item in range(0, row_size, 8)]
+        builder.store_value(calls + offset, builder.call_function(definition, *arguments))
 
 
 def scan_chunk(

@@ -1,9 +1,10 @@
-"""Calls the compiled kernels. Each call processes a whole chunk, and releases the GIL once.
+"""Calls the compiled kernels. Each call processes whole chunks, and releases the GIL once.
 
 They give the same bytes as the numpy code in codec/, which serves small models and the last chunk
 of each file. See journal/sparse-path.md.
 """
 
+import array
 import struct
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -49,8 +50,8 @@ class Kernels:
     """Thread-safe. Every chunk must consist of whole leaves."""
 
     _hash_leaves: Callable[..., int]
-    _scan_chunk: Callable[..., int]
-    _check_changes: Callable[..., int]
+    _scan_chunks: Callable[..., int]
+    _check_chunks: Callable[..., int]
     _patch_chunk: Callable[..., int]
     _round_to_bfloat16: Callable[..., int]
 
@@ -73,44 +74,41 @@ class Kernels:
         *,
         is_in_place: bool = False,
     ) -> ChunkScan | None:
-        """Compare the concatenation of `parts` with `base`, and hash both. Each byte is read once.
+        return self.scan_chunks([(parts, base, plane_buffer)], is_in_place=is_in_place)[0]
 
-        The changes are stored in `plane_buffer`, which has the chunk's length, and applied to
-        `base` if `is_in_place`. If they are not sparse, return None and leave `base` as it was.
+    def scan_chunks(
+        self,
+        chunks: Sequence[tuple[Sequence[memoryview], memoryview, memoryview]],
+        *,
+        is_in_place: bool,
+    ) -> list[ChunkScan | None]:
+        """Compare the concatenation of each chunk's parts with its base, and hash both.
+
+        The changes are stored in its third buffer, which has the chunk's length, and applied to the
+        base if `is_in_place`. If they are not sparse, the result is None and the base is unchanged.
         """
-        length = base.nbytes
-        leaf_count = _count_leaves(length, sum(part.nbytes for part in parts), plane_buffer.nbytes)
-        if is_in_place and base.readonly:
-            raise ValueError("cannot patch a read-only base")
-        capacity = length // PLANE_COUNT
-        planes = [plane_buffer[index * capacity :][:capacity] for index in range(PLANE_COUNT)]
-        part_table = _pack_table([x for part in parts for x in (_get_address(part), part.nbytes)])
-        plane_table = _pack_table(list(map(_get_address, planes)))
-        max_excess_count = int(_MAX_EXCESS_SHARE * length / 2)
-        digests, results = bytearray(leaf_count * DIGEST_SIZE), bytearray(_SCAN_RESULTS.size)
-        arguments = part_table, base, length, is_in_place, max_excess_count, plane_table
-        if not _call_kernel(self._scan_chunk, *arguments, digests, results):
-            return None
-        change_count, gap_bits, fingerprint, *checksums = _SCAN_RESULTS.unpack(results)
-        planes = [plane[:change_count] for plane in planes]
-        gap_plane_count = max(1, (gap_bits.bit_length() + 7) // 8)
-        changes = Changes(planes[:gap_plane_count], planes[GAP_PLANE_COUNT:])
-        checksum, base_checksum, patched_checksum = (item[::-1] for item in checksums)
-        leaves = _split_digests(digests)
-        return ChunkScan(changes, leaves, checksum, base_checksum, patched_checksum, fingerprint)
+        scans = [_PendingScan(*chunk, is_in_place) for chunk in chunks]
+        outcomes = _call_for_each(self._scan_chunks, [scan.arguments for scan in scans])
+        return [
+            scan.read_result() if is_sparse else None
+            for scan, is_sparse in zip(scans, outcomes, strict=True)
+        ]
 
-    def prove_changes(self, changes: Changes, scan: ChunkScan) -> bool:
-        """Return whether `changes` are those that turned the base of `scan` into its content.
+    def prove_changes(self, pairs: Sequence[tuple[Changes, ChunkScan]]) -> bool:
+        """Return whether all changes are those that turned their scan's base into its content.
 
-        The fingerprint detects damage to the planes of `scan` since they were applied.
+        The fingerprint detects damage to the planes of a scan since they were applied.
         """
-        table, change_count, gap_mask = _describe_changes(changes)
-        expected_table, expected_count, expected_mask = _describe_changes(scan.changes)
-        if change_count != expected_count or (change_count and gap_mask != expected_mask):
-            return False
-        arguments = table, expected_table, change_count, gap_mask, scan.fingerprint
-        has_mismatch = _call_kernel(self._check_changes, *arguments)
-        return not has_mismatch and scan.patched_checksum == scan.checksum
+        calls = []
+        for changes, scan in pairs:
+            table, change_count, gap_mask = _describe_changes(changes)
+            expected_table, expected_count, expected_mask = _describe_changes(scan.changes)
+            if change_count != expected_count or (change_count and gap_mask != expected_mask):
+                return False
+            if scan.patched_checksum != scan.checksum:
+                return False
+            calls.append((table, expected_table, change_count, gap_mask, scan.fingerprint))
+        return not any(_call_for_each(self._check_chunks, calls))
 
     def patch_chunk(
         self, base: memoryview, changes: Changes, output: memoryview, sign: int = 1
@@ -127,6 +125,39 @@ class Kernels:
         arguments = base, output, base.nbytes, table, change_count, gap_mask, sign, checksum
         applied_count = _call_kernel(self._patch_chunk, *arguments)
         return bytes(checksum[::-1]) if applied_count == change_count else None
+
+
+class _PendingScan:
+    """Owns the buffers of one call."""
+
+    def __init__(
+        self,
+        parts: Sequence[memoryview],
+        base: memoryview,
+        plane_buffer: memoryview,
+        is_in_place: bool,
+    ) -> None:
+        length = base.nbytes
+        leaf_count = _count_leaves(length, sum(part.nbytes for part in parts), plane_buffer.nbytes)
+        if is_in_place and base.readonly:
+            raise ValueError("cannot patch a read-only base")
+        self._plane_buffer, plane_address = plane_buffer, _get_address(plane_buffer)
+        self._plane_offsets = [index * (length // PLANE_COUNT) for index in range(PLANE_COUNT)]
+        self._digests = bytearray(leaf_count * DIGEST_SIZE)
+        self._results = bytearray(_SCAN_RESULTS.size)
+        part_table = _pack_table([x for part in parts for x in (_get_address(part), part.nbytes)])
+        plane_table = _pack_table([plane_address + offset for offset in self._plane_offsets])
+        inputs = part_table, base, length, is_in_place, int(_MAX_EXCESS_SHARE * length / 2)
+        self.arguments = (*inputs, plane_table, self._digests, self._results)
+
+    def read_result(self) -> ChunkScan:
+        change_count, gap_bits, fingerprint, *checksums = _SCAN_RESULTS.unpack(self._results)
+        planes = [self._plane_buffer[offset:][:change_count] for offset in self._plane_offsets]
+        gap_plane_count = max(1, (gap_bits.bit_length() + 7) // 8)
+        changes = Changes(planes[:gap_plane_count], planes[GAP_PLANE_COUNT:])
+        checksum, base_checksum, patched_checksum = (item[::-1] for item in checksums)
+        leaves = _split_digests(self._digests)
+        return ChunkScan(changes, leaves, checksum, base_checksum, patched_checksum, fingerprint)
 
 
 def _describe_changes(changes: Changes) -> tuple[bytes, int, int]:
@@ -148,7 +179,21 @@ def _count_leaves(length: int, *other_lengths: int) -> int:
 
 
 def _call_kernel(kernel: Callable[..., int], *arguments: int | Buffer) -> int:
-    return kernel(*[item if isinstance(item, int) else _get_address(item) for item in arguments])
+    return kernel(*map(_convert_argument, arguments))
+
+
+def _call_for_each(
+    kernel: Callable[..., int], calls: Sequence[Sequence[int | Buffer]]
+) -> list[int]:
+    if not calls:
+        return []
+    table = array.array("q", [_convert_argument(item) for call in calls for item in call])
+    kernel(table.buffer_info()[0], len(calls))
+    return table[:: len(calls[0])].tolist()
+
+
+def _convert_argument(argument: int | Buffer) -> int:
+    return argument if isinstance(argument, int) else _get_address(argument)
 
 
 def _get_address(buffer: Buffer) -> int:

@@ -7,6 +7,7 @@ from weightcast.format.manifest import ChunkRange
 from weightcast.publisher.base import Base
 from weightcast.publisher.comparison import Comparison
 from weightcast.publisher.encoder_pool import MAX_ENCODER_COUNT, EncoderPool
+from weightcast.publisher.object_upload import ObjectUpload
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
@@ -46,7 +47,8 @@ class UploadPipeline:
         """Afterward the snapshot's files and its rows of the chunk table are complete."""
         manifest = self._snapshot.data.manifest
         windows = self._upload.order_windows(self._snapshot.list_windows(manifest, self._base))
-        if self._comparison and not self._is_sparse:  # Hashing would prolong the learner's wait.
+        # Hashing, and the threads for the storage and the hosts, would prolong the learner's wait.
+        if self._comparison and (not self._is_sparse or isinstance(self._upload, ObjectUpload)):
             self._comparison.wait_until_complete(self._request)
         try:
             self._encoders.run_in_parallel(self._add_window, windows, self._count_threads())

@@ -19,7 +19,7 @@ from weightcast.format.version_data import VersionData
 from weightcast.publisher.base import Base
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, plan_dense_upload
-from weightcast.publisher.window_encoder import ViewLister, WindowJob
+from weightcast.publisher.window_encoder import MAX_WINDOW_SIZE, ViewLister, WindowJob
 from weightcast.system.heap import allocate_buffer
 from weightcast.system.mapped_file import MappedFile
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
@@ -30,6 +30,7 @@ from weightcast.tensors.source import SegmentSlice, Source, list_views
 from weightcast.tensors.spool import unmap_pages
 
 MIN_WINDOW_SIZE = 4 * MIB  # Each window costs the learner a few acquisitions of the GIL.
+_MIN_WINDOW_COUNT = 48  # So that the threads finish at about the same time.
 _MIN_BLOCKS_PER_THREAD = 4  # A model of a few blocks is copied sooner without waking threads.
 
 
@@ -100,7 +101,12 @@ class Snapshot:
     def list_windows(self, manifest: Manifest, base: Base | None) -> list[ChunkRange]:
         """A window holds whole chunks of the upload `manifest` and of `base`."""
         base_chunk_size = base.data.manifest.chunk_size if base else 0
-        return self.list_ranges(max(MIN_WINDOW_SIZE, manifest.chunk_size, base_chunk_size))
+        window_size = max(MIN_WINDOW_SIZE, manifest.chunk_size, base_chunk_size)
+        if manifest.is_sparse and manifest.base_extents is None and not self.is_spooled:
+            max_size = min(MAX_WINDOW_SIZE, self.local_manifest.total_size // _MIN_WINDOW_COUNT)
+            while 2 * window_size <= max_size:
+                window_size *= 2
+        return self.list_ranges(window_size)
 
     def create_job(
         self, window: ChunkRange, manifest: Manifest, base: Base | None, compress: bool

@@ -25,6 +25,7 @@ from weightcast.format.manifest import MAX_CHUNK_SIZE
 from weightcast.kernels.loader import get_kernels
 from weightcast.system.heap import allocate_buffer
 
+MAX_WINDOW_SIZE = 8 * MAX_CHUNK_SIZE
 _SAMPLE_COUNT, _SAMPLE_LENGTH = 64, 8
 
 # Takes an offset in the window and a staging buffer, like `tensors.source.list_views`.
@@ -61,6 +62,7 @@ _REJECTED_DELTA = _NO_DELTA._replace(is_rejected=True)
 
 
 class _Chunk(NamedTuple):
+    start: int  # In the window.
     parts: list[memoryview]  # Of the new content.
     base: memoryview
     base_checksum: bytes | None  # None if the base has been checked.
@@ -72,7 +74,7 @@ class WindowEncoder:
 
     def __init__(self) -> None:
         self._staging = allocate_buffer(MAX_CHUNK_SIZE)
-        self._planes = memoryview(mmap.mmap(-1, MAX_CHUNK_SIZE, mmap.MAP_PRIVATE))
+        self._planes = memoryview(mmap.mmap(-1, MAX_WINDOW_SIZE, mmap.MAP_PRIVATE))
 
     def encode_window(self, job: WindowJob) -> list[ChunkResult]:
         if job.is_probably_dense and job.list_source_views:
@@ -81,52 +83,87 @@ class WindowEncoder:
                 _join_parts(parts, job.content)
                 return [_NO_DELTA for _ in range(0, len(job.content), job.chunk_size)]
         is_base_corrupt = job.base_chunk_size != job.chunk_size and not _is_base_intact(job)
-        return [
-            self._encode_chunk(job, start, is_base_corrupt=is_base_corrupt)
-            for start in range(0, len(job.content), job.chunk_size)
-        ]
+        results, batch = [], []
+        for start in range(0, len(job.content), job.chunk_size):
+            if job.base is None:
+                results.append(self._complete_chunk(job, start, _NO_DELTA))
+                continue
+            batch.append(chunk := self._open_chunk(job, job.base, start, is_base_corrupt))
+            is_staged = any(part.obj is self._staging.obj for part in chunk.parts)
+            if is_staged or start + job.chunk_size >= len(job.content):
+                results += self._encode_batch(job, batch)
+                batch = []
+        return results
 
-    def _encode_chunk(self, job: WindowJob, start: int, *, is_base_corrupt: bool) -> ChunkResult:
-        content, result = job.content[start : start + job.chunk_size], _NO_DELTA
-        staging, list_views = self._staging[: len(content)], job.list_source_views
-        if job.base is not None:
-            base_checksum = b"" if is_base_corrupt else None
-            if job.base_chunk_size == job.chunk_size:
-                base_checksum = job.base_checksums[start // job.chunk_size]
-            parts = list_views(start, staging) if list_views else [content]
-            base = job.base[start : start + job.chunk_size]
-            chunk = _Chunk(parts, base, base_checksum, is_in_place=list_views is not None)
+    def _open_chunk(
+        self, job: WindowJob, base: memoryview, start: int, is_base_corrupt: bool
+    ) -> _Chunk:
+        content, list_views = job.content[start : start + job.chunk_size], job.list_source_views
+        base_checksum = b"" if is_base_corrupt else None
+        if job.base_chunk_size == job.chunk_size:
+            base_checksum = job.base_checksums[start // job.chunk_size]
+        parts = list_views(start, self._staging[: len(content)]) if list_views else [content]
+        return _Chunk(start, parts, base[start:][: len(content)], base_checksum, bool(list_views))
+
+    def _encode_batch(self, job: WindowJob, chunks: list[_Chunk]) -> list[ChunkResult]:
+        """Only the last chunk may have parts in the staging buffer, so it is completed first."""
+        results = self._scan_chunks(chunks)
+        for chunk in reversed(chunks):
             try:
-                result = self._scan_chunk(chunk) or self._compare_chunk(chunk, job.compress)
+                result = results.get(chunk.start) or self._compare_chunk(chunk, job.compress)
             except ChecksumMismatchError:
                 result = _REJECTED_DELTA
             if result.is_deferred and chunk.is_in_place:
-                _join_parts(parts, content)
+                _join_parts(chunk.parts, chunk.base)
+            results[chunk.start] = self._complete_chunk(job, chunk.start, result)
+        return [results[chunk.start] for chunk in chunks]
+
+    def _complete_chunk(self, job: WindowJob, start: int, result: ChunkResult) -> ChunkResult:
         if job.defers_full_chunks or not result.is_deferred:
             return result
-        full_result = _encode_full_chunk(content, staging, compress=job.compress)
+        content = job.content[start : start + job.chunk_size]
+        full_result = _encode_full_chunk(
+            content, self._staging[: len(content)], compress=job.compress
+        )
         return full_result._replace(is_rejected=True) if result.is_rejected else full_result
 
-    def _scan_chunk(self, chunk: _Chunk) -> ChunkResult | None:
-        """Return None unless a kernel finds a sparse delta. It passes over the memory once."""
-        parts, base, base_checksum, is_in_place = chunk
-        kernels, planes = get_kernels(len(base)), self._planes[: len(base)]
-        scan = kernels.scan_chunk(parts, base, planes, is_in_place=is_in_place) if kernels else None
-        if kernels is None or scan is None:
-            return None
-        payload = delta_encoder.encode_changes(scan.changes, 0, len(base))
-        row = ChunkRow(compute_root(scan.leaf_digests), scan.checksum, hash_chunk(payload))
-        changes = read_planes(payload, len(base))
-        if (
-            base_checksum in (None, scan.base_checksum)
-            and changes
-            and kernels.prove_changes(changes, scan)
-        ):
-            return ChunkResult(row, Encoding.DELTA, payload, False)
-        return _REJECTED_DELTA
+    def _scan_chunks(self, chunks: list[_Chunk]) -> dict[int, ChunkResult]:
+        """Return, by their starts, the results of the chunks that a kernel finds to be sparse.
+
+        Each step is one call for all of them, because each call may end in a wait for the GIL.
+        """
+        chunks = [chunk for chunk in chunks if get_kernels(len(chunk.base))]
+        if not chunks or (kernels := get_kernels()) is None:
+            return {}
+        inputs = [
+            (parts, base, self._planes[start:][: len(base)]) for start, parts, base, *_ in chunks
+        ]
+        scans = kernels.scan_chunks(inputs, is_in_place=chunks[0].is_in_place)
+        pairs = [(chunk, scan) for chunk, scan in zip(chunks, scans, strict=True) if scan]
+        results = {chunk.start: _REJECTED_DELTA for chunk, _ in pairs}
+        pairs = [
+            (chunk, scan)
+            for chunk, scan in pairs
+            if chunk.base_checksum in (None, scan.base_checksum)
+        ]
+        lengths = [len(chunk.base) for chunk, _ in pairs]
+        payloads = delta_encoder.encode_all_changes(
+            [(scan.changes, len(chunk.base)) for chunk, scan in pairs]
+        )
+        deltas = {}
+        for (chunk, scan), payload in zip(pairs, payloads, strict=True):
+            row = ChunkRow(compute_root(scan.leaf_digests), scan.checksum, hash_chunk(payload))
+            deltas[chunk.start] = ChunkResult(row, Encoding.DELTA, payload, False)
+        with contextlib.suppress(ChecksumMismatchError):
+            decoded = read_planes(list(zip(payloads, lengths, strict=True)))
+            if decoded and kernels.prove_changes(
+                [(changes, scan) for changes, (_, scan) in zip(decoded, pairs, strict=True)]
+            ):
+                results.update(deltas)
+        return results
 
     def _compare_chunk(self, chunk: _Chunk, may_be_dense: bool) -> ChunkResult:
-        parts, base, base_checksum, is_in_place = chunk
+        _, parts, base, base_checksum, is_in_place = chunk
         staging = self._staging[: len(base)]
         content = parts[0] if len(parts) == 1 else _join_parts(parts, staging)
         if (payload := find_delta(content, base, may_be_dense=may_be_dense)) is None:
