@@ -4,7 +4,7 @@ One entry per design decision: the problem, the options with their numbers, the 
 
 | Area | Entries |
 |---|---|
-| Publishing | [The publisher](publisher.md), [its inputs](publisher-inputs.md), [casting](cast.md), [failed publishes](publish-failures.md), [framework adapters](framework-adapters.md), [the delta codec](delta-codec.md), [a checksum for GPUs](gpu-checksum.md) |
+| Publishing | [The publisher](publisher.md), [its inputs](publisher-inputs.md), [casting](cast.md), [failed publishes](publish-failures.md), [framework adapters](framework-adapters.md), [the delta codec](delta-codec.md), [the sparse path](sparse-path.md), [a checksum for GPUs](gpu-checksum.md) |
 | Origins | [The manifest log](manifest-log.md), [leases](leases.md), [control over versions](version-control.md), [the archive and the audit](archive.md), [the archive on existing storage](object-archive.md), [proving a delta's base](base-proof.md), [catching up](catching-up.md), [the control plane at 10,000 hosts](control-plane-scale.md) |
 | Transfer | [The data path](data-path.md), [its results](data-path-results.md), [late chunks](late-chunks.md), [partitions and seeding](partitions.md), [pacing](pacing.md); of 0.1: [broadcast](broadcast.md), [large models](large-models.md) |
 | Hosts | [Slots and pins](slots-and-pins.md), [retiring old versions](retirement.md), [host integrity](host-integrity.md), [outages](outages.md), [containers and networks](containers-and-networks.md) |

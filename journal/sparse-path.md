@@ -91,7 +91,30 @@ the whole encoder 1.0 s. I did not separate the other 0.5 s into the upload, the
 
 16 GiB with three origins has not run: `bench` exited at its start, probably because it requires 80 GiB of free disk. At 15 GB/s the
 encoder alone would take 1.15 s (extrapolated), so 1.2 s is out of reach too. On 32 cores the scan alone runs at 33 GB/s, so the
-GIL is still the limit there. The next step would be several chunks per call.
+GIL is still the limit there.
+
+### Sixteen ranks
+
+At 140 GB, the kernels on threads were at first worse than the processes: 5 s against 4.6, with the learner blocked for up to 4 s
+against 1.0. A rank needed 6.5 CPU seconds, but left half of its eight cores idle, and the slowest ranks had 10% steal time. Each
+wait for the GIL wakes a vCPU, and about 45 threads for the hosts and the storage competed for it.
+
+So a window now has up to eight chunks, which share one call for each step, and an upload to storage starts after the comparison.
+Voluntary context switches per GiB in the encoder alone fell from 239 to 45 on 8 threads, and from 429 to 110 on 16 (loaded). The
+tables above precede this change, which affects models from 1.5 GiB on.
+
+### Other updates
+
+512 MiB on the loaded machine, in three alternating runs of three updates. Seconds to a token, as the median (range) of the runs' medians:
+
+| Update | Before | Now | Blocked, before and now |
+|---|---|---|---|
+| 5% | 0.46 (0.30-0.81) | 0.28 (0.18-0.39) | 0.04; 0.18 |
+| 20% | 0.92 (0.80-1.30) | 0.42 (0.31-0.53) | 0.04; 0.21 |
+| Mixed precision | 0.78 (0.41-1.01) | 0.59 (0.52-0.63) | 0.04; 0.13 |
+| Mixture of experts | 0.47 (0.47-0.48) | 0.23 (0.17-0.28) | 0.19; 0.19 |
+
+Mixed precision is now the worst, and its gain is within the noise: its fp32 tensors change densely, and the origins store them raw.
 
 ## Costs
 
