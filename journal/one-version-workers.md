@@ -59,6 +59,10 @@ and new requests get the new version all the same.
   the host. The plan now names the newest version that any engine has loaded, and a keeper's host leases that one for it.
 - **Counting sessions as load** would let abandoned sessions idle half of the fleet. Only requests count, and a version with
   only idle sessions gets one worker that no request needs.
+- **Counting every request as demand** let steady direct traffic hold a keeper on its version indefinitely (77 s in a fault test).
+  The checker counted the same requests as pins. Workers now report the new direct requests that they admitted after learning of
+  a newer version, and neither the planner nor the worker's own timeout counts them. Refusing them instead would leave a keeper's
+  direct clients without service for as long as any session lasts. A gateway's requests still count, because P8 requires them to finish.
 
 ## Safety without the planner
 

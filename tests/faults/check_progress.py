@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import accumulate, dropwhile, filterfalse
 from statistics import median, quantiles
 from typing import NamedTuple
@@ -26,6 +26,7 @@ MIN_STEADY_WINDOW_COUNT = 10
 # An abort is decided before its client receives it, from heartbeats that are up to 0.5 s old, and
 # a gateway reuses that decision for 1 s. So a pin that ended shortly before it still counts.
 PLANNING_DELAY_SECONDS = 1.0
+COMMIT_NOTICE_SECONDS = 1.0  # From a publication until a healthy worker knows of it.
 MIN_PINS_PER_KEEPER = 32  # A version gets a second keeper above this number.
 SLOT_SHORTAGE_CODES = {"version_unavailable", "worker_lost"}
 
@@ -48,10 +49,13 @@ def check_activation(
 ) -> Iterator[Violation]:
     """P4: no worker is connected for 30 s after a publication without serving it.
 
-    An engine that holds one version may keep an old one for as long as clients pin old versions.
+    An engine that holds one version may keep an old one for as long as clients pin it. While a
+    worker admits nothing, its version is unknown, so a pin on any old version excuses it.
     """
     history_end = max((c.start for c in history.get_records(Completion)), default=-math.inf)
-    pins = _list_pins(history, log) if history.setup.is_in_place and len(workers) > 1 else []
+    pins = []
+    if history.setup.is_in_place and len(workers) > 1:
+        pins = _list_pins(history, log, lambda c: _is_late_request(c, history, log, timeline))
     keeping_spans = [
         (max(start, superseded_time), end)
         for versions, start, end in pins
@@ -59,6 +63,7 @@ def check_activation(
     ]
     if pins:
         yield from _check_keeper_count(pins, log, workers, timeline, history_end)
+        yield from _check_kept_versions(history, pins, log, timeline)
     for worker, observations in workers.items():
         impairments = timeline.get_worker_faults(worker) + timeline.quorum_outages + keeping_spans
         for version in sorted(filterfalse(log.is_unloadable, log.entries)):
@@ -74,6 +79,43 @@ def check_activation(
                 )
                 yield Violation("P4", message)
                 break
+
+
+def _is_direct_admission(completion: Completion, history: History) -> bool:
+    return completion.is_new_work and completion.address in history.setup.worker_hosts
+
+
+def _is_late_request(
+    completion: Completion, history: History, log: ObservedLog, timeline: FaultTimeline
+) -> bool:
+    """Return whether a worker admitted a direct request when it had to know of a newer version."""
+    if not (completion.version and _is_direct_admission(completion, history)):
+        return False
+    impairments = timeline.get_worker_faults(completion.address) + timeline.quorum_outages
+    superseded_time = log.published.find_first_time(completion.version + 1)
+    return find_longest_gap(impairments, superseded_time, completion.start) > COMMIT_NOTICE_SECONDS
+
+
+def _check_kept_versions(
+    history: History, pins: list[Pin], log: ObservedLog, timeline: FaultTimeline
+) -> Iterator[Violation]:
+    """While a worker admits requests on an old version, only pins on that version excuse it."""
+    admissions: dict[tuple[str, int], list[Completion]] = {}
+    for completion in history.get_records(Completion):
+        if completion.version and _is_direct_admission(completion, history):
+            admissions.setdefault((completion.address, completion.version), []).append(completion)
+    loadable_versions = sorted(filterfalse(log.is_unloadable, log.entries))
+    for (worker, version), completions in admissions.items():
+        if not (next_version := next((v for v in loadable_versions if v > version), None)):
+            continue
+        start = max(log.published.find_first_time(next_version), min(c.end for c in completions))
+        last_completion = max(completions, key=lambda completion: completion.start)
+        spans = [(first, last) for versions, first, last in pins if version in versions]
+        spans += timeline.get_worker_faults(worker) + timeline.quorum_outages
+        delay_seconds = find_longest_gap(spans, start, last_completion.start)
+        if delay_seconds > ACTIVATION_LIMIT_SECONDS:
+            message = f"{worker} kept the old {version=} for {delay_seconds:.1f} s without a pin"
+            yield Violation("P4", message, (last_completion,))
 
 
 def _check_keeper_count(
@@ -172,7 +214,8 @@ def check_completion(
     session_versions = {s.session_id: s.version for s in history.get_records(Session)}
     deletions = reversed(history.get_records(SessionDeletion))
     deletion_starts = {deletion.session_id: deletion.start for deletion in deletions}
-    all_pins, training_pins = _list_pins(history, log), _list_pins(history, log, False)
+    all_pins = _list_pins(history, log, lambda _: False)
+    training_pins = _list_pins(history, log, lambda completion: bool(completion.weight_version))
     for completion in history.get_records(Completion):
         pins = all_pins if completion.weight_version else training_pins
         start, end, session_id = completion.start, completion.end, completion.session_id
@@ -230,7 +273,9 @@ def _find_remaining_holder(
     return None
 
 
-def _list_pins(history: History, log: ObservedLog, includes_evaluations: bool = True) -> list[Pin]:
+def _list_pins(
+    history: History, log: ObservedLog, is_excluded: Callable[[Completion], bool]
+) -> list[Pin]:
     """A pin whose version no client saw is on one that P5 permits and whose publish had begun."""
     deletions = reversed(history.get_records(SessionDeletion))
     deletion_ends = {d.session_id: d.end for d in deletions if d.is_acknowledged or d.was_expired}
@@ -247,10 +292,8 @@ def _list_pins(history: History, log: ObservedLog, includes_evaluations: bool = 
     for lost in history.get_records(LostSession):
         end = lost.end + lifetime_seconds  # A paused gateway may create the session much later.
         pins.append((list_admissible_versions(lost.start, end), lost.start, end))
-    for completion in history.get_records(Completion):
+    for completion in filterfalse(is_excluded, history.get_records(Completion)):
         start, end = completion.start, completion.end
-        if completion.weight_version and not includes_evaluations:
-            continue
         if version := completion.find_pinned_version({}):
             pins.append((range(version, version + 1), start, end))
         elif completion.is_new_work and completion.error_code in ABORT_CODES:

@@ -33,10 +33,7 @@ def test_rollbacks_race_with_publishes_and_restarts(
             "archive_url": (tmp_path / "storage").as_uri(),
             "partition_count": 2,
         },
-        "in_place": {
-            "is_in_place": True,
-            "profile": LoadProfile(max_token_count=30, worker_client_count=0),
-        },
+        "in_place": {"is_in_place": True, "profile": LoadProfile(max_token_count=30)},
     }
     harness = start_scenario(seed=18, agent_count=4, **fields[deployment])
     cluster, recorder = harness.cluster, harness.recorder
@@ -64,8 +61,7 @@ def test_rollbacks_race_with_publishes_and_restarts(
 
 @pytest.mark.parametrize("fields", [{}, {"is_in_place": True, "partition_count": 2}])
 def test_revocations_hold_while_processes_are_paused_or_lost(start_scenario: StartScenario, fields):
-    # Direct requests would prolong a keeper's version, for which `advance_fleet` waits.
-    client_counts = {"worker_client_count": 0} if fields else {"evaluation_client_count": 2}
+    client_counts = {} if fields else {"evaluation_client_count": 2}
     profile = LoadProfile(max_token_count=30, **client_counts)
     harness = start_scenario(seed=19, agent_count=4, profile=profile, **fields)
     cluster, injector, recorder = harness.cluster, harness.injector, harness.recorder

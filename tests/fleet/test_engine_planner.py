@@ -102,11 +102,12 @@ class Fleet:
             self.resident_versions[address].add(assignment.version)
         elif assignment.is_permit or assignment.action == "load":
             keepers = self.list_keepers(worker.loaded_version)
-            for _ in range(worker.active_count if keepers else 0):
+            for _ in range(worker.demand_count if keepers else 0):
                 keeper = min((self.workers[a] for a in keepers), key=lambda w: w.active_count)
                 self.update_worker(keeper.address, active_count=keeper.active_count + 1)
             version = assignment.kept_version or HEAD_VERSION
             self.update_worker(address, active_count=0, loaded_version=0, loading_version=version)
+            self.update_worker(address, late_request_count=0)
             self._end_times[address] = self.now_seconds + RELOAD_SECONDS
             self.start_times.append(self.now_seconds)
 
@@ -232,3 +233,15 @@ def test_worker_drains_if_no_other_can_keep_its_version():
         "keep",
         "drain",
     ]
+
+
+@pytest.mark.parametrize(("session_counts", "expected_count"), [({}, 0), ({8: 1}, 1)])
+def test_late_requests_hold_no_keeper_even_at_capacity(session_counts, expected_count):
+    fleet = Fleet(*[(8, 32)] * 3, (HEAD_VERSION, 0), (HEAD_VERSION, 0), capacity=40)
+    fleet.run(RELOAD_SECONDS)
+    keepers = fleet.list_keepers(8)
+    assert len(keepers) == 3
+    for address in keepers:
+        fleet.update_worker(address, active_count=40, late_request_count=40)
+    fleet.run(3 * RELOAD_SECONDS, session_counts=session_counts)
+    assert fleet.count_versions()[HEAD_VERSION] == 5 - expected_count

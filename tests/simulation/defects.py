@@ -458,6 +458,11 @@ SIMULATED_DEFECTS = {
         "retention",
         [Defect(EnginePlanner.update_assignments, "if count}", "if False}")],
     ),
+    "direct_requests_prolong_a_kept_version": SimulatedDefect(
+        "direct_load_on_keeper",
+        "P4",
+        [Defect(Executor._is_late_request, "request.can_hand_off", "True")],
+    ),
     "worker_reloads_only_with_a_permit": SimulatedDefect(
         "stale_planner",
         "P4",

@@ -101,3 +101,19 @@ def stop_planning(world: World) -> None:
             "every worker admits the version",
             ACTIVATION_TIMEOUT_SECONDS,
         )
+
+
+@add_schedule("direct_load_on_keeper", host_count=2, **SHAPE)
+def send_overlapping_direct_requests(world: World) -> None:
+    """No worker is ever idle. The history's checker decides whether each advanced in time."""
+
+    def send_requests(duration_seconds: float) -> None:
+        deadline_seconds = kernel.now_seconds + duration_seconds
+        while kernel.now_seconds < deadline_seconds:
+            for worker in world.cluster.leaders:
+                world.start_request(worker, 1.5)
+            kernel.sleep(1.0)
+
+    send_requests(HEARTBEAT_WAIT_SECONDS)
+    world.run_function(world.publish_versions)
+    send_requests(ACTIVATION_TIMEOUT_SECONDS + 6.0)

@@ -134,7 +134,23 @@ async def test_request_without_a_keeper_gets_the_drain_time(host, executor, acti
     assert sink.outcome == expected
 
 
-async def test_idle_keeper_moves_on_after_max_pin_seconds(tmp_path):
+async def test_only_new_direct_requests_after_a_publish_are_no_demand(host, executor):
+    start_request(executor)
+    await assign_engine(host, executor, "keep", 1)
+    await install_version(host, 2)
+    assert await start_request(executor, 3).wait_for_outcome() == "length"
+    for fields in ({}, {"can_hand_off": True}, {"version": 1}):
+        start_request(executor, **fields)
+    assert (executor.get_state().active_count, executor.get_state().demand_count) == (4, 3)
+
+
+@pytest.mark.parametrize("has_direct_load", [False, True])
+async def test_keeper_without_demand_moves_on_after_max_pin_seconds(tmp_path, has_direct_load):
+    def poll_under_load() -> bool:
+        if has_direct_load and executor.get_refusal() is None:
+            start_request(executor)
+        return executor.get_state().serving_version == 2
+
     async with (
         open_host(tmp_path, max_pin_seconds=0.5) as host,
         run_executor(tmp_path, create_engine(), reload_deadline_seconds=2.5) as executor,
@@ -143,7 +159,7 @@ async def test_idle_keeper_moves_on_after_max_pin_seconds(tmp_path):
         await wait_for_serving_version(executor, 1)
         await assign_engine(host, executor, "keep", 1)
         await install_version(host, 2)
-        await wait_for_serving_version(executor, 2)
+        await wait_until_async(poll_under_load)
 
 
 async def test_old_version_is_loaded_again_for_pinned_requests_only(host, executor):

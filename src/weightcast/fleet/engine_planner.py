@@ -77,7 +77,7 @@ class EnginePlanner:
         """Return each version's recent maximum: no worker reports a request in hand-off."""
         counts: Counter[int] = Counter()
         for engine in engines:
-            counts[engine.state.engine_version] += engine.state.active_count
+            counts[engine.state.engine_version] += engine.state.demand_count
         recent = self._recent_counts
         recent.append((now_seconds, counts))
         while len(recent) > 1 and recent[1][0] <= now_seconds - report_delay_seconds:

@@ -23,8 +23,9 @@ def find_evaluation_versions(
         for worker in report.state.workers:
             counts = worker.evaluation_counts
             training_counts.subtract(counts)
+            training_counts[worker.engine_version] -= worker.late_request_count
             # Its requests may have no file pin.
-            if worker.is_single_version and worker.active_count > sum(counts.values()):
+            if worker.is_single_version and worker.demand_count > sum(counts.values()):
                 versions.discard(worker.engine_version)
         versions.difference_update(+training_counts)
     newest_version = max((report.state.current_version for report in reports), default=0)

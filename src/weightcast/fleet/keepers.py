@@ -6,6 +6,7 @@
 2. A hand-off costs a prefill, so a surplus keeper stays while it is busier than the average worker.
 3. If no worker has a needed version, or its keepers are overloaded, another worker loads it.
 4. A version that only evaluations need comes last, and is loaded on one worker.
+5. Direct requests that were admitted after a newer version's publication are load, but no demand.
 """
 
 import math
@@ -59,7 +60,7 @@ class PlannedEngine:
     @property
     def is_unused(self) -> bool:
         gets_no_requests = self.state.refusal_code or self.assignment.action is EngineAction.KEEP
-        return bool(gets_no_requests) and not self.state.active_count
+        return bool(gets_no_requests) and not self.state.demand_count
 
     def has_files(self, version: int) -> bool:
         return any(v.version == version and not v.is_evicting for v in self.host.state.versions)
@@ -160,7 +161,7 @@ class KeeperSelection:
                 self._load_version(version)
         for version in self.versions:
             remaining_count: float = self._request_counts[version]
-            is_overloaded = bool(self._holders[version])
+            is_overloaded = bool(self._holders[version] and remaining_count)
             for engine in self._holders[version]:
                 if remaining_count > 0 or is_overloaded:
                     self._add_keeper(engine, version)
@@ -200,7 +201,7 @@ class KeeperSelection:
 
     def _is_costly_to_move(self, engine: PlannedEngine) -> bool:
         has_version = engine.state.loaded_version == engine.assignment.kept_version
-        return has_version and engine.state.active_count > max(
+        return has_version and engine.state.demand_count > max(
             RELEASE_LOAD_RATIO * self._mean_load, RELEASE_LIMIT_SHARE * self._get_load_limit(engine)
         )
 
@@ -270,4 +271,4 @@ def _rank_keeper(engine: PlannedEngine) -> tuple[object, ...]:
     """The address breaks ties, so two planners with the same reports choose the same workers."""
     kept_version, state = engine.assignment.kept_version, engine.state
     is_loaded = kept_version in (0, state.loaded_version)
-    return not is_loaded, not kept_version, -state.active_count, state.address
+    return not is_loaded, not kept_version, -state.demand_count, state.address

@@ -86,6 +86,13 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     # Reloads in a row that fit before the worker's deadline; 0 unless it could reload now.
     remaining_reload_count: int = 0
     evaluation_counts: dict[int, int] = {}  # Of any worker: requests that named their version.
+    # Direct requests that were admitted after a newer version's publication.
+    late_request_count: int = 0
+
+    @property
+    def demand_count(self) -> int:
+        """The number of requests for which the planner keeps `engine_version`."""
+        return self.active_count - self.late_request_count
 
     @property
     def engine_version(self) -> int:

@@ -104,6 +104,10 @@ class Executor:
         return sum(len(served.generations) for served in self._served)
 
     @property
+    def late_request_count(self) -> int:
+        return sum(len(served.late_generations) for served in self._served)
+
+    @property
     def first_step_boot_seconds(self) -> dict[int, float]:
         """When this worker produced its first token on each recent version."""
         return self._counters.first_step_boot_seconds
@@ -158,9 +162,18 @@ class Executor:
             message = f"pin_age_seconds={request.pin_age_seconds:.1f} exceeds {max_pin_seconds=}"
             raise RequestAbortedError(message, ErrorCode.PIN_TIMEOUT)
         generation = served.start_generation(request, sink, self._counters, self._revocations)
+        if self._is_late_request(request, served.version):
+            served.late_generations.add(generation)
         if max_pin_seconds is not None:
             generation.set_pin_timeout(max_pin_seconds)
         return generation
+
+    def _is_late_request(self, request: GenerationRequest, version: int) -> bool:
+        """A gateway's requests must finish (P8), and it routes new ones away from keepers."""
+        if not self._is_single_version or request.can_hand_off or request.version is not None:
+            return False
+        head_version = self._versions.get_engine_notice().head_version
+        return version < max(head_version, self._versions.read_admission_record().current_version)
 
     def get_refusal(self) -> RequestRefusedError | None:
         """Return why a new request would be refused, capacity aside, or None."""
@@ -209,6 +222,7 @@ class Executor:
             copies_weights=self._engine.copies_weights,
             reload_seconds=self._schedule.reload_seconds,
             remaining_reload_count=self._schedule.remaining_reload_count,
+            late_request_count=self.late_request_count,
         )
 
     def _get_kept_version(self) -> int:
@@ -340,8 +354,9 @@ class Executor:
     def _apply_engine_notice(self, record: AdmissionRecord) -> None:
         notice = self._versions.get_engine_notice()
         engine_version = self._served[0].version if self._served else 0
+        demand_count = self.active_count - self.late_request_count
         self._schedule.apply_notice(
-            notice, engine_version, self.active_count, self.max_pin_seconds or math.inf
+            notice, engine_version, demand_count, self.max_pin_seconds or math.inf
         )
         self._first_current_version = self._first_current_version or record.current_version
         version = min(notice.loadable_version, record.current_version)

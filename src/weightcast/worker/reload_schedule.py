@@ -106,7 +106,7 @@ class ReloadSchedule:
         return self._end_boot_seconds - self.load_seconds
 
     def apply_notice(
-        self, notice: EngineNotice, engine_version: int, active_count: int, max_pin_seconds: float
+        self, notice: EngineNotice, engine_version: int, demand_count: int, max_pin_seconds: float
     ) -> None:
         now = get_boot_seconds()
         if len(self._head_boot_seconds) < _MAX_HEAD_COUNT:
@@ -114,7 +114,7 @@ class ReloadSchedule:
         if notice.assignment != self._assignment:
             self._assignment, self._last_use_boot_seconds = notice.assignment, now
             self._is_assignment_expired, self._load_attempt_count = False, 0
-        if active_count:
+        if demand_count:
             self._last_use_boot_seconds = now
         is_missing = self.version_to_load not in (0, engine_version)
         if is_missing and self._load_attempt_count >= MAX_LOAD_ATTEMPT_COUNT:

@@ -29,6 +29,7 @@ class ServedVersion:
         self.pin = pin
         self.version = pin.version
         self.generations: set[Generation] = set()
+        self.late_generations: set[Generation] = set()  # See `WorkerState.late_request_count`.
         self.was_current = False  # Only such a version admits new requests.
         self.open_boot_seconds = get_boot_seconds()
         self.load_seconds = 0.0  # Set when the load ends, also by a failure.
@@ -125,6 +126,7 @@ class ServedVersion:
 
     def _remove(self, generation: Generation) -> None:
         self.generations.discard(generation)
+        self.late_generations.discard(generation)
         self.pin.request_count = len(self.generations)
         if self.is_retiring and not self.generations:
             self._is_drained.set()
