@@ -19,7 +19,7 @@ from weightcast.errors import (
 )
 from weightcast.transport import handshake
 from weightcast.transport.bulk import TICKET_PART_SIZE, BulkTicket
-from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, Connection
+from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, Connection, select_cubic
 from weightcast.transport.listener import accept_connections
 from weightcast.transport.router import Reply, Role, Router
 
@@ -50,7 +50,7 @@ class Server:
 
     async def __aenter__(self) -> Self:
         listener = accept_connections(self.address, self._route_socket)
-        await self._exit_stack.enter_async_context(listener)
+        select_cubic(await self._exit_stack.enter_async_context(listener))
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
