@@ -54,7 +54,7 @@ def pause_before_commit() -> AbstractContextManager:
     original_append = LogClient.append
 
     async def append_after_pause(self, **options):
-        os.kill(os.getpid(), signal.SIGSTOP)
+        signal.raise_signal(signal.SIGSTOP)  # After `os.kill`, this thread would run on briefly.
         return await original_append(self, **options)
 
     return mock.patch.object(LogClient, "append", append_after_pause)
