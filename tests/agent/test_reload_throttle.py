@@ -29,14 +29,16 @@ async def test_batches_fit_the_publish_interval_and_pause_for_updates(
     monkeypatch.setattr(reload_throttle, "time", clock)
     monkeypatch.setattr(reload_throttle, "asyncio", SimpleNamespace(sleep=sleep))
     throttle = reload_throttle.ReloadThrottle(lambda: is_updating)
+    throttle.start_reload(1 << 20)
     await sleep(2 * interval_seconds)
     missing_mask, durations = create_stripe(CHUNK_COUNT), []
     while missing_mask:
-        batch_mask = await throttle.select_batch(missing_mask)
+        batch_mask, window_bytes = await throttle.select_batch(missing_mask)
         assert batch_mask & missing_mask == batch_mask != 0
         missing_mask ^= batch_mask
         durations.append(CHUNK_SECONDS * batch_mask.bit_count())
         await sleep(durations[-1])
     assert max(durations) == pytest.approx(expected_seconds, abs=1.5 * CHUNK_SECONDS)
+    assert window_bytes == pytest.approx((interval_seconds < 4) << 20, rel=0.01)
     pause_seconds = is_updating * reload_throttle.MAX_PAUSE_MULTIPLE * sum(durations[:-1])
     assert throttle.paused_seconds == pytest.approx(pause_seconds, rel=0.05)

@@ -365,7 +365,7 @@ class Updater:
     async def _read_from_archive(self, entry: LogEntry, data: VersionData) -> None:
         try:
             deadline_seconds = time.monotonic() + MAX_UPDATE_SECONDS
-            (throttle := self._reload_throttle).start_reload()
+            (throttle := self._reload_throttle).start_reload(data.manifest.chunk_size)
             with self._node.pacer.track_update() as report_progress:
 
                 def handle_progress(done_bytes: int, total_bytes: int) -> None:

@@ -49,7 +49,8 @@ REPAIR_TIMEOUT_SECONDS = 60.0
 LINK_LIMIT_TIMEOUT_SECONDS = 3600.0  # For other readers to finish, each of which may take long.
 
 ProgressCallback = Callable[[int, int], None]  # Completed and total bytes.
-BatchSelector = Callable[[int], Awaitable[int]]  # Takes the missing chunks, and returns the next.
+# Takes the missing chunks. Returns the next ones, and the links' TCP window or 0.
+BatchSelector = Callable[[int], Awaitable[tuple[int, int]]]
 
 
 def _select_majority(copies: Collection[bytes]) -> bytes:
@@ -207,7 +208,10 @@ class ArchiveReader:
         with self._open_node() as node:
             table = await self.read_table(sink.manifest, digests)
             while missing_mask:
-                batch_mask = await select_batch(missing_mask) if select_batch else missing_mask
+                batch_mask = missing_mask
+                if select_batch is not None:
+                    batch_mask, window_bytes = await select_batch(missing_mask)
+                    node.set_archive_window(window_bytes)
                 try:
                     download = node.start_download(sink, batch_mask)
                     download.require_table(table)

@@ -20,6 +20,7 @@ class ReceiveBudget:
     """Thread-safe. Streams get their reservations in the order of their requests."""
 
     def __init__(self, limit_bytes: float = math.inf) -> None:
+        self.window_bytes = 0  # If set, it bounds each stream's bytes in the network.
         self._limit_bytes = limit_bytes
         self._reservations: list[Reservation] = []
         self._first_waiter_lock = threading.Lock()
