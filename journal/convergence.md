@@ -45,6 +45,8 @@ so that campaign uses small chunks. And one of its chunks exceeds P7's budget fo
 | Relays had evicted the start of a late host's chain, and sent full chunks in every round | A host past the lag limit that gets mostly full chunks asks the origins, until they prove to have no chain either |
 | A busy host needed 3.1 s for a dense update of 0.84 s, because its streams had niceness 10 | An overdue update's streams run at normal priority |
 | At ratios of 28 and 30, a host caught up and was told to reload an old version. That copy took its link, and it passed the lag limit again, in 3 of 4 real runs | A reload asks for batches of half a publish interval, and pauses while the host is behind. Three runs at ratios of 25 to 30 passed. Merely not reading was rejected on paper: the sockets of three origins buffer about 3 s of that link |
+| A later run failed all the same: one chunk of 4 MiB took 8 intervals, and updates took up to 4 s beside it | At intervals under 4 s, a reload also limits its TCP window, so that it fills no queue. Eight runs at ratios of 25 to 30 passed |
+| A host on a slow link waited up to 5 s for relays that had evicted the version, and abandoned the download meanwhile | An empty offer after a non-empty one ends a parent's assignment. The first version came at 6.8 s instead of 26.8 |
 
 A host without a link to the origins failed one of 14 simulated runs, at a ratio of 25, where a full copy takes 6 s:
 
