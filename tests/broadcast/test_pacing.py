@@ -14,22 +14,30 @@ from weightcast.broadcast import pacer as pacer_module
 from weightcast.broadcast.pacer import Pacer
 from weightcast.broadcast.state.pacing import (
     BURST_SECONDS,
+    DEADLINE_MARGIN_SECONDS,
     MAX_UPDATE_SECONDS,
     MIN_SPARE_SHARE,
+    CostEstimator,
     TokenBucket,
     compute_deadline,
     compute_required_rate,
     compute_spare_rate,
 )
+from weightcast.config import MIB
 
 
 def run_update(costs, spare_rate, start_seconds=60.0):
     """Return the update's duration, and its highest CPU time in a window of 1 s."""
     bucket, now_seconds, steps = TokenBucket(), start_seconds, []
     bucket.set_rate(0.0, spare_rate)  # Idle time earns no more than the burst.
+    estimator, cpu_seconds = CostEstimator(len(costs) * MIB), 0.0
     for index, cost_seconds in enumerate(costs):
         remaining_seconds = start_seconds + MAX_UPDATE_SECONDS - now_seconds
-        rate = compute_required_rate(sum(costs[:index]), index / len(costs), remaining_seconds)
+        rate = compute_required_rate(
+            estimator.estimate_remaining_cost(cpu_seconds, index / len(costs), remaining_seconds),
+            remaining_seconds,
+        )
+        cpu_seconds += cost_seconds
         bucket.set_rate(now_seconds, max(rate, spare_rate))
         now_seconds += cost_seconds
         steps.append((now_seconds, cost_seconds))
@@ -49,8 +57,19 @@ def draw_costs(total_seconds):
 @pytest.mark.parametrize("total_seconds", [0.8, 1.0, 2.0])
 def test_update_runs_at_an_even_rate_until_its_deadline(total_seconds):
     duration_seconds, peak_seconds = run_update(draw_costs(total_seconds), MIN_SPARE_SHARE)
-    assert duration_seconds == pytest.approx(MAX_UPDATE_SECONDS, abs=0.3)
-    assert peak_seconds < 1.3 * total_seconds / MAX_UPDATE_SECONDS
+    assert -DEADLINE_MARGIN_SECONDS < duration_seconds - MAX_UPDATE_SECONDS < 0.3
+    assert peak_seconds < 1.3 * total_seconds / (MAX_UPDATE_SECONDS - DEADLINE_MARGIN_SECONDS)
+
+
+def test_cost_of_the_first_chunks_is_not_extrapolated():
+    """As measured for 256 MiB: the first tenth costs a quarter of the CPU time."""
+    duration_seconds, peak_seconds = run_update([0.0068] * 25 + [0.0021] * 231, MIN_SPARE_SHARE)
+    assert duration_seconds < MAX_UPDATE_SECONDS
+    assert peak_seconds < 0.05
+
+
+def test_update_that_needs_most_of_a_core_meets_its_deadline():
+    assert run_update([0.004] * 3750, MIN_SPARE_SHARE)[0] < MAX_UPDATE_SECONDS + 0.3
 
 
 def test_small_update_runs_at_the_spare_rate():
@@ -118,7 +137,7 @@ def test_passed_deadline_resumes_a_paused_thread_only_during_its_update(blocked_
     for _ in range(2):
         step = threads.submit(pacer.wait_for_budget)
         wait_until(lambda: pacer.pause_end_seconds == math.inf)
-        with pacer.track_update() as report_progress:
+        with pacer.track_update(MIB) as report_progress:
             report_progress(0.5, time.monotonic())
             step.result(timeout=30)
         assert pacer.pause_end_seconds <= time.monotonic()

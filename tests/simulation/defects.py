@@ -284,12 +284,12 @@ SIMULATED_DEFECTS = {
         "returning_inference", "P4", [Defect(compute_spare_rate, "1 - LOAD", "0 - LOAD")]
     ),
     "pacing_defers_the_work_to_its_deadline": SimulatedDefect(
-        "even_rate", "P7", [Defect(compute_required_rate, "return cpu_seconds *", "return 0 *")]
+        "even_rate", "P7", [Defect(compute_required_rate, "return cpu_seconds /", "return 0 /")]
     ),
     "pacing_overestimates_the_required_rate": SimulatedDefect(
         "even_rate",
         "P7",
-        [Defect(compute_required_rate, "return cpu_seconds *", "return 5 * cpu_seconds *")],
+        [Defect(compute_required_rate, "return cpu_seconds /", "return 5 * cpu_seconds /")],
     ),
     "pacing_delays_a_small_update": SimulatedDefect(
         "returning_inference", "P4", [Defect(compute_spare_rate, "MIN_SPARE_SHARE", "0.01")]

@@ -53,7 +53,7 @@ class LocalCopy:
             self._ended.set()
 
     async def _report_progress(self, get_deadline: Callable[[], float]) -> None:
-        with self._pacer.track_update() as report_progress:
+        with self._pacer.track_update(self._data.size) as report_progress:
             while not await wait_for_event(self._ended, PROGRESS_INTERVAL_SECONDS):
                 done_share = len(self._verified_indexes) / max(len(self._indexes), 1)
                 report_progress(done_share, get_deadline())

@@ -258,7 +258,7 @@ class Updater:
             if not self._host.current_version:  # No inference competes yet.
                 self._prepare_slots(data.manifest)
             for attempt in ("unchecked table", "trusted table"):
-                with self._node.pacer.track_update() as report_progress:
+                with self._node.pacer.track_update(data.size) as report_progress:
                     entry = await self._wait_for_content_and_commit(download, report_progress)
                 if entry is None:
                     return
@@ -366,7 +366,7 @@ class Updater:
         try:
             deadline_seconds = time.monotonic() + MAX_UPDATE_SECONDS
             (throttle := self._reload_throttle).start_reload(data.manifest.chunk_size)
-            with self._node.pacer.track_update() as report_progress:
+            with self._node.pacer.track_update(data.size) as report_progress:
 
                 def handle_progress(done_bytes: int, total_bytes: int) -> None:
                     done_share = done_bytes / max(total_bytes, 1)

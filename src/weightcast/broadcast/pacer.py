@@ -6,7 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 
-from weightcast.broadcast.state.pacing import TokenBucket, compute_required_rate
+from weightcast.broadcast.state.pacing import CostEstimator, TokenBucket, compute_required_rate
 from weightcast.config import MIB
 
 MIN_CHARGE_SECONDS = 0.001  # Of CPU time. A pause after less costs too much in proportion.
@@ -44,14 +44,16 @@ class Pacer:
         self._update_rate()
 
     @contextlib.contextmanager
-    def track_update(self) -> Iterator[ProgressReporter]:
+    def track_update(self, size_bytes: int) -> Iterator[ProgressReporter]:
         """Call the result several times a second, on the event loop, to meet its deadline."""
-        start_cpu_seconds = self._foreground_cpu_seconds
+        start_cpu_seconds, estimator = self._foreground_cpu_seconds, CostEstimator(size_bytes)
 
         def report_progress(done_share: float, deadline_seconds: float) -> None:
             cpu_seconds = self._foreground_cpu_seconds - start_cpu_seconds
+            remaining_seconds = deadline_seconds - time.monotonic()
             self._required_rates[report_progress] = compute_required_rate(
-                cpu_seconds, done_share, deadline_seconds - time.monotonic()
+                estimator.estimate_remaining_cost(cpu_seconds, done_share, remaining_seconds),
+                remaining_seconds,
             )
             self._update_rate()
 

@@ -5,9 +5,10 @@ rate that completes an update at its deadline. Rates are in cores: CPU seconds p
 """
 
 import math
+from collections import deque
 from collections.abc import Mapping
 
-from weightcast.config import MAX_VERSION_LAG
+from weightcast.config import MAX_VERSION_LAG, MIB
 
 # Of a saturated host. Inference loses more: cache misses and the event loop are not charged.
 MIN_SPARE_SHARE = 0.03
@@ -16,7 +17,12 @@ MIN_SPARE_SHARE = 0.03
 LOAD_MARGIN_MULTIPLE = 1.5
 MAX_UPDATE_SECONDS = 20.0  # From the commit. The rest of P4's 30 s is for the engine's load.
 MAX_PACED_LAG = MAX_VERSION_LAG - 0.5  # In publish intervals: 1.5 before a refusal under P5.
-MIN_MEASURED_SHARE = 0.05  # Of an update. Before that, chunks in progress dominate its CPU time.
+DEADLINE_MARGIN_SECONDS = 2.0  # Absorbs an underestimate, which would otherwise end in a burst.
+# Progress counts as at least the smaller of these, and as less near the deadline. An extrapolation
+# from the first few chunks would triple the rate.
+MIN_SAMPLE_SHARE = 0.2
+MIN_SAMPLE_BYTES = 64 * MIB
+CHECKPOINT_SHARE = 0.01
 BURST_SECONDS = 0.1  # Unused budget expires after this time.
 
 
@@ -47,11 +53,38 @@ def compute_deadline(
     return min(deadline_seconds, head_seconds + remaining_interval_count * interval_seconds)
 
 
-def compute_required_rate(cpu_seconds: float, done_share: float, remaining_seconds: float) -> float:
-    """Return the even rate for the rest of an update whose `done_share` has cost `cpu_seconds`."""
+def compute_required_rate(cpu_seconds: float, remaining_seconds: float) -> float:
+    """Return the even rate for `cpu_seconds` of work. It declines in the deadline's margin."""
     if remaining_seconds <= 0:
         return math.inf
-    return cpu_seconds * (1 - done_share) / max(done_share, MIN_MEASURED_SHARE) / remaining_seconds
+    margin_seconds = min(remaining_seconds, DEADLINE_MARGIN_SECONDS)
+    return cpu_seconds / max(remaining_seconds - margin_seconds, margin_seconds)
+
+
+class CostEstimator:
+    """Extrapolates an update's CPU time from the second half of its progress so far.
+
+    The first half also paid for chunks that were allocated, received or relayed, but not verified.
+    """
+
+    def __init__(self, size_bytes: int) -> None:
+        self._min_sample_share = min(MIN_SAMPLE_SHARE, MIN_SAMPLE_BYTES / max(size_bytes, 1))
+        self._checkpoints = deque([(0.0, 0.0)])  # Done share, and CPU time.
+
+    def estimate_remaining_cost(
+        self, cpu_seconds: float, done_share: float, remaining_seconds: float
+    ) -> float:
+        """Return the CPU time for the rest of an update whose `done_share` cost `cpu_seconds`."""
+        checkpoints = self._checkpoints
+        if done_share >= checkpoints[-1][0] + CHECKPOINT_SHARE:
+            checkpoints.append((done_share, cpu_seconds))
+        while len(checkpoints) > 1 and checkpoints[1][0] <= done_share / 2:
+            checkpoints.popleft()
+        start_share, start_cpu_seconds = checkpoints[0]
+        min_share = self._min_sample_share * min(remaining_seconds / MAX_UPDATE_SECONDS, 1.0)
+        if (sample_share := max(done_share - start_share, min_share)) <= 0:
+            return math.inf
+        return (cpu_seconds - start_cpu_seconds) * (1 - done_share) / sample_share
 
 
 class TokenBucket:
