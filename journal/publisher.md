@@ -1,5 +1,7 @@
 # The publisher
 
+[Kernels](sparse-path.md) have since replaced the encoder processes and the second copy of `publish_async`.
+
 Figures are measured on a 32-vCPU AMD EPYC virtual machine that other jobs kept at a load average of 25 to 110, with three
 origins on the same machine, their archives on tmpfs, and no hosts. Alternatives were timed alternately unless noted. Wall
 times are pessimistic; CPU times include the encoder processes. "Old" is release 0.1.0.

@@ -100,7 +100,8 @@ against 1.0. A rank needed 6.5 CPU seconds, but left half of its eight cores idl
 wait for the GIL wakes a vCPU, and about 45 threads for the hosts and the storage competed for it.
 
 So a window now has up to eight chunks, which share one call for each step, and an upload to storage starts after the comparison.
-Voluntary context switches per GiB in the encoder alone fell from 239 to 45 on 8 threads, and from 429 to 110 on 16 (loaded). The
+Voluntary context switches per GiB in the encoder alone fell from 239 to 45 on 8 threads, and from 429 to 110 on 16; for a whole
+publish to origins, from about 840 to 280 (loaded). The
 tables above precede this change, which affects models from 1.5 GiB on.
 
 ### Other updates
