@@ -11,7 +11,7 @@ from functools import partial
 from tests.faults.harness import Harness
 from tests.faults.history import Completion, Fault
 from tests.faults.revocations import record_revocation
-from tests.faults.rollbacks import record_rollback
+from tests.faults.rollbacks import draw_recent_version, record_rollback
 from weightcast.devtools.cluster.network import NetworkHost
 from weightcast.devtools.cluster.process import ServerProcess
 
@@ -118,7 +118,7 @@ class Campaign:
 
         def control_repeatedly() -> None:
             while not stop.wait(generator.uniform(0, 3.0)):
-                version = max(1, recorder.training.head_version - generator.choice([0, 1, 1, 2, 8]))
+                version = draw_recent_version(history, generator)
                 if generator.random() < 0.6:
                     request_id = f"rollback-{generator.getrandbits(64):x}"
                     operation = record_rollback(history, config, version, request_id)

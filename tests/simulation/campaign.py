@@ -6,6 +6,7 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import replace
 from functools import partial
 
+from tests.faults.rollbacks import draw_recent_version
 from tests.faults.workload import LoadProfile
 from tests.simulation.cluster import ClusterShape, Server
 from tests.simulation.kernel import Machine, Process, kernel
@@ -287,6 +288,22 @@ class Campaign:
         with self._injector.record_fault("burst"):
             self._world.run_function(lambda: all(self._attempt_publish() for _ in range(6)))
             yield
+
+
+class ControlCampaign(Campaign):
+    """Rollbacks and revocations race with the publishes and the faults."""
+
+    def run(self, round_count: int) -> None:
+        self._world.repeat_function(self._control_version, self._generator.choice([0.5, 2.0]))
+        super().run(round_count)
+
+    def _control_version(self) -> None:
+        world, generator = self._world, self._generator
+        version = draw_recent_version(world.history, generator)
+        if generator.random() < 0.7:
+            world.attempt_rollback(version)
+        else:
+            world.attempt_revocation(version, PUBLISH_TIMEOUT_SECONDS)
 
 
 class TransferCampaign(Campaign):

@@ -10,7 +10,13 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from tests.faults.history import Completion, Publish, Restore, get_time
-from tests.simulation.campaign import Campaign, TransferCampaign, draw_shape, draw_transfer_shape
+from tests.simulation.campaign import (
+    Campaign,
+    ControlCampaign,
+    TransferCampaign,
+    draw_shape,
+    draw_transfer_shape,
+)
 from tests.simulation.cluster import ClusterShape, Server
 from tests.simulation.kernel import kernel
 from tests.simulation.processor import DETECTION_SECONDS, WINDOW_SECONDS, strict_machines
@@ -37,6 +43,9 @@ class Scenario(NamedTuple):
 SCENARIOS = {
     "campaign": Scenario(
         lambda world: Campaign(world).run(6), draw_shape, ACTIVATION_TIMEOUT_SECONDS
+    ),
+    "control_campaign": Scenario(
+        lambda world: ControlCampaign(world).run(6), draw_shape, ACTIVATION_TIMEOUT_SECONDS
     ),
     "transfer_campaign": Scenario(
         lambda world: TransferCampaign(world).run(10),

@@ -140,17 +140,23 @@ class World:
             self.wait_until(attempt_publish, "liveness", "a publish succeeds")
         return attempts[-1]
 
-    def roll_back_to(self, version: int) -> int:
+    def attempt_rollback(self, version: int) -> Publish:
         request_id, hashes = f"rollback-{kernel.event_count}", self.cluster.weight_hashes
         hashes[request_id] = hashes[self.invariants.entries[version - 1].request_id]
         operation = record_rollback(self.history, self.cluster.config, version, request_id)
-        if (publish := self._call_coroutine(operation)).version is None:
+        return self._call_coroutine(operation)
+
+    def roll_back_to(self, version: int) -> int:
+        if (publish := self.attempt_rollback(version)).version is None:
             kernel.fail("liveness", f"a rollback has failed: {publish}")
         return publish.version
 
-    def revoke_version(self, version: int, timeout_seconds: float) -> None:
+    def attempt_revocation(self, version: int, timeout_seconds: float) -> bool:
         operation = record_revocation(self.history, self.cluster.config, version, timeout_seconds)
-        if not self._call_coroutine(operation):
+        return self._call_coroutine(operation)
+
+    def revoke_version(self, version: int, timeout_seconds: float) -> None:
+        if not self.attempt_revocation(version, timeout_seconds):
             kernel.fail("liveness", f"{version=} was not revoked within {timeout_seconds=}")
 
     def advance_fleet(self, count: int = 1, workers: list[Server] | None = None) -> None:
