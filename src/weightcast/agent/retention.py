@@ -131,10 +131,13 @@ class RetentionController:
         if has_activated or (awaits_reload and not self._awaits_reload):
             versions += [resident.version for resident in state.versions if resident.is_evicting]
         self._current_version, self._awaits_reload = state.current_version, awaits_reload
+        # While requests elsewhere use a version, this copy saves a reload if their host is lost.
+        backup_versions = () if self._host.needs_allocation else self._plan.released_versions
         self._idle_start_times = {
             resident.version: self._idle_start_times.get(resident.version, now_seconds)
             for cost, resident in rank_eviction_candidates(state, self._plan)
-            if cost is EvictionCost.NONE and not resident.is_evicting
+            if cost is EvictionCost.NONE
+            and not (resident.is_evicting or resident.version in backup_versions)
         }
         retirement_seconds = (
             EARLY_RETIREMENT_SECONDS if self._host.needs_allocation else IDLE_RETIREMENT_SECONDS
