@@ -19,8 +19,9 @@ one thread and 1.4-2.2 on three to eight. So the limit is 0.5 to 0.8 s.
 
 The disk is now the bottleneck, so neither of the last two can show a gain here, and more connections per origin were not built.
 
-The costs: an origin holds up to a sixteenth of the version, at most 256 MiB, to relay it. A receiver that is further behind is served from the disk.
-A fixed 192 MiB was tried first, and is too much for a version of 512 MiB.
+The costs: an origin holds up to a sixteenth of the version, at most 64 MiB, to relay it. A receiver that is further behind is served from the disk.
+A fixed 192 MiB was tried first, and is too much for a version of 512 MiB. A maximum of 256 MiB came on top of the receive budget: with 48 ranks and a slow disk,
+an origin peaked at 307 MiB, against 163 through the page cache.
 
 ## Eight hosts: 512 MiB at 10 Gbit/s
 

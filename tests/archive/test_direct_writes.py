@@ -4,9 +4,11 @@ import errno
 import os
 import random
 import uuid
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import numpy
 import pytest
 
 from weightcast.archive import direct_writer, pack_writer
@@ -93,3 +95,18 @@ def test_failed_background_write_prevents_the_seal(archive, monkeypatch):
         with pytest.raises(WeightcastError, match="Input/output error"):
             archive.writer.seal()
     assert not archive.path.exists()
+
+
+def test_memory_is_bounded_at_any_version_size_and_evicted_payloads_are_written(tmp_path):
+    chunk_size, references = 16 << 20, []
+    with (tmp_path / "pack").open("w+b") as file:
+        writer = direct_writer.DirectWriter(file.fileno(), version_size=1 << 40)
+        for index in range(8):
+            references.append(weakref.ref(payload := numpy.full(chunk_size, index + 1, "u1")))
+            writer.start_write(payload.data, index * chunk_size)
+        last_bytes = [writer.read_payload(chunk_size, index * chunk_size)[-1] for index in range(8)]
+        writer.finish_writes()
+        held_count = sum(reference() is not None for reference in references)
+        writer.close()
+    assert last_bytes == list(range(1, 9))
+    assert held_count * chunk_size <= 64 << 20

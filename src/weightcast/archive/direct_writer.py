@@ -3,14 +3,14 @@
 from collections import deque
 from concurrent.futures import Future
 
-from weightcast.config import MIB
+from weightcast.format.manifest import MAX_CHUNK_SIZE
 from weightcast.system.direct_io import read_pages, set_direct_io, write_pages
 from weightcast.system.threads import ThreadPool
 
 THREAD_COUNT = 4
-# The newest payloads are relayed from memory. At most half of those are unwritten.
+# The newest payloads are relayed from memory. They include all that are unwritten.
 HELD_DIVISOR = 16  # Of the version's size.
-MAX_HELD_BYTES = 256 * MIB
+MAX_HELD_BYTES = THREAD_COUNT * MAX_CHUNK_SIZE
 
 
 class DirectWriter:
@@ -32,7 +32,7 @@ class DirectWriter:
         self._payloads[offset] = memoryview(payload)
         self._unwritten_bytes += len(payload)
         self._held_bytes += len(payload)
-        self._wait_for_writes(self._max_held_bytes // 2)
+        self._wait_for_writes(self._max_held_bytes)
         while self._held_bytes > self._max_held_bytes:
             self._held_bytes -= len(self._payloads.pop(next(iter(self._payloads))))
 
