@@ -73,7 +73,7 @@ class Campaign:
             if self._restores_origins:
                 self._run_restore()
             harness.recorder.stop_publishing()
-            harness.advance_fleet()
+            harness.recorder.wait_for_convergence()
             if self._publishes_unloadable_versions:
                 self._run_unloadable_versions()
             print(f"injected {len(harness.history.get_records(Fault))} faults", flush=True)

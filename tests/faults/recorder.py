@@ -215,14 +215,18 @@ class Recorder:
         max_pin_seconds = self.history.setup.max_pin_seconds
         return min(v for v in log.entries if log.find_protection_end(v, max_pin_seconds) > deadline)
 
-    def finish_recording(self) -> None:
-        """After the last repair: publish, wait for every worker, drain, and read the log."""
+    def wait_for_convergence(self) -> None:
+        """After faults: publish, and wait for every worker. The checker judges the delay."""
         setup, timeout_seconds = self.history.setup, RECOVERY_TIMEOUT_SECONDS
         if setup.is_in_place:  # A session whose deletion failed holds a keeper until it expires.
             timeout_seconds += setup.max_pin_seconds
+        self.wait_until_served(self.publish_versions(), timeout_seconds=timeout_seconds)
+
+    def finish_recording(self) -> None:
+        """After the last repair: publish, wait for every worker, drain, and read the log."""
         try:
             self.stop_publishing()
-            self.wait_until_served(self.publish_versions(), timeout_seconds=timeout_seconds)
+            self.wait_for_convergence()
         finally:
             self._workload.stop()
             self._stop_reading.set()
