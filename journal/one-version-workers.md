@@ -82,6 +82,12 @@ its slots against the log, so it ends every such pin. That costs a reload after 
 At 140 GB, a download from the archive can outlast a request's resume timeout. The third slot is unused on these hosts,
 so one of them keeps each kept version's files, and its worker is the first choice as a replacement.
 
+## Runs on a shared machine
+
+The first two full runs shared 32 cores with other work. They gave means of 97.6% and 100.2%, and worst seconds of 91.2% and 80.0%; in the
+second, the load average reached 200 and had lowered the baseline. The figures in `docs/performance.md` are three later runs with new seeds, each
+alone on a machine.
+
 ## Limits, simulated
 
 | Load | Mean | Worst second |
