@@ -107,6 +107,18 @@ def test_corrupt_file_loads_as_an_older_state_and_never_as_a_different_one(tmp_p
     assert empty_count > 75
 
 
+def test_log_is_writable_after_corruption_of_any_header_byte(tmp_path):
+    load_state(tmp_path)
+    for offset in range(100):
+        content = bytearray((tmp_path / LOG_FILE_NAME).read_bytes())
+        content[offset] ^= 0xFF
+        (directory := tmp_path / str(offset)).mkdir()
+        (directory / LOG_FILE_NAME).write_bytes(content)
+        with contextlib.closing(LogStorage(directory)) as storage:
+            storage.save_state(ACCEPTOR, [FIRST, SECOND])
+        assert load_state(directory) == (ACCEPTOR, [FIRST, SECOND])
+
+
 def test_metadata_is_converted_to_json_values():
     metadata = {"step": np.int64(3), "loss": float("nan"), "shape": (1, 2), 7: np.ones(2)}
     expected = {"step": 3, "loss": None, "shape": [1, 2], "7": [1.0, 1.0]}

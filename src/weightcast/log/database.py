@@ -6,13 +6,16 @@ from pathlib import Path
 
 from weightcast.errors import ChecksumMismatchError, ConfigurationError
 
+_WRITE_VERSION_OFFSET, _MAX_WRITE_VERSION = 18, 2  # Of SQLite's file header.
+
 
 def open_database(path: Path, format_version: int, schema: str) -> sqlite3.Connection:
     """Open or create `path`. An earlier format must be valid as it is; only its number is raised.
 
-    Raises ChecksumMismatchError if the two stored versions disagree.
+    Raises ChecksumMismatchError if the header is corrupt.
     """
     _make_private(path)
+    _check_write_version(path)
     database = sqlite3.connect(path, check_same_thread=False)
     try:
         database.execute("PRAGMA locking_mode = EXCLUSIVE")  # WAL without a mapped index.
@@ -37,6 +40,14 @@ def open_database(path: Path, format_version: int, schema: str) -> sqlite3.Conne
         database.close()
         raise
     return database
+
+
+def _check_write_version(path: Path) -> None:
+    """With a higher one, SQLite reports a read-only database instead of a corrupt one."""
+    with contextlib.suppress(OSError), path.open("rb") as file:  # SQLite reports the cause.
+        file.seek(_WRITE_VERSION_OFFSET)
+        if (write_version := int.from_bytes(file.read(1))) > _MAX_WRITE_VERSION:
+            raise ChecksumMismatchError(f"the header has {write_version=}")
 
 
 def _make_private(path: Path) -> None:
