@@ -111,6 +111,9 @@ class LogStorage:
         try:
             self._database = database = open_database(self._path, LOG_FORMAT_VERSION, _SCHEMA)
             self._sync_parent_directory()
+            # Otherwise some damage to a page would fail only a later write, after every restart.
+            if (result := database.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+                raise ChecksumMismatchError(f"quick_check has {result=}")
             row = database.execute("SELECT body, checksum FROM acceptor").fetchone()
             acceptor = _decode_record(row, AcceptorState) if row else AcceptorState()
             if row and acceptor.settings is None:
