@@ -90,6 +90,7 @@ def test_watch_ends_cleanly_and_errors_name_their_cause(start_cluster):
     with subprocess.Popen(command, stdout=subprocess.PIPE) as watcher:
         lines = [watcher.stdout.readline() for _ in range(2)]
         watcher.send_signal(signal.SIGINT)
+        watcher.communicate(timeout=30)  # A closed pipe would fail a line that is being printed.
     assert ([json.loads(line)["head_version"] for line in lines], watcher.returncode) == ([0, 0], 0)
     rejected = cluster.run_command("status", environment={"WEIGHTCAST_FLEET_TOKEN": "x" * 16})
     cluster.origins[0].kill()

@@ -140,8 +140,9 @@ def test_a_version_is_not_acknowledged_until_its_entry_is_archived(start_archive
     archive = start_archive()
     archive.publish_dense()
     weights = {"w": perturb_words(archive.weights[1]["w"], 0.01)}
+    record_name = "/log/000000000003"  # Of version 2. An origin may still be writing version 1's.
     origin_proxy.fault = lambda request, forward: (
-        s3.SLOW_DOWN if request.method == "PUT" and "/log/" in request.path else forward()
+        s3.SLOW_DOWN if request.method == "PUT" and record_name in request.path else forward()
     )
     with pytest.raises(PublishOutcomeUnknownError, match="its entry is not archived"):
         archive.publisher.publish(weights, request_id="step-2", timeout_seconds=5)

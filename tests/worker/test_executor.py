@@ -127,7 +127,7 @@ async def test_pin_age_carries_over_to_the_timeout(executor):
 
 
 async def test_eviction_staggers_handoffs_and_aborts_others_only_when_urgent(host, executor):
-    movable = [start_request(executor, ENDLESS - i, can_hand_off=True)[1] for i in range(10)]
+    movable = [start_request(executor, ENDLESS - 100 * i, can_hand_off=True)[1] for i in range(10)]
     _, direct = start_request(executor)
     await install_version(host, 2)
     start_seconds = time.monotonic()
