@@ -453,3 +453,17 @@ second was 15%, which measures the recorder: that process paused about every 10 
 
 The fourth run, at `e3afc3f`, is in `docs/guarantees.md`. Its worst fault-free second was 24%, and the
 recorder again paused, for up to 1.3 s outside the faults.
+
+## Kernels, rollbacks and revocations under overload
+
+Up to ten campaigns ran beside the test suite, at a load average of 100 to 190 on 32 cores. No output was wrong.
+
+| Failure | Cause | Outcome |
+|---|---|---|
+| An origin with a corrupt disk exited at its start, which ended one campaign | Byte 18 of SQLite's header makes the file read-only. A test of every header byte then found that byte 20 fails only the first write to an empty table | The log checks the first, and runs `quick_check` when it opens |
+| `close` hung after 1% of interrupts at random times in 2 MB publishes | The lock leaked between its acquisition and the start of the publish thread | Fixed. About 1 in 5,000 still hangs, where the interrupt leaks a lock inside Python's `threading.Event` |
+| P4: two restarted hosts took 50 s to download 520 MiB | Probably CPU starvation: with less load the same seed took 0.3 to 5 s | Open |
+
+The allocator threads run at niceness 10 even while an empty host waits for their pages, which may add to the last one. With 24 busy
+processes on an agent's four cores, its first download took 7.1, 11.4 and 12.3 s, and 3.1, 5.2 and 11.7 s with allocators at normal
+priority. That is too noisy to justify a change that could cost P7.
