@@ -66,7 +66,7 @@ both changed, 7 of 18 updates failed where 6 had. And after `--only-updates` fai
 dropped the start from its baseline. It still failed, at 70-84%. That edit is reverted, because it hid a real cost: the unpaced
 allocation halved a saturated host's throughput for about 5 s.
 
-## What is left
+## The first measurements of the even rate
 
 Three runs of 60 updates; the first preceded only the change to the streams' priority.
 
@@ -81,5 +81,47 @@ An earlier run of 12 updates, in which the control varied from 83% to 126%, had 
 We first took runs 2 and 3 for passes. But once `bench` stopped waiting for slot allocation, that allocation ran in its baseline and lowered it.
 In run 2 the control rose too, by 15%; in run 3 it did not. So the script now judges by the higher baseline, and P7 is still missed.
 An update costs 2-9% on average. The low seconds are often an update's first, when the learner encodes on the same machine, and the control dips
-by up to 6% in some of them. Next: a learner on its own machine, a ramp in the first second, and the agent's 1.5% of unpaced event loop.
-The second update took 19.6 s in both runs, probably because it had to allocate the third slot.
+by up to 6% in some of them. The second update took 19.6 s in both runs, probably because it had to allocate the third slot.
+
+## Accounting for the worst second
+
+Every 50 ms we sampled the workers' and agents' CPU clocks and page faults, and the cores' idle, softirq and steal time.
+
+**The required rate overshot.** It divided all CPU time so far by the verified share. But the first tenth of a dense update costs a quarter
+of its CPU time, so most hosts asked for 7-11% of a core in seconds 1 to 3 of updates that need 3.5%. The table replays 22 recorded
+curves of cost against progress, and a uniform cost of 1 s, against a deadline of 20 s (simulated).
+
+| Estimate | Median peak, recorded | Peak, uniform |
+|---|---|---|
+| Total cost over the verified share | 7.8% | 5.1% |
+| The same, with 0.15 added to the share | 4.4% | 10.1%, at the deadline |
+| The second half of the progress, counted as at least 0.2 at the start (chosen) | 5.1% | 6.0% |
+
+A host that relays late still ends in a burst: 17% on the worst curve, and 13% with a margin of 2 s before the deadline. The minimum share
+delayed an update that needs the whole core by 7 s, so it is limited to 64 MiB. On real hosts, the agent's threads now average 2.2-2.7% from 1 to 2 s after the call.
+
+**Workers mapped huge pages as small ones,** because their mapping was not aligned: 4,097 faults and 7 ms per version of 256 MiB, now 129 and 0.4 ms.
+Steps are no faster. We have no run that separates the effects of the two changes on throughput.
+
+## What is left
+
+Each run of 60 updates began after 6 s with under 2% steal time; no machine failed that check. Two shorter runs before the changes had 8-52% steal time, and are undecided.
+[Performance](../docs/performance.md#inference-that-saturates-every-core) has the results: P7 is still missed. The machines are AMD family 25, which
+the earlier runs did not record. Percentages of the last baseline, or of the hosts' cores:
+
+| Window | Throughput | Workers' CPU time | Steps per CPU second | Agents | Idle | Control |
+|---|---|---|---|---|---|---|
+| A, last baseline | 100 | 98.7 | 100 | 1.2 | 0 | 100 |
+| A, dense, first 0.5 s, mean | 88.5 | 93.7 | 93 | 5.9 | 0 | 99 |
+| A, dense, after 2 s, mean | 94.8 | 96.2 | 97 | 3.3 | 0 | 101 |
+| A, miss at 10.5 s | 84.3 | 89.2 | 93 | 5.3 | 5 | 103 |
+| A, miss at 1.0 s | 84.5 | 91.8 | 91 | 4.3 | 4 | 99 |
+| A, miss at 0.1 s | 84.7 | 93.8 | 89 | 5.8 | 0 | 92 |
+| B, the 22 worst | 68-84 | 87-98 | 76-91 | 2-9 | 0-8 | 66-97 |
+
+- **Steps become slower, apart from lost CPU time.** That is most of the difference between A and B, and the control mostly shares it on B. On A it is strongest
+  in a transfer's first second, with 1.5% of softirq time and the learner on two or three more cores. A learner on its own machine is untried.
+- **Single workers run out of requests,** in the first baseline too. The likely cause: the load has 4 requests per worker, and a gateway compares only 3 workers.
+  Preferring any idle worker is untried.
+- **The benchmark then shifts steps.** After 0.2 s without one, a worker samples its counter 0.5 s later, and the driver assigns all steps since to the last 0.1 s.
+  That can take 5 points from a window. The first two misses were followed by 0.2 s at 114-117% of the usual steps per CPU second. They still count as misses.
