@@ -31,7 +31,7 @@ The first two rows omit the replica that had lost a host. Each run had other mac
   volumes on each of 40 servers and 16 requests per rank, it reached 235, and the dense commit fell from 107 s to 36. Those changes were not measured apart.
   The slowest host now sets the dense time, 17 to 29 s after the commit. We have not found why it is slower.
 - **Threads were slower than processes on machines with steal time.** A rank needed 6.5 CPU seconds, but kept only 2.2 to 4.4 of its 8 cores busy, and
-  the ranks with 10% steal took three times as long as the others. Memory was not the limit: copies ran at 20-40 GB/s. Each hand-over of the GIL wakes
+  the ranks with 10% steal took three times as long as the others. Memory was not the limit: copies ran at 20-40 GB/s. The probable cause is that each hand-over of the GIL wakes
   a virtual CPU. One quiet machine had shown none of this (1.2-1.4 s). [The sparse path](sparse-path.md) has the fix. The learner is still blocked
   longer than by a copy, in return for one copy less and a second less to the token.
 - **Throughput dips last about a second** and came late in dense updates, while single hosts were still downloading. The hosts were mostly idle in the 49%
