@@ -15,10 +15,17 @@ def fail_if_skipped_in_ci(report: pytest.TestReport | pytest.CollectReport) -> N
         report.longrepr = f"in CI, only a test that is marked `gpu` may be skipped: {reason}"
 
 
+def is_strict_expected_failure(item: pytest.Item, report: pytest.TestReport) -> bool:
+    """Whether the test's body ran and failed under `xfail(strict=True)`, as an open bug's does."""
+    marker = item.get_closest_marker("xfail")
+    is_strict = marker is not None and marker.kwargs.get("strict", False)
+    return is_strict and report.when == "call" and hasattr(report, "wasxfail")
+
+
 @pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_runtest_makereport(item):
     report = yield
-    if item.get_closest_marker("gpu") is None:
+    if item.get_closest_marker("gpu") is None and not is_strict_expected_failure(item, report):
         fail_if_skipped_in_ci(report)
     return report
 

@@ -17,12 +17,15 @@ def test_marker(): pass
 
 @pytest.mark.xfail(reason="known defect")
 def test_expected_failure(): assert False
+
+@pytest.mark.xfail(strict=True, reason="known defect")
+def test_strict_expected_failure(): assert False
 """
 
 
 @pytest.mark.parametrize(
     ("ci_value", "expected_summary"),
-    [("true", "2 failed, 1 skipped, 2 errors"), ("", "4 skipped, 1 xfailed")],
+    [("true", "2 failed, 1 skipped, 1 xfailed, 2 errors"), ("", "4 skipped, 2 xfailed")],
 )
 def test_only_a_gpu_test_may_be_skipped_in_ci(tmp_path, pytestconfig, ci_value, expected_summary):
     (tmp_path / "test_functions.py").write_text(TESTS)
