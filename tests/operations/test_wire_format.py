@@ -15,7 +15,12 @@ from weightcast.transport import framing
 from weightcast.transport.handshake import PROTOCOL_VERSION
 
 # By protocol version.
-FINGERPRINTS = {2: "de015e5023091be7", 3: "3a6633c5d96ebd89", 4: "d4a1e53b15a199aa"}
+FINGERPRINTS = {
+    2: "de015e5023091be7",
+    3: "3a6633c5d96ebd89",
+    4: "d4a1e53b15a199aa",
+    5: "d4a1e53b15a199aa",
+}
 OTHER_MODULES = (
     "format.manifest",
     "format.partition",
