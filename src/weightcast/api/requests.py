@@ -321,9 +321,13 @@ def _check_encodable(request: CompletionRequest) -> None:
     _check_nesting_depth(request.parameters, MAX_NESTING_DEPTH)
 
 
-def _check_nesting_depth(value: dict[str, Any] | list[Any], remaining_depth: int) -> None:
+def check_remaining_depth(remaining_depth: int) -> None:
     if remaining_depth == 0:
         raise InvalidRequestError(f"a request field is nested over {MAX_NESTING_DEPTH} levels deep")
+
+
+def _check_nesting_depth(value: dict[str, Any] | list[Any], remaining_depth: int) -> None:
+    check_remaining_depth(remaining_depth)
     for item in value.values() if isinstance(value, dict) else value:
         if isinstance(item, dict | list):
             _check_nesting_depth(item, remaining_depth - 1)

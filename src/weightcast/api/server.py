@@ -65,10 +65,14 @@ _encode_json = msgspec.json.Encoder().encode
 
 
 def _shorten_client_error(record: logging.LogRecord) -> bool:
-    """Log malformed HTTP as one line: the traceback is not this process's fault."""
+    """Log malformed HTTP as one line: the traceback is not this process's fault.
+
+    The parser's message is omitted, because it quotes the request, which holds the API key.
+    """
     error = record.exc_info[1] if record.exc_info else None
     if isinstance(error, HttpProcessingError | web.RequestPayloadError | ConnectionError):
-        record.msg, record.args, record.exc_info = "bad request: cause=%.200r", (str(error),), None
+        record.msg, record.args = "bad request: cause=%s", (type(error).__name__,)
+        record.exc_info = None
     return True
 
 

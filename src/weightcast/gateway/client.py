@@ -7,7 +7,9 @@ from typing import Any, Self
 
 from weightcast.api.requests import (
     DEFAULT_COMPLETION_MAX_TOKENS,
+    MAX_NESTING_DEPTH,
     CompletionRequest,
+    check_remaining_depth,
     parse_completion_request,
     parse_session_request,
     parse_tokenize_request,
@@ -29,6 +31,7 @@ from weightcast.gateway.limits import RoutingLimits
 from weightcast.system.tasks import cancel_tasks, create_logged_task
 
 Prompt = str | Sequence[int] | Sequence[dict[str, Any]]
+_CONTAINER_TYPES = (dict, list, tuple, set)
 
 
 @dataclass(frozen=True)
@@ -119,7 +122,7 @@ class Client:
     ) -> Completion:
         """`prompt` is text, token IDs or chat messages; `parameters` are other request fields."""
         body = _create_body(prompt, parameters | {"max_tokens": max_tokens, "seed": seed})
-        request = parse_completion_request(body)
+        request = _parse_body(body)
         if request.sample_count > 1:
             raise InvalidRequestError(f"n={request.sample_count} needs generate_group or stream")
         return (await self._read_completions(request, body, session))[0]
@@ -130,7 +133,7 @@ class Client:
         """Return `n` samples of one version. It takes the arguments of `generate`."""
         fields = {"max_tokens": DEFAULT_COMPLETION_MAX_TOKENS, "n": n} | parameters
         body = _create_body(prompt, fields)
-        return await self._read_completions(parse_completion_request(body), body, session)
+        return await self._read_completions(_parse_body(body), body, session)
 
     async def tokenize(
         self, prompt: Prompt, *, session: Session | str | None = None, **parameters: Any
@@ -153,7 +156,7 @@ class Client:
         """Like `generate`, in batches of new tokens. Closing the iterator cancels the request."""
         fields = parameters | {"max_tokens": max_tokens, "seed": seed, "stream": True}
         body = _create_body(prompt, fields)
-        async with self._run_request(parse_completion_request(body), session) as group:
+        async with self._run_request(_parse_body(body), session) as group:
             await group.wait_for_first_token()
             while group.has_more_events:
                 batch, event = await group.read_event()
@@ -214,18 +217,37 @@ class Client:
 
 
 def _create_body(prompt: Prompt, fields: JsonObject) -> JsonObject:
+    """The body shares no container with the caller, who may modify them during the request."""
     if isinstance(prompt, str) or not isinstance(prompt, Sequence):
-        return {"prompt": prompt} | fields
+        return _copy_body({"prompt": prompt} | fields)
     is_chat = bool(prompt) and isinstance(prompt[0], dict)
-    return {"messages" if is_chat else "prompt": list(prompt)} | fields
+    return _copy_body({"messages" if is_chat else "prompt": list(prompt)} | fields)
+
+
+def _parse_body(body: JsonObject) -> CompletionRequest:
+    """The request shares no container with `body`, which the caller gets in each Completion."""
+    return parse_completion_request(_copy_body(body))
+
+
+def _copy_body(body: JsonObject) -> JsonObject:
+    return {name: _copy_containers(value, MAX_NESTING_DEPTH) for name, value in body.items()}
+
+
+def _copy_containers(value: Any, remaining_depth: int) -> Any:
+    if not isinstance(value, _CONTAINER_TYPES):
+        return value
+    check_remaining_depth(remaining_depth)
+    if isinstance(value, dict):
+        return {key: _copy_containers(item, remaining_depth - 1) for key, item in value.items()}
+    return [_copy_containers(item, remaining_depth - 1) for item in value]
 
 
 def _create_completion(batch: TokenBatch, request: JsonObject, response: JsonObject) -> Completion:
     (choice,) = response["choices"]
     return Completion(
-        batch.token_ids,
+        list(batch.token_ids),  # Copies, so that extending them does not change `response`.
         batch.text,
-        batch.logprobs,
+        batch.logprobs and list(batch.logprobs),
         batch.finish_reason,
         response["weight_version"],
         response["weight_digest"],
