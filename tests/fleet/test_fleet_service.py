@@ -144,7 +144,8 @@ async def test_sessions_survive_a_restart_of_all_origins_at_once(fleet):
 async def test_deletion_reaches_an_origin_that_missed_it(fleet):
     session = await fleet.sessions.create_session(3)
     await wait_until_async(lambda: fleet.count_holders(3))
-    tombstone = WriteSession(SessionRecord(session.session_id, 0, "", 0))
+    record = SessionRecord(session.session_id, 0, "", 0)
+    tombstone = WriteSession(fleet.view.settings.cluster_id, record)
     await fleet.origins[2].call(tombstone, SessionRecords, timeout_seconds=60)
     await wait_until_async(lambda: not fleet.count_holders(3))
 

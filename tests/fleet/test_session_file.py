@@ -7,13 +7,15 @@ from weightcast.errors import ConfigurationError
 from weightcast.sessions import file as session_file
 from weightcast.sessions.file import SESSION_FILE_NAME, SessionFile
 from weightcast.sessions.messages import SessionRecord
+from weightcast.system.runtime import get_boot_seconds
 
 
 def write_sessions(directory, *session_ids, max_age_seconds=900):
     file = SessionFile(directory)
     file.read_records()
     for session_id in session_ids:
-        file.append_records([SessionRecord(session_id, 7, "digest", 10.0)], max_age_seconds)
+        record = SessionRecord(session_id, 7, "digest", 10.0)
+        file.append_records([record], max_age_seconds, get_boot_seconds())
     file.close()
 
 

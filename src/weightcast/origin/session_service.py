@@ -4,9 +4,15 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable, Collection, Mapping
+from functools import partial
 from pathlib import Path
 
-from weightcast.errors import NotReadyError, WeightcastError
+from weightcast.errors import (
+    ChecksumMismatchError,
+    ConfigurationError,
+    NotReadyError,
+    WeightcastError,
+)
 from weightcast.fleet.messages import ChangeCursor
 from weightcast.log.entry import ClusterSettings
 from weightcast.log.rounds import get_recovery_peer_count
@@ -14,12 +20,14 @@ from weightcast.sessions.file import SessionFile
 from weightcast.sessions.messages import (
     ReadSession,
     ReadSessionChanges,
+    ReadSessionClock,
     SessionChanges,
+    SessionClock,
     SessionRecord,
     SessionRecords,
     WriteSession,
 )
-from weightcast.sessions.store import SessionStore
+from weightcast.sessions.store import TOMBSTONE_GRACE_SECONDS, SessionStore
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import PersistentConnection
@@ -29,6 +37,7 @@ logger = logging.getLogger(__name__)
 
 COPY_TIMEOUT_SECONDS = 2.0
 COPY_INTERVAL_SECONDS = 0.5
+SETTINGS_POLL_INTERVAL_SECONDS = 0.05
 CATCH_UP_REASON = "the origin is copying sessions from the other origins"
 
 
@@ -46,15 +55,19 @@ class SessionService:
         self._get_settings = get_settings
         self._on_versions_changed = on_versions_changed
         self._file = SessionFile(data_directory)
-        for record in self._file.read_records():
-            self._store.merge_record(record, get_boot_seconds())
-        self._unsaved_records: list[SessionRecord] = []
+        records, read_seconds = self._file.read_records(), get_boot_seconds()
+        for record in records:
+            self._store.merge_record(record, read_seconds, is_limited=False)
+        self._unsaved_ids: list[str] = []
         self._is_save_due = asyncio.Event()
         # With an old or empty disk, this origin may lack a write that it acknowledged.
         self.has_caught_up = asyncio.Event()
         self._copied_origins: dict[PersistentConnection, bool] = {}  # True if it had caught up.
         self._check_caught_up()
-        self._save_result = asyncio.Future[WeightcastError | None]()  # Of `_unsaved_records`.
+        self._save_result = asyncio.Future[WeightcastError | None]()  # Of `_unsaved_ids`.
+        if self._file.has_lost_records:
+            self._is_save_due.set()
+        router.add(ReadSessionClock, lambda *_: SessionClock(get_boot_seconds()))
         router.add(WriteSession, self._write_session)
         router.add(ReadSession, self._read_session)
         router.add(ReadSessionChanges, self._read_changes, Role.PUBLISH)
@@ -70,7 +83,9 @@ class SessionService:
     def expire_sessions(self) -> None:
         if (settings := self._get_settings()) is not None:
             version_count = len(self._store.open_counts)
-            self._store.expire_sessions(settings.max_pin_seconds, get_boot_seconds())
+            self._store.expire_sessions(
+                settings.max_pin_seconds, get_boot_seconds(), TOMBSTONE_GRACE_SECONDS
+            )
             if len(self._store.open_counts) != version_count:
                 self._on_versions_changed()
 
@@ -81,7 +96,9 @@ class SessionService:
                 tasks.create_task(self._copy_forever(origin))
 
     async def _write_session(self, _: Connection, message: WriteSession) -> SessionRecords:
-        self._merge_records([message.record])
+        self._check_cluster_id(message.cluster_id, is_required=True)
+        clock = message.clock or SessionClock(get_boot_seconds())
+        self._merge_records([message.record], clock.boot_seconds, is_limited=True)
         if (error := await asyncio.shield(self._queue_save([message.record]))) is not None:
             raise type(error)(str(error))
         return SessionRecords([])
@@ -92,24 +109,39 @@ class SessionService:
             has_caught_up.is_set() or await wait_for_event(has_caught_up, COPY_TIMEOUT_SECONDS)
         ):
             raise NotReadyError(CATCH_UP_REASON)
+        self._check_cluster_id(message.cluster_id, is_required=True)
         self.expire_sessions()
         record = self._store.get_record(message.session_id, get_boot_seconds())
         return SessionRecords([] if record is None else [record])
 
     def _read_changes(self, _: Connection, message: ReadSessionChanges) -> SessionChanges:
+        self._check_cluster_id(message.cluster_id, is_required=False)
         self.expire_sessions()
         return self._store.read_changes(message.cursor, get_boot_seconds())
 
-    def _merge_records(self, records: list[SessionRecord]) -> list[SessionRecord]:
-        """Return the records that changed the store."""
-        version_count, now_seconds = len(self._store.open_counts), get_boot_seconds()
-        new_records = [r for r in records if self._store.merge_record(r, now_seconds)]
+    def _check_cluster_id(self, cluster_id: str, *, is_required: bool) -> None:
+        settings = self._get_settings()
+        if settings is None and is_required:
+            raise NotReadyError("the origin has not joined a cluster yet")
+        if settings is not None and settings.cluster_id != cluster_id:
+            raise ConfigurationError(
+                f"the origin belongs to cluster_id={settings.cluster_id}, not {cluster_id:.64}"
+            )
+
+    def _merge_records(
+        self, records: list[SessionRecord], boot_seconds: float, *, is_limited: bool = False
+    ) -> list[SessionRecord]:
+        """Return those that changed the store. The records had their ages at `boot_seconds`."""
+        self.expire_sessions()
+        version_count = len(self._store.open_counts)
+        merge_record = partial(self._store.merge_record, is_limited=is_limited)
+        new_records = [record for record in records if merge_record(record, boot_seconds)]
         if len(self._store.open_counts) != version_count:
             self._on_versions_changed()
         return new_records
 
     def _queue_save(self, records: list[SessionRecord]) -> asyncio.Future[WeightcastError | None]:
-        self._unsaved_records += records
+        self._unsaved_ids += (record.session_id for record in records)
         self._is_save_due.set()
         return self._save_result
 
@@ -117,15 +149,26 @@ class SessionService:
         """Group commit: one fsync covers every record that arrived during the previous one."""
         while await self._is_save_due.wait():
             self._is_save_due.clear()
-            records, self._unsaved_records = self._unsaved_records, []
+            session_ids, self._unsaved_ids = self._unsaved_ids, []
             result, self._save_result = self._save_result, asyncio.Future()
-            settings = self._get_settings()
-            max_age_seconds = math.inf if settings is None else settings.max_pin_seconds
             try:
-                await asyncio.to_thread(self._file.append_records, records, max_age_seconds)
+                try:
+                    await self._save_sessions(session_ids)
+                except ChecksumMismatchError:  # The corrupt file has been removed.
+                    await self._save_sessions(session_ids)
                 result.set_result(None)
             except WeightcastError as error:
                 result.set_result(error)
+
+    async def _save_sessions(self, session_ids: list[str]) -> None:
+        if self._file.has_lost_records:
+            session_ids = self._store.get_session_ids()
+        now_seconds, settings = get_boot_seconds(), self._get_settings()
+        records = [r for item in session_ids if (r := self._store.get_record(item, now_seconds))]
+        max_pin_seconds = math.inf if settings is None else settings.max_pin_seconds
+        max_age_seconds = max_pin_seconds + TOMBSTONE_GRACE_SECONDS
+        await asyncio.to_thread(self._file.append_records, records, max_age_seconds, now_seconds)
+        self._file.has_lost_records = False
 
     def _check_caught_up(self) -> None:
         """The log's recovery rule: enough peers to intersect every majority, or else all peers."""
@@ -139,11 +182,18 @@ class SessionService:
         cursor = ChangeCursor()
         caught_up_log_id = None  # Identifies a process of `origin` that has answered a read.
         while True:
+            if (settings := self._get_settings()) is None:
+                await asyncio.sleep(SETTINGS_POLL_INTERVAL_SECONDS)
+                continue
+            call = partial(origin.call, timeout_seconds=COPY_TIMEOUT_SECONDS)
             try:
-                changes = await origin.call(
-                    ReadSessionChanges(cursor), SessionChanges, timeout_seconds=COPY_TIMEOUT_SECONDS
+                start_seconds = get_boot_seconds()
+                changes = await call(
+                    ReadSessionChanges(settings.cluster_id, cursor), SessionChanges
                 )
-                if new_records := self._merge_records(changes.records):
+                if (reply_seconds := get_boot_seconds()) - start_seconds > COPY_TIMEOUT_SECONDS:
+                    continue  # This process was paused, so the ages in the reply are too low.
+                if new_records := self._merge_records(changes.records, reply_seconds):
                     self._queue_save(new_records)
                 cursor = changes.cursor
                 if changes.has_more:
@@ -151,9 +201,7 @@ class SessionService:
                 if not (self.has_caught_up.is_set() or self._copied_origins.get(origin)):
                     self._copied_origins[origin] = cursor.log_id == caught_up_log_id
                     self._check_caught_up()
-                    await origin.call(
-                        ReadSession(""), SessionRecords, timeout_seconds=COPY_TIMEOUT_SECONDS
-                    )
+                    await call(ReadSession(settings.cluster_id, ""), SessionRecords)
                     caught_up_log_id = cursor.log_id
                     continue
             except WeightcastError as error:
