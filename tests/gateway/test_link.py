@@ -83,6 +83,7 @@ class Fleet:
         self.proxy = FaultyProxy(worker_address)
         limits = RoutingLimits(2, worker_timeout_seconds=2, admission_timeout_seconds=30)
         self.dispatcher = Dispatcher(CONFIG, [], limits)
+        self.dispatcher.view.cluster_id = "cluster"
 
     async def start_request(self, **body):
         trajectory = Trajectory(parse_completion_request(body))

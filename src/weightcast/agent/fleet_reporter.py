@@ -48,6 +48,7 @@ class FleetReporter:
         get_failed_reload_versions: Callable[[], tuple[int, ...]] = tuple,
         on_leader_address: Callable[[str], object] = lambda address: None,
         get_link_error: Callable[[], str] = str,
+        get_cluster_id: Callable[[], str] = str,
     ) -> None:
         self._origins = origins
         self._address = address
@@ -58,6 +59,7 @@ class FleetReporter:
         self._on_leader_address = on_leader_address
         self._get_failed_reload_versions = get_failed_reload_versions
         self._get_link_error = get_link_error
+        self._get_cluster_id = get_cluster_id
         self._parents: tuple[str, ...] | None = None
         self._plan = RetentionPlan()
         self._summaries: list[RosterSummary | None] = [None] * len(origins)
@@ -142,7 +144,15 @@ class FleetReporter:
     def _build_report(self) -> HostReport:
         state, failed_versions = self._host.get_state(), self._get_failed_reload_versions()
         link_error = truncate_cause(self._get_link_error())
-        return HostReport(self._address, self._zone, state, self._plan, failed_versions, link_error)
+        return HostReport(
+            self._address,
+            self._zone,
+            state,
+            self._plan,
+            failed_versions,
+            link_error,
+            self._get_cluster_id(),
+        )
 
     def _build_heartbeat(self, report: HostReport, index: int) -> Heartbeat:
         return Heartbeat(report, self._selection_id if index == self._selected_index else 0)
@@ -151,7 +161,7 @@ class FleetReporter:
         self._summaries[index] = summary
         host_counts = [other.host_count for other in self._summaries if other is not None]
         self._host_count = max(host_counts, default=self._host_count)
-        selected_index = select_origin(self._summaries)
+        selected_index = select_origin(self._summaries, self._get_cluster_id())
         # If no origin answers in time, the previous selection stays.
         if selected_index is not None and selected_index != self._selected_index:
             logger.debug("selected planner: origin=%s", self._origins[selected_index].address)

@@ -108,6 +108,7 @@ async def serve_agent(
             updater.retention.get_failed_reload_versions,
             host.set_leader_address,
             node.describe_link_failure,
+            lambda: follower.settings.cluster_id if follower.settings else "",
         )
         server.http_routes["/metrics"] = lambda: report_metrics(
             origins, node, host, follower, updater

@@ -34,6 +34,7 @@ class HostReport(msgspec.Struct, frozen=True, array_like=True):
     plan: RetentionPlan = RetentionPlan()  # The plan that the host is applying.
     failed_reload_versions: tuple[int, ...] = ()
     link_error: str = ""  # Why it cannot exchange chunks with other hosts.
+    cluster_id: str = ""  # Of the log that it follows; empty until it has read one.
 
     def list_failures(self) -> list[tuple[str, str]]:
         """Return the name and the error of the agent and of each worker that reports one."""
@@ -57,6 +58,7 @@ class RosterSummary(msgspec.Struct, frozen=True, array_like=True):
 
     host_count: int
     is_settled: bool  # False after a start, until every live host has had time to reconnect.
+    cluster_id: str = ""  # Empty until the origin has been initialized or has recovered.
 
 
 class HostAssignment(msgspec.Struct, frozen=True, array_like=True):

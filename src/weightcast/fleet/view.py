@@ -16,7 +16,7 @@ from weightcast.fleet.messages import (
     RosterUpdate,
     VersionPlacement,
 )
-from weightcast.fleet.origin_selection import select_origin
+from weightcast.fleet.origin_selection import find_cluster_id, select_origin
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS, compute_silence_timeout
 from weightcast.log.entry import ClusterSettings
 from weightcast.system.runtime import wait_for_event
@@ -34,10 +34,13 @@ class FleetView:
     """Eventually consistent, and kept as it is while no origin answers.
 
     A host leaves the view when its agent stops, but its workers may still be finishing requests.
+    The view has only the cluster that a majority of the origins last reported: another cluster
+    with the same secrets may have taken over an address.
     """
 
     def __init__(self, origins: OriginConnections) -> None:
         self.hosts: dict[str, HostReport] = {}  # By agent address.
+        self.cluster_id = ""
         self.head_version = 0
         self.revoked_versions: tuple[int, ...] = ()
         self.settings: ClusterSettings | None = None
@@ -76,9 +79,9 @@ class FleetView:
         Returns the cause if the planner answers that no host can hold it, or an empty string.
         """
         message, selected_index = RequestVersion(version, is_evaluation), self._selected_index
-        for index, origin in enumerate(self._origins):
-            if index != selected_index:
-                origin.send(message)
+        for index, summary in enumerate(self._summaries):
+            if index != selected_index and summary and summary.cluster_id == self.cluster_id:
+                self._origins[index].send(message)
         if selected_index is None:
             return ""
         try:
@@ -101,9 +104,10 @@ class FleetView:
                     update = await origin.call(
                         message, RosterUpdate, timeout_seconds=timeout_seconds
                     )
-                    if selected.is_set() and message.cursor == self._cursor:
-                        self._apply_update(update)
                     summary = update.summary
+                    is_current = selected.is_set() and message.cursor == self._cursor
+                    if is_current and summary.cluster_id == self.cluster_id:
+                        self._apply_update(update)
                 else:
                     summary = await origin.call(
                         ReadRosterSummary(), RosterSummary, timeout_seconds=timeout_seconds
@@ -111,7 +115,7 @@ class FleetView:
             except WeightcastError:
                 summary = None
             self._record_summary(index, summary)
-            if summary is None:
+            if summary is None or summary.cluster_id != self.cluster_id:
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
             elif selected.is_set():
                 gap_seconds = POLL_GAP_SECONDS_PER_HOST * summary.host_count
@@ -121,13 +125,21 @@ class FleetView:
 
     def _record_summary(self, index: int, summary: RosterSummary | None) -> None:
         self._summaries[index] = summary
-        selected_index = select_origin(self._summaries)
+        if (cluster_id := find_cluster_id(self._summaries)) not in ("", self.cluster_id):
+            self._reset_cluster(cluster_id)
+        selected_index = select_origin(self._summaries, self.cluster_id)
         if selected_index != self._selected_index:
             if self._selected_index is not None:
                 self._selection_events[self._selected_index].clear()
             if selected_index is not None:
                 self._selection_events[selected_index].set()
             self._selected_index = selected_index
+
+    def _reset_cluster(self, cluster_id: str) -> None:
+        self.cluster_id, self._cursor = cluster_id, ChangeCursor()
+        self.head_version, self.revoked_versions, self.settings = 0, (), None
+        for address in list(self.hosts):
+            self._set_host(address, None)
 
     def _apply_update(self, update: RosterUpdate) -> None:
         self._cursor = update.cursor
@@ -144,7 +156,8 @@ class FleetView:
             )
         for report in update.reports:
             self._unconfirmed_addresses.discard(report.address)
-            self._set_host(report.address, report)
+            is_member = report.cluster_id in ("", self.cluster_id)
+            self._set_host(report.address, report if is_member else None)
         for address in update.removed_addresses:
             self._set_host(address, None)
         is_complete = update.summary.is_settled and time.monotonic() > self._confirmation_deadline

@@ -79,7 +79,9 @@ class Dispatcher:
         self.view = FleetView(origins)
         self.table = WorkerTable(shared_state=shared_state)
         self.affinity = AffinityRouter(self.table)
-        self.links = LinkPool(config, self.table, limits.worker_timeout_seconds)
+        self.links = LinkPool(
+            config, self.table, limits.worker_timeout_seconds, lambda: self.view.cluster_id
+        )
         self.resume_counts: Counter[str] = Counter(dict.fromkeys(ABORT_CODES, 0))  # By code.
         self.waiting_count = 0
         self.is_draining = False
@@ -175,6 +177,8 @@ class Dispatcher:
             causes.append(reported_cause)
         if self.table.loading_count:
             causes.append(f"loading_worker_count={self.table.loading_count}")
+        if not self.view.cluster_id:
+            causes.append("no majority of the origins has reported the same cluster_id")
         if self.view.is_stale:
             causes.append(f"no origin has sent the roster for {self.view.age_seconds:.0f} s")
         causes += [str(origin.last_error) for origin in self._origins if origin.last_error]

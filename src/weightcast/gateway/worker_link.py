@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import random
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import aiohttp
@@ -218,6 +219,7 @@ class WorkerLink:
 
     def _handle_admission(self, attempt: _Attempt, message: link.Admitted) -> None:
         try:
+            self._check_cluster(message.cluster_id)
             attempt.trajectory.set_source(
                 message.version, message.digest, message.engine_parameters, self._worker.address
             )
@@ -228,6 +230,13 @@ class WorkerLink:
         attempt.is_admitted = True
         if attempt.is_probe:
             self._end_attempt(message.attempt_id, None)
+
+    def _check_cluster(self, cluster_id: str) -> None:
+        """The roster may be outdated, and another cluster's worker may have the address now."""
+        if cluster_id != (expected_id := self._pool.get_cluster_id()):
+            raise RequestRefusedError(
+                f"worker {self._worker.address} belongs to {cluster_id=}, not {expected_id!r}"
+            )
 
     def _handle_tokens(self, attempt: _Attempt, message: link.Tokens) -> None:
         trajectory = attempt.trajectory
@@ -257,9 +266,14 @@ class LinkPool:
     """One link per worker, opened by `dial_workers` or by the first request that goes there."""
 
     def __init__(
-        self, config: ClusterConfig, table: WorkerTable, worker_timeout_seconds: float
+        self,
+        config: ClusterConfig,
+        table: WorkerTable,
+        worker_timeout_seconds: float,
+        get_cluster_id: Callable[[], str],
     ) -> None:
         self.table = table
+        self.get_cluster_id = get_cluster_id
         self.worker_timeout_seconds = worker_timeout_seconds
         self.config = config
         self.stream_interval_seconds = 0.0

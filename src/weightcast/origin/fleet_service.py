@@ -29,6 +29,7 @@ from weightcast.fleet.messages import (
     RosterUpdate,
     VersionPlacement,
 )
+from weightcast.fleet.origin_selection import is_other_cluster
 from weightcast.fleet.replicas import ReplicaPlanner
 from weightcast.fleet.roster import Roster
 from weightcast.fleet.timing import compute_heartbeat_interval, compute_silence_timeout
@@ -121,10 +122,20 @@ class FleetService:
             tasks.create_task(self._push_forever())
 
     def get_summary(self) -> RosterSummary:
-        return RosterSummary(len(self._links), self._has_roster_settled and self._log.is_active)
+        is_settled = self._has_roster_settled and self._log.is_active
+        return RosterSummary(len(self._links), is_settled, self._cluster_id)
+
+    @property
+    def _cluster_id(self) -> str:
+        return self._log.settings.cluster_id if self._log.settings else ""
 
     def _handle_heartbeat(self, connection: Connection, heartbeat: Heartbeat) -> RosterSummary:
         report, link = heartbeat.report, _HostLink(connection, heartbeat.selection_id)
+        if is_other_cluster(report.cluster_id, self._cluster_id):
+            # It was registered while one of the two IDs was unknown.
+            if (old_link := self._links.get(report.address)) and old_link.connection is connection:
+                self._remove_host(report.address, "disconnected")
+            return self.get_summary()
         if self._is_address_shared(report.address, connection):
             report = replace(report, link_error=SHARED_ADDRESS_ERROR)
         previous = self.roster.reports.get(report.address)
@@ -264,7 +275,9 @@ class FleetService:
             host_counts = [len(self._links)]
             await asyncio.sleep(SETTLE_INTERVAL_SECONDS)
             is_growing = MIN_SETTLED_SHARE * len(self._links) > host_counts[0]
-            host_counts += await asyncio.gather(*map(_read_host_count, self._other_origins))
+            host_counts += await asyncio.gather(
+                *(_read_host_count(origin, self._cluster_id) for origin in self._other_origins)
+            )
             if not is_growing and len(self._links) >= MIN_SETTLED_SHARE * max(host_counts):
                 break
         self._has_roster_settled = True
@@ -316,11 +329,11 @@ class FleetService:
             await asyncio.sleep(max(MIN_PUSH_GAP_SECONDS, cpu_seconds / MAX_PUSH_CPU_SHARE))
 
 
-async def _read_host_count(origin: PersistentConnection) -> int:
+async def _read_host_count(origin: PersistentConnection, cluster_id: str) -> int:
     try:
         summary = await origin.call(
             ReadRosterSummary(), RosterSummary, timeout_seconds=MAX_WAIT_SECONDS
         )
     except WeightcastError:
         return 0
-    return summary.host_count
+    return 0 if is_other_cluster(summary.cluster_id, cluster_id) else summary.host_count

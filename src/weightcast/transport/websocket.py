@@ -28,7 +28,7 @@ from weightcast.errors import (
 logger = logging.getLogger(__name__)
 
 PROTOCOL_HEADER = "X-Weightcast-Link-Protocol"
-PROTOCOL_VERSION = "3"
+PROTOCOL_VERSION = "4"
 MAX_FRAME_BYTES = 96 * MIB  # Over the largest single message that the request limits allow.
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 DIALER_TIMEOUT_SECONDS = 60.0  # A live gateway pings four times as often.

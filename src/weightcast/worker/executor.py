@@ -63,6 +63,7 @@ class Executor:
         if capacity < 1:
             raise ConfigurationError(f"{capacity=} is below the minimum of 1")
         self.max_pin_seconds: float | None = None  # Unknown until the agent has read the settings.
+        self.cluster_id = ""  # Likewise. It outlasts a restart of the agent, as pins do.
         self._engine = engine
         self._address = address
         self._capacity = capacity
@@ -328,6 +329,7 @@ class Executor:
         self._served = [served for served in self._served if not served.task.done()]
         self._retire_evicted_versions()
         record = self._versions.read_admission_record()
+        self.cluster_id = record.cluster_id or self.cluster_id
         if record.agent_id not in ("", self._agent_id):
             self._agent_id = record.agent_id
             self._first_current_version = self._skipped_version = 0

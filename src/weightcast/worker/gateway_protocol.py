@@ -44,6 +44,7 @@ class Admitted(_Message):
     version: int
     digest: str
     engine_parameters: dict[str, Any]
+    cluster_id: str  # Whose log has `version`.
 
 
 class PromptDescribed(_Message):

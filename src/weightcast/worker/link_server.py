@@ -186,7 +186,11 @@ class _LinkSession:
         self._attempts[attempt_id] = attempt
         self.send(
             link.Admitted(
-                attempt_id, generation.version, generation.digest, generation.engine_parameters
+                attempt_id,
+                generation.version,
+                generation.digest,
+                generation.engine_parameters,
+                self._executor.cluster_id,
             )
         )
 
