@@ -38,6 +38,7 @@ class GlooGroup(RankGroup):
         self._failure: str | None = None
         self._shared_error: Exception | None = None
         self._group: Any = None
+        self._backend: Any = None  # After `_group`, so that it is freed last; see `close`.
         hosts = [os.environ.get("MASTER_ADDR")]
         with contextlib.suppress(ConfigurationError):  # Raised later, when no rank waits for it.
             hosts += [parse_address(address)[0] for address in load_config(origins).origins]
@@ -56,6 +57,7 @@ class GlooGroup(RankGroup):
             ) from error
         if not isinstance(self._group, distributed.ProcessGroup):
             raise ConfigurationError(f"rank {distributed.get_rank()} is not one of {ranks=}")
+        self._backend = self._group._get_backend(torch.device("cpu"))
         self.rank = self._group.rank()
         self.size = self._group.size()
 
@@ -105,12 +107,17 @@ class GlooGroup(RankGroup):
                 operation.wait(_get_timeout(request))
 
     def close(self) -> None:
-        """Dropping the last reference closes the connections, which fails the ranks that wait."""
+        """Freeing the backend closes the connections, which fails the ranks that wait.
+
+        It also joins Gloo's threads, which need the GIL to free their tensors. torch 2.6 releases
+        the GIL to free a backend, but not a group, so `_backend` must be the last reference.
+        """
         self._failure = self._failure or "the group is closed"
-        group, self._group = self._group, None
-        if group is not None:  # None would name the trainer's default group.
+        if self._group is not None:  # None would name the trainer's default group.
             with contextlib.suppress(ValueError, RuntimeError, AssertionError):  # Destroyed.
-                distributed.destroy_process_group(group)
+                distributed.destroy_process_group(self._group)
+        self._group = None
+        self._backend = None
 
     def _gather_outcomes(self, outcome: _Outcome, request: PublishRequest) -> list[_Outcome]:
         message = bytearray(msgspec.msgpack.encode(outcome))
