@@ -1,7 +1,6 @@
 """Turns each kind of input into a snapshot, reusing the previous one's layout and files."""
 
 import contextlib
-import operator
 import os
 from collections.abc import ItemsView, Mapping, Sequence
 from typing import Any
@@ -12,11 +11,12 @@ from weightcast.format.safetensors import Header
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.tensors.cast import NO_CAST, TensorCast
+from weightcast.tensors.checkpoint_files import rewrite_checkpoint
 from weightcast.tensors.file_selection import FilePatterns
 from weightcast.tensors.flat_tensor import FlatTensor
 from weightcast.tensors.input_files import InputFiles
 from weightcast.tensors.model_format import ModelFormat
-from weightcast.tensors.partitioning import NO_PARTITIONING, Partitioning, unpack_checkpoint
+from weightcast.tensors.partitioning import NO_PARTITIONING, Partitioning
 from weightcast.tensors.reused_layout import ReusedLayout
 from weightcast.tensors.source import Source, SourceFile
 from weightcast.tensors.spool import Spool
@@ -79,13 +79,9 @@ class SnapshotFactory:
         check_model_layout(source)
         if not self.partitioning.is_enabled and cast.dtype is None:
             return source
-        stored_tensors, aliases, other_files = unpack_checkpoint(source)
-        cast.check_names([tensor.name for tensor in stored_tensors], aliases)
-        tensors = list(map(cast.cast_tensor, stored_tensors))
-        if not self.partitioning.is_enabled and all(map(operator.is_, tensors, stored_tensors)):
-            return Source(cast.update_configuration(files))
-        tensor_files = self.lay_out_tensors(tensors, aliases, ModelFormat.from_files(other_files))
-        return build_source(tensor_files, cast.update_configuration(other_files))
+        files = rewrite_checkpoint(source, cast, self.partitioning, self._max_shard_size)
+        tensor_files = [file for file in files if file.header is not None]
+        return build_source(tensor_files, [file for file in files if file.header is None])
 
     def lay_out_tensors(
         self, tensors: Sequence[FlatTensor], aliases: Mapping[str, str], model_format: ModelFormat

@@ -8,10 +8,8 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from weightcast.errors import ConfigurationError, InvalidWeightsError
-from weightcast.format.model_files import INDEX_SUFFIX, format_names
 from weightcast.format.partition import MAX_PARTITION_COUNT
 from weightcast.tensors.flat_tensor import FlatTensor
-from weightcast.tensors.source import SegmentSlice, Source, SourceFile
 
 
 @dataclass(frozen=True)
@@ -99,28 +97,6 @@ class Partitioning:
 
 
 NO_PARTITIONING = Partitioning()
-
-
-def unpack_checkpoint(source: Source) -> tuple[list[FlatTensor], dict[str, str], list[SourceFile]]:
-    """Return the tensors of saved files, their aliases, and the files that are not weights."""
-    if not source.headers:
-        raise InvalidWeightsError(
-            "only safetensors files can be partitioned or cast, and there is none"
-        )
-    if nested_names := [name for name in source.headers if "/" in name]:
-        raise InvalidWeightsError(
-            f"cannot partition or cast the tensors of a subdirectory: {format_names(nested_names)}"
-        )
-    tensors = [
-        FlatTensor(spec.name, spec.dtype, spec.shape, SegmentSlice(file, spec.offset, spec.length))
-        for file in source.files
-        for spec in (file.header.tensors if file.header else ())
-    ]
-    aliases = dict(item for header in source.headers.values() for item in header.aliases.items())
-    other_files = [
-        file for file in source.files if not (file.header or file.name.endswith(INDEX_SUFFIX))
-    ]
-    return tensors, aliases, other_files
 
 
 def _spread_evenly(lengths: Mapping[str, int], partition_count: int) -> dict[str, int]:
