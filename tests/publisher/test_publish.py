@@ -129,7 +129,7 @@ def test_retry_publishes_once_and_refuses_other_content(cluster):
         assert restarted_publisher.publish(make_weights(1), request_id="step-1") == first
         with pytest.raises(weightcast.RequestConflictError, match="version 1"):
             restarted_publisher.publish(make_weights(3), request_id="step-1")
-        assert publisher.publish(make_weights(3)).version == 3
+        assert restarted_publisher.publish(make_weights(3)).version == 3
 
 
 @pytest.mark.parametrize("is_retried", [False, True])

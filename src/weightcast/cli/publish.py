@@ -75,13 +75,12 @@ def run_publish(
     """Publish a file or directory as the next version, taking over from any older publisher."""
     from weightcast.cli.publish_dry_run import print_selected_files
     from weightcast.config import load_config
-    from weightcast.publisher.publisher import Publisher
     from weightcast.publisher.request import PublishedVersion
     from weightcast.system.diagnostics import configure_logging
     from weightcast.tensors.cast import TensorCast
     from weightcast.tensors.file_selection import FilePatterns
     from weightcast.watcher.checkpoint_queue import Checkpoint, CheckpointQueue
-    from weightcast.watcher.watch import CheckpointWatcher, read_log_entries
+    from weightcast.watcher.watch import CheckpointWatcher, WatchPublisher, read_log_entries
 
     given_metadata = parse_metadata(metadata or [])
     if not path:  # An unset shell variable must not publish the working directory.
@@ -115,13 +114,14 @@ def run_publish(
     def publish_checkpoint(checkpoint: Checkpoint, request_id: str) -> PublishedVersion:
         return publish_path(checkpoint.directory, request_id, checkpoint=checkpoint.name)
 
-    with Publisher(origins, preallocate=watch, partition_count=partition_count) as publisher:
+    with WatchPublisher(origins, preallocate=watch, partition_count=partition_count) as publisher:
         results: Iterable[PublishedVersion]
         if watch:
             configure_logging()
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
             queue = CheckpointQueue(Path(path), marker, patterns)
-            queue.restore_history(read_log_entries(load_config(origins)))
+            if queue.restore_history(read_log_entries(load_config(origins))):
+                publisher.acquire_epoch()
             results = CheckpointWatcher(queue, publish_checkpoint).publish_forever()
         else:
             results = [publish_path(path, request_id)]

@@ -39,7 +39,10 @@ class LogWriter:
         self._fenced_message: str | None = None
 
     async def prepare(self, request: PublishRequest, snapshot: Snapshot) -> LogState:
-        """Check the request against the log. The first valid one fences all older publishers."""
+        """Check the request against the log. The first valid one fences all older publishers.
+
+        A repeated request is valid only once its digest matches. Call `acquire_epoch` then.
+        """
         state = await self._read_and_check(request, snapshot)
         if state.existing_entry is not None:
             return state
@@ -47,13 +50,18 @@ class LogWriter:
             raise PublisherFencedError(self._fenced_message)
         if self._epoch:
             return state
-        # Origins restored from a backup have forgotten epochs. With the time as a lower bound, a
-        # new publisher still exceeds those, and never shares one with a publisher that survived.
-        self._epoch = await self._log.acquire_epoch(
-            min_epoch=int(1000 * time.time()), timeout_seconds=request.remaining_seconds
-        )
+        await self.acquire_epoch(request)
         # Taking the epoch resolves any undecided entry, which may move the head.
         return await self._read_and_check(request, snapshot)
+
+    async def acquire_epoch(self, request: PublishRequest) -> None:
+        """Fence all older publishers, unless this one already has an epoch."""
+        if not self._epoch:
+            # Origins restored from a backup have forgotten epochs. With the time as a lower bound,
+            # a new publisher still exceeds those, and never shares one with one that survived.
+            self._epoch = await self._log.acquire_epoch(
+                min_epoch=int(1000 * time.time()), timeout_seconds=request.remaining_seconds
+            )
 
     async def commit(
         self,

@@ -120,11 +120,7 @@ class PublishSession:
         if self._headers_and_schema and self._headers_and_schema[0] == snapshot.headers:
             snapshot.schema = self._headers_and_schema[1]  # Saves building it and comparing it.
         try:
-            if not self._has_settings:
-                self._group.run_on_all(
-                    lambda: self._loop.run(self._open_archive(request)), None, request
-                )
-                self._has_settings = True
+            self._read_settings(request)
             with self._log.record_fencing():
                 state = self._group.run_on_leader(
                     lambda: self._loop.run(self._prepare_publish(snapshot, request)),
@@ -135,6 +131,8 @@ class PublishSession:
                 request.end_phase("prepare")
                 if state.existing_entry is not None:
                     self._check_retry(snapshot, request, state.existing_entry, state.head)
+                    if not state.epoch:
+                        self.acquire_epoch(request)
                     return state.existing_entry
                 digests = self._upload_snapshot(snapshot, request, state)
                 entry, full_copy_need = self._commit_snapshot(snapshot, request, state, digests)
@@ -154,6 +152,13 @@ class PublishSession:
                 self._comparison.stop()
             self._comparison, self._get_progress = None, float
             snapshot.release()
+
+    def acquire_epoch(self, request: PublishRequest) -> None:
+        """Fence all older publishers without a new version."""
+        self._read_settings(request)
+        self._group.run_on_leader(
+            lambda: self._loop.run(self._log.acquire_epoch(request)), type(None), request
+        )
 
     def wait_for_hosts(self) -> None:
         if self._storage is not None:
@@ -180,6 +185,13 @@ class PublishSession:
     def _set_archive(self, archive: VersionReader) -> None:
         self._log = LogWriter(self._origins, archive)
         self._bases = BaseKeeper(archive, self._loop, self._storage)
+
+    def _read_settings(self, request: PublishRequest) -> None:
+        if not self._has_settings:
+            self._group.run_on_all(
+                lambda: self._loop.run(self._open_archive(request)), None, request
+            )
+            self._has_settings = True
 
     async def _open_archive(self, request: PublishRequest) -> None:
         log = LogClient(self._origins)
@@ -298,7 +310,7 @@ class PublishSession:
             except RankFailedError as error:
                 if not (results and results[-1].entry):
                     raise PublishOutcomeUnknownError(
-                        f"rank 0 may have committed: {error}"
+                        f"rank 0 may have committed ({error}): retry with the same request_id"
                     ) from error
                 result = results[-1]
             if result.entry is not None:

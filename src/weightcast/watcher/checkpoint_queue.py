@@ -70,10 +70,12 @@ class CheckpointQueue:
         self._is_starting = True
         self._unreadable_paths: set[str] = set()
 
-    def restore_history(self, entries: Iterable[LogEntry]) -> None:
+    def restore_history(self, entries: Iterable[LogEntry]) -> bool:
+        """Return whether a watcher of this directory has published before."""
         for entry in entries:
             if entry.request_id.startswith(self._request_prefix):
                 self._record_request(entry.request_id, str(entry.metadata.get("checkpoint")))
+        return self._min_sort_key is not None
 
     def list_pending(self) -> list[Checkpoint]:
         """Return the checkpoints to try, in order. Publishing one supersedes the older ones.

@@ -21,7 +21,8 @@ from weightcast.errors import (
 )
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
-from weightcast.publisher.request import PublishedVersion
+from weightcast.publisher.publisher import Publisher
+from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 from weightcast.watcher.checkpoint_queue import Checkpoint, CheckpointQueue
@@ -43,6 +44,16 @@ class _Attempt(NamedTuple):
     retry_time: float = math.inf  # Infinite: the checkpoint is never tried again.
     delay_seconds: float = RETRY_DELAY_SECONDS
     message: str = ""
+
+
+class WatchPublisher(Publisher):
+    def acquire_epoch(self) -> None:
+        """Fence all older publishers now, so that a later one is newer. An outage is waited out."""
+        while True:
+            try:
+                return self._session.acquire_epoch(PublishRequest(0, None, False, None, None))
+            except WeightcastError as error:
+                _wait_to_retry(error)
 
 
 class CheckpointWatcher:
