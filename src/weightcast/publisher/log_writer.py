@@ -20,6 +20,7 @@ class LogState(NamedTuple):
     head: LogEntry | None
     existing_entry: LogEntry | None  # The entry that already has the request's ID.
     epoch: int  # 0 until the first valid publish.
+    request_id: str  # Of the leader, which the other ranks adopt.
 
 
 def check_retry_digest(entry: LogEntry, digest: str) -> None:
@@ -107,7 +108,7 @@ class LogWriter:
                 request.request_id, timeout_seconds=request.read_timeout_seconds
             )
             if existing_entry is not None:
-                return LogState(head, existing_entry, self._epoch)
+                return LogState(head, existing_entry, self._epoch, request.request_id)
         if head is not None and head.publisher_epoch > self._epoch > 0:
             raise PublisherFencedError(
                 f"a newer publisher (epoch={head.publisher_epoch}) has published version "
@@ -115,4 +116,4 @@ class LogWriter:
             )
         if head is not None and not request.allow_schema_change:
             await self._schema_check.check_snapshot(snapshot, head, request.remaining_seconds)
-        return LogState(head, None, self._epoch)
+        return LogState(head, None, self._epoch, request.request_id)

@@ -127,6 +127,7 @@ class PublishSession:
                     LogState,
                     request,
                 )
+                request.request_id = state.request_id
                 self._close_upload()
                 request.end_phase("prepare")
                 if state.existing_entry is not None:
@@ -306,11 +307,15 @@ class PublishSession:
 
         while True:
             try:
+                # An exchange can succeed on the leader and fail on another rank. With this one, the
+                # leader commits only once every rank would report a failure as an unknown outcome.
+                self._group.run_on_all(lambda: None, None, request)
                 result = self._group.run_on_leader(commit, _CommitResult, request)
             except RankFailedError as error:
                 if not (results and results[-1].entry):
                     raise PublishOutcomeUnknownError(
-                        f"rank 0 may have committed ({error}): retry with the same request_id"
+                        f"rank 0 may have committed ({error}): retry with "
+                        f"request_id={request.request_id}"
                     ) from error
                 result = results[-1]
             if result.entry is not None:
