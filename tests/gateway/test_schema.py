@@ -127,6 +127,30 @@ def test_resume_token_of_format_1_opens(body, seed):
     assert trajectory.request.seed == seed
 
 
+def test_resume_token_of_format_2_opens():
+    token = (
+        "AgAFAAAAAAAAAAIAAADPbsRChzfKUR8dcTjjBgUrPsovxMCTxeYnqIRAq6urq6urq6urq6urq6urq6urq6urq6ur"
+        "q6urq6urq6sHAAAAAAAAANu8QWtL3Pfd1yzpcYECyadcozOg"
+    )
+    trajectory = create_trajectory(add_resume(BODY, {"resume_token": token}, [1, 2]))
+    assert (trajectory.pin.version, trajectory.pin.digest) == (5, DIGEST)
+
+
+@pytest.mark.parametrize(
+    ("token_ids", "finish_reason", "invalid_max_tokens"),
+    [([1, 2, 3, 4], "length", 5), ([1, 2, 3, 4], None, 5), ([1, 2], None, 2)],
+)
+async def test_resumption_cannot_move_the_end_across_the_received_tokens(
+    token_ids, finish_reason, invalid_max_tokens
+):
+    (event,) = await create_events([token_ids], finish_reason)
+    body = add_resume(BODY, event, token_ids)
+    assert list(create_trajectory(body).token_ids) == token_ids
+    with pytest.raises(InvalidRequestError, match=f"max_tokens={invalid_max_tokens}") as raised:
+        create_trajectory(body | {"max_tokens": invalid_max_tokens})
+    assert raised.value.code == "invalid_resume_token"
+
+
 async def test_resumption_and_audit_get_the_time_of_the_first_request(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(time, "time", lambda: 86_400.0)

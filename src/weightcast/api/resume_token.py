@@ -14,6 +14,7 @@ from weightcast.api.requests import CompletionRequest
 from weightcast.api.token_format import (
     SIGNATURE_BYTES,
     TokenFields,
+    compute_clock_id,
     create_token_error,
     decode_token,
     encode_payload,
@@ -32,7 +33,7 @@ def derive_signing_key(config: ClusterConfig) -> bytes:
 
 @cache
 def _hash_boot_id() -> bytes:
-    return hashlib.sha256(read_boot_id().encode()).digest()[:8]
+    return compute_clock_id(read_boot_id())
 
 
 class _OutputHash:
@@ -58,19 +59,24 @@ class ResumeTokenSigner:
         self._output_hash = _OutputHash(key, trajectory.request)
 
     def sign_batch(self, batch: TokenBatch) -> str:
-        pin = self._trajectory.get_pin()
+        trajectory, now_seconds = self._trajectory, get_boot_seconds()
+        pin = trajectory.get_pin()
+        token_count = batch.first_token_index + len(batch.token_ids)
         self._output_hash.add_tokens(batch.token_ids)
         fields = TokenFields(
             batch.finish_reason not in (None, "length"),
             pin.version,
-            batch.first_token_index + len(batch.token_ids),
+            token_count,
             pin.engine_fingerprint,
             pin.age_seconds,
             _hash_boot_id(),
-            get_boot_seconds(),
+            now_seconds,
             bytes.fromhex(pin.digest),
-            self._trajectory.request.seed,
-            self._trajectory.request.created_unix_seconds,
+            trajectory.request.seed,
+            trajectory.request.created_unix_seconds,
+            token_count == trajectory.request.max_tokens,
+            pin.prompt_digest,
+            tuple((key, now_seconds + offset) for key, offset in trajectory.clock_offsets.items()),
         )
         payload = encode_payload(fields)
         return encode_token(payload, self._output_hash.compute_signature(payload))
@@ -92,11 +98,32 @@ def verify_resume_token(key: bytes, request: CompletionRequest) -> TrajectoryPin
         )
     if fields.is_stopped:
         raise create_token_error("belongs to an output that has already stopped")
-    # Machines share no trusted clock, so the time since signing counts only on the same machine.
-    signed_seconds = get_boot_seconds()
+    _check_output_end(fields, request.max_tokens)
+    # For a token of another machine, a gateway adds the time since signing from an origin's clock.
+    signed_seconds, origin_clocks = get_boot_seconds(), fields.origin_clocks
     if fields.boot_id == _hash_boot_id():
-        signed_seconds = min(fields.signed_boot_seconds, signed_seconds)
-    created_seconds = signed_seconds - fields.pin_age_seconds
+        signed_seconds, origin_clocks = min(fields.signed_boot_seconds, signed_seconds), ()
     return TrajectoryPin(
-        fields.version, fields.digest.hex(), created_seconds, fields.engine_fingerprint
+        fields.version,
+        fields.digest.hex(),
+        signed_seconds - fields.pin_age_seconds,
+        fields.engine_fingerprint,
+        fields.prompt_digest,
+        {clock_id: seconds - fields.pin_age_seconds for clock_id, seconds in origin_clocks},
     )
+
+
+def _check_output_end(fields: TokenFields, max_tokens: int) -> None:
+    """The last token releases withheld text, such as the start of a stop string or a tool call.
+
+    That text would be repeated or lost if the end moved past, or onto, the last received token.
+    """
+    if fields.has_reached_max_tokens and max_tokens > fields.token_count:
+        raise create_token_error(
+            f"belongs to an output that has ended at max_tokens={fields.token_count}, "
+            f"so it cannot continue to {max_tokens=}"
+        )
+    if fields.has_reached_max_tokens is False and max_tokens == fields.token_count:
+        raise create_token_error(
+            f"belongs to an unfinished output, so {max_tokens=} must exceed its token count"
+        )

@@ -34,8 +34,8 @@ class _Sample:
 
 def _check_equal_pins(trajectories: list[Trajectory]) -> None:
     pins = [item.pin for item in trajectories if item.pin]
-    if len({(pin.version, pin.digest, pin.engine_fingerprint) for pin in pins}) > 1:
-        raise create_token_error("differs between the choices in its version or its engine")
+    if len({(p.version, p.digest, p.engine_fingerprint, p.prompt_digest) for p in pins}) > 1:
+        raise create_token_error("differs between the choices in its version, engine or prompt")
 
 
 class SampleGroup:
@@ -59,7 +59,9 @@ class SampleGroup:
         """The first output's admission pins the others. Call `cancel` even if this raises."""
         first, *others = self.trajectories
         self._cancel_functions.append(await start_first(first))
-        while others and not (first.engine_parameters or first.is_done):
+        while others and not first.is_done:
+            if first.engine_parameters and not first.awaits_rendered_prompt:
+                break
             await self._signal.wait()
         for trajectory in others:
             first.raise_if_failed()

@@ -1,16 +1,24 @@
 """The bytes of a resume token. `resume_token.py` signs and verifies them."""
 
 import base64
+import hashlib
 import struct
 from typing import NamedTuple
 
 from weightcast.errors import InvalidRequestError
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 ENGINE_FINGERPRINT_BYTES = 8
+PROMPT_DIGEST_BYTES = 8
 SIGNATURE_BYTES = 16
 _FORMAT_1_LAYOUT = f"<B?QI{ENGINE_FINGERPRINT_BYTES}sf8sd32s"
-_LAYOUTS = {1: struct.Struct(_FORMAT_1_LAYOUT), 2: struct.Struct(_FORMAT_1_LAYOUT + "QI")}
+_LAYOUTS = {
+    1: struct.Struct(_FORMAT_1_LAYOUT),
+    2: struct.Struct(f"{_FORMAT_1_LAYOUT}QI"),
+    3: struct.Struct(f"{_FORMAT_1_LAYOUT}QI?{PROMPT_DIGEST_BYTES}s"),
+}
+_CLOCK_READING = struct.Struct("<8sd")  # Any number of these follow the layout.
+NO_PROMPT_DIGEST = bytes(PROMPT_DIGEST_BYTES)
 
 
 class TokenFields(NamedTuple):
@@ -24,10 +32,19 @@ class TokenFields(NamedTuple):
     digest: bytes
     seed: int = 0  # Format 1 has none; its requests without a seed used 0.
     created_unix_seconds: int = 0  # Format 1 has none.
+    # Formats 1 and 2 have none of the rest.
+    has_reached_max_tokens: bool | None = None
+    prompt_digest: bytes = NO_PROMPT_DIGEST
+    origin_clocks: tuple[tuple[bytes, float], ...] = ()  # ID and reading, at the time of signing.
+
+
+def compute_clock_id(boot_id: str) -> bytes:
+    return hashlib.sha256(boot_id.encode()).digest()[:8]
 
 
 def encode_payload(fields: TokenFields) -> bytes:
-    return _LAYOUTS[FORMAT_VERSION].pack(FORMAT_VERSION, *fields)
+    readings = b"".join([_CLOCK_READING.pack(*reading) for reading in fields.origin_clocks])
+    return _LAYOUTS[FORMAT_VERSION].pack(FORMAT_VERSION, *fields[:-1]) + readings
 
 
 def encode_token(payload: bytes, signature: bytes) -> str:
@@ -39,7 +56,10 @@ def decode_token(token: str) -> tuple[TokenFields, bytes, bytes]:
     try:
         data = base64.urlsafe_b64decode(token)
         payload, signature = data[:-SIGNATURE_BYTES], data[-SIGNATURE_BYTES:]
-        return TokenFields(*_LAYOUTS[data[0]].unpack(payload)[1:]), payload, signature
+        layout = _LAYOUTS[data[0]]
+        fields = TokenFields(*layout.unpack_from(payload)[1:])
+        origin_clocks = tuple(_CLOCK_READING.iter_unpack(payload[layout.size :]))
+        return fields._replace(origin_clocks=origin_clocks), payload, signature
     except (ValueError, LookupError, struct.error) as error:
         reason = "is malformed; copy it unchanged from the last streamed event"
         raise create_token_error(reason) from error

@@ -4,13 +4,17 @@ import asyncio
 import hashlib
 from array import array
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import msgspec
 
 from weightcast.api.requests import CompletionRequest
-from weightcast.api.token_format import ENGINE_FINGERPRINT_BYTES
+from weightcast.api.token_format import (
+    ENGINE_FINGERPRINT_BYTES,
+    NO_PROMPT_DIGEST,
+    PROMPT_DIGEST_BYTES,
+)
 from weightcast.engines.interface import GenerationRequest, PromptDetails, TopLogprobs
 from weightcast.engines.tool_calls import ToolCall
 from weightcast.errors import (
@@ -35,6 +39,9 @@ class TrajectoryPin(msgspec.Struct, frozen=True):
     digest: str
     created_boot_seconds: float  # On this process's clock.
     engine_fingerprint: bytes = b""  # Empty in a session's pin, which any engine may serve.
+    prompt_digest: bytes = NO_PROMPT_DIGEST  # Of the token IDs of a chat on an external server.
+    # From another machine's resume token: the time of creation on origins' clocks, by clock ID.
+    origin_creation_seconds: dict[bytes, float] = {}
 
     @property
     def age_seconds(self) -> float:
@@ -100,9 +107,11 @@ class Trajectory:
         self.worker_id = ""
         self.prompt_token_count = 0
         self.prompt_details: PromptDetails | None = None
+        self.clock_offsets: Mapping[bytes, float] = {}  # Origins' clocks minus this machine's.
         self.token_ids = array("I", request.resume.token_ids if request.resume else ())
         self.is_done = False
         self.on_first_token: Callable[[], None] | None = None
+        self._rendered_prompt: array[int] | None = None
         self._finish_reason: str | None = None
         self._error: GenerationError | None = None
         self._read_index = len(self.token_ids)
@@ -113,11 +122,17 @@ class Trajectory:
     def has_unread_tokens(self) -> bool:
         return bool(self._unread)
 
+    @property
+    def awaits_rendered_prompt(self) -> bool:
+        """An external server renders a chat with its own clock, so only one attempt may do so."""
+        is_external = self.engine_parameters.get("engine") == "external"
+        return is_external and self.request.is_chat and self._rendered_prompt is None
+
     def create_generation_request(self, *, can_hand_off: bool) -> GenerationRequest:
         """Return the request that continues this output."""
         request, pin = self.request, self.pin
         return GenerationRequest(
-            request.prompt,
+            request.prompt if self._rendered_prompt is None else self._rendered_prompt.tolist(),
             request.max_tokens,
             request.seed,
             request.parameters,
@@ -151,7 +166,7 @@ class Trajectory:
                 f"the worker has {engine_parameters=}, but the output so far used others",
                 code=ErrorCode.VERSION_UNAVAILABLE,
             )
-        self.pin = TrajectoryPin(version, digest, pin.created_boot_seconds, fingerprint)
+        self.pin = msgspec.structs.replace(pin, engine_fingerprint=fingerprint)
         self.engine_parameters, self.worker_id = engine_parameters, worker_id
         if self.request.group_id:
             self._signal.notify()
@@ -159,9 +174,27 @@ class Trajectory:
     def copy_source(self, other: "Trajectory") -> None:
         self.pin, self.worker_id = other.pin, other.worker_id
         self.engine_parameters, self.is_evaluation = other.engine_parameters, other.is_evaluation
+        self._rendered_prompt = other._rendered_prompt
 
     def set_prompt_details(self, details: PromptDetails) -> None:
-        self.prompt_details = details
+        if self.awaits_rendered_prompt:
+            self._bind_rendered_prompt(array("I", details.token_ids))
+        if self.request.needs_prompt_details:
+            self.prompt_details = details
+
+    def _bind_rendered_prompt(self, token_ids: "array[int]") -> None:
+        pin = self.get_pin()
+        digest = hashlib.blake2b(token_ids, digest_size=PROMPT_DIGEST_BYTES).digest()
+        if pin.prompt_digest not in (NO_PROMPT_DIGEST, digest):
+            message = (
+                "the chat template now renders other prompt_token_ids than those of the output so "
+                "far, as one that prints the date or the time does"
+            )
+            self.abort("not_resumable", message)
+            return
+        self.pin = msgspec.structs.replace(pin, prompt_digest=digest)
+        self._rendered_prompt = token_ids
+        self._signal.notify()
 
     def add_tokens(
         self,

@@ -28,7 +28,7 @@ from weightcast.sessions.messages import (
     WriteSession,
 )
 from weightcast.sessions.store import TOMBSTONE_GRACE_SECONDS, SessionStore
-from weightcast.system.runtime import get_boot_seconds, wait_for_event
+from weightcast.system.runtime import get_boot_seconds, read_boot_id, wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import PersistentConnection
 from weightcast.transport.router import Role, Router
@@ -67,7 +67,7 @@ class SessionService:
         self._save_result = asyncio.Future[WeightcastError | None]()  # Of `_unsaved_ids`.
         if self._file.has_lost_records:
             self._is_save_due.set()
-        router.add(ReadSessionClock, lambda *_: SessionClock(get_boot_seconds()))
+        router.add(ReadSessionClock, lambda *_: SessionClock(get_boot_seconds(), read_boot_id()))
         router.add(WriteSession, self._write_session)
         router.add(ReadSession, self._read_session)
         router.add(ReadSessionChanges, self._read_changes, Role.PUBLISH)

@@ -15,11 +15,12 @@ class SessionRecord(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ReadSessionClock(msgspec.Struct, frozen=True):
-    """Precedes the creation of a session, on the same connection."""
+    """Precedes the creation of a session, on the same connection. It also dates resume tokens."""
 
 
 class SessionClock(msgspec.Struct, frozen=True):
     boot_seconds: float
+    boot_id: str = ""
 
 
 class WriteSession(msgspec.Struct, frozen=True):

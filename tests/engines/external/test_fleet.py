@@ -2,14 +2,22 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 
 import pytest
 
 import weightcast
 from tests.support.cluster import wait_until_async
-from tests.support.http_api import HttpApi, get_token_ids, open_http_api
-from tests.support.mock_server import MockServer, compute_output, create_weights, encode_files
+from tests.support.http_api import EventStream, HttpApi, get_token_ids, open_http_api
+from tests.support.mock_server import (
+    MockServer,
+    compute_output,
+    create_weights,
+    encode_files,
+    tokenize_text,
+)
+from weightcast.api.responses import assemble_stream
 
 KEPT_VERSION = "weightcast_worker_kept_version"
 SERVING_VERSION = "weightcast_worker_serving_version"
@@ -126,3 +134,37 @@ async def test_request_on_the_only_worker_is_aborted_with_a_reason(start_fleet):
     assert events[-1]["error"]["code"] == "version_unavailable" and not stream.has_done_marker
     token_ids = get_token_ids(events)
     assert token_ids == compute_output(create_weights(1), [1], len(token_ids))[0]
+
+
+async def test_chat_keeps_its_prompt_although_the_template_prints_the_time(start_fleet):
+    fleet = await start_fleet(2)
+    api, render_counter = fleet.api, itertools.count()
+    await fleet.publish_version(1)
+    await api.wait_for_metric("weightcast_gateway_admitting_workers", 2)
+    for server in fleet.servers:
+        server.step_interval_seconds = 0.01
+        server._render_chat = lambda body: f"time {next(render_counter)}"
+    body = {"messages": [{"role": "user", "content": "q"}], "max_tokens": 100_000, "n": 2}
+    url = api.get_url("/v1/chat/completions")
+    async with api.session.post(url, json=body | {"stream": True}) as response:
+        stream = EventStream(response)
+        await stream.read(20)
+        (worker,) = await api.find_busy_workers()
+        worker.kill()
+        while stream.events[-1]["worker_id"] == worker.address:
+            await stream.read(len(get_token_ids(stream.events)) + 20)
+    output = assemble_stream(stream.events)
+    assert "prompt_token_ids" not in stream.events[0]
+    for choice in output["choices"]:
+        token_ids = choice["token_ids"]
+        expected = compute_output(create_weights(1), tokenize_text("time 0"), len(token_ids))[0]
+        assert token_ids == expected
+
+    names = ("index", "resume_token", "token_ids")
+    resume = [{name: choice[name] for name in names} for choice in output["choices"]]
+    body |= {"resume": resume, "max_tokens": len(get_token_ids(stream.events)) + 1}
+    status, refusal = await api.call("POST", "/v1/chat/completions", json=body)
+    assert (status, refusal["error"]["code"]) == (410, "not_resumable")
+    for server in fleet.servers:
+        server._render_chat = lambda body: "time 0"
+    assert (await api.call("POST", "/v1/chat/completions", json=body))[0] == 200

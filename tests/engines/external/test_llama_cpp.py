@@ -95,13 +95,17 @@ async def executor(tmp_path, host, list_servers):
     assert not list_servers()
 
 
-async def test_chat_that_prints_the_date_is_not_resumed_on_another_day(tmp_path, host, executor):
+async def test_chat_continues_on_the_token_ids_of_its_first_attempt(tmp_path, host, executor):
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "model", 1))
-    fields = {"messages": [{"role": "user", "content": "q"}], "version": 1, "token_ids": (270,)}
-    for prints_date, expected in ((False, "length"), (True, "not_resumable")):
-        fields["chat_template_kwargs"] = {"prints_date": prints_date}
-        sink = await complete_request(executor, "", 2, created_unix_seconds=86_400, **fields)
-        assert sink.outcome == expected
+    messages = [{"role": "user", "content": "q"}]
+    whole = await complete_request(executor, "", 12, messages=messages)
+    fields = {"messages": messages, "chat_template_kwargs": {"prints_date": True}}
+    dated = await complete_request(executor, "", 12, **fields)
+    assert dated.prompt_details.token_ids != whole.prompt_details.token_ids
+    assert dated.token_ids[4:] != whole.token_ids[4:]
+    fields |= {"version": 1, "token_ids": tuple(whole.token_ids[:4])}
+    resumed = await complete_request(executor, whole.prompt_details.token_ids, 12, **fields)
+    assert resumed.token_ids == whole.token_ids[4:]
 
 
 async def test_b4_each_version_matches_a_fresh_server(tmp_path, host, executor, list_servers):

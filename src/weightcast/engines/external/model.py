@@ -16,7 +16,6 @@ import time
 import weakref
 from abc import abstractmethod
 from collections.abc import Callable
-from datetime import date
 
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.output import OutputBuffer
@@ -154,11 +153,7 @@ class ExternalModel(Model):
                 group_event = self._prefill_events.setdefault(request.group_id, is_prefilled)
                 if group_event is not is_prefilled:
                     await group_event.wait()
-            if await self._has_prompt_changed(request, parsed):
-                message = "the chat template prints the date, which has changed during the output"
-                sink.abort("not_resumable", message)
-            else:
-                await self._proxy_request(request, parsed, sink, is_prefilled)
+            await self._proxy_request(request, parsed, sink, is_prefilled)
         except ServerError as error:
             is_invalid = error.status in _INVALID_REQUEST_STATUSES
             if not is_invalid:
@@ -173,23 +168,6 @@ class ExternalModel(Model):
             sink.abort(ErrorCode.INTERNAL_ERROR, f"version={self.pin.version} failed: {error}")
         finally:
             is_prefilled.set()
-
-    async def _has_prompt_changed(self, request: GenerationRequest, parsed: ParsedRequest) -> bool:
-        """A server renders a chat with its own clock, which a request cannot set."""
-        if parsed.chat is None or not request.token_ids:
-            return False
-        if date.fromtimestamp(request.created_unix_seconds) == date.today():
-            return False
-        # A string hides the template's function, so a template that calls it fails.
-        variables = {"strftime_now": ""} | parsed.chat.get("chat_template_kwargs", {})
-        prompt_ids = await self.api.tokenize_chat(parsed.chat)
-        try:
-            probe = parsed.chat | {"chat_template_kwargs": variables}
-            return await self.api.tokenize_chat(probe) != prompt_ids
-        except ServerError as error:
-            if not error.status:
-                raise
-            return True
 
     async def _describe_prompt(
         self, prompt_ids: list[int], top_count: int | None, cache_salt: str
@@ -216,12 +194,15 @@ class ExternalModel(Model):
         sink: GenerationSink,
         is_prefilled: asyncio.Event,
     ) -> None:
-        if parsed.chat is not None:
-            prompt_ids = await self.api.tokenize_chat(parsed.chat)
-        elif isinstance(request.prompt, str):
-            prompt_ids = await self.api.tokenize_text(request.prompt, parsed.add_special_tokens)
-        else:
+        # A chat's first attempt reports the token IDs, and later ones get them as `prompt`.
+        is_report_due = False
+        if not isinstance(request.prompt, str):
             prompt_ids = request.prompt
+        elif parsed.chat is not None:
+            prompt_ids = await self.api.tokenize_chat(parsed.chat)
+            is_report_due = not request.needs_prompt_details
+        else:
+            prompt_ids = await self.api.tokenize_text(request.prompt, parsed.add_special_tokens)
         if has_callable_tools(request.parameters):
             check_tool_call_format(await self.api.detokenize_prompt(prompt_ids))
         cache_salt = hashlib.sha256(f"{self.name} {parsed.cache_salt}".encode()).hexdigest()
@@ -247,6 +228,9 @@ class ExternalModel(Model):
             async for deltas in stream:
                 self._progress_seconds = time.monotonic()
                 is_prefilled.set()
+                if is_report_due:  # Only now has the server's identity been confirmed.
+                    sink.set_prompt_details(PromptDetails(prompt_ids))
+                    is_report_due = False
                 output.add_deltas(deltas)
                 if output.has_stop_text:
                     break
