@@ -19,7 +19,7 @@ One pass is 20 times faster, but an audit built on it needs a tolerance of 0.2 i
 moves a logprob, but I would not trust such a tolerance to expose a mixed output. The engine therefore replays, in audits and in resumptions, with a batch size of 1. Users
 who need throughput need a GPU server anyway.
 
-1, 2, 4 and 8 threads gave identical tokens and logprobs on one prompt of 32 tokens, so the thread count is not an engine parameter.
+1, 2, 4 and 8 threads gave identical tokens and logprobs on one prompt of 32 tokens, so the thread count was no engine parameter at first. That was [wrong](bugs/audit-thread-count.md).
 
 The random number for each step is a hash of seed, prompt and position, so no generator state has to move with a request.
 

@@ -183,6 +183,7 @@ async def test_false_claims_are_mismatches(recorded, tmp_path, monkeypatch):
     wrong_event = event | {"choices": [choice | {"token_ids": [1, 2], "finish_reason": None}]}
     prefix = choice | {"token_ids": token_ids[:2], "finish_reason": None}
     suffix = choice | {"token_ids": token_ids[38:], "text": choice["text"][:18]}
+    streamed_request = {"request": recorded.streams[1]["request"]}
     resumed_elsewhere = recorded.copy_record(1)
     resumed_elsewhere["request"]["resume"] = resumed["request"]["resume"]
 
@@ -197,7 +198,7 @@ async def test_false_claims_are_mismatches(recorded, tmp_path, monkeypatch):
         (change_events(wrong_event | ABORT), "token_index=0"),
         (change_response(choices=[prefix]), "text"),
         (change_response(choices=[prefix | {"text": ""}]), "text"),
-        (change_response(choices=[suffix], first_token_index=38), "text"),
+        (change_response(choices=[suffix], first_token_index=38) | streamed_request, "text"),
         (change_response(choices=[choice | {"token_ids": []}], first_token_index=40), "text"),
         (change_choice(text=None, delta={"content": "other"}), "text"),
         (change_choice(logprobs={"token_logprobs": [0.0]}), "1 logprobs for 40 tokens"),

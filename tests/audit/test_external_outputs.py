@@ -30,15 +30,18 @@ def create_record(start_cluster, tmp_path):
         choice |= {"logprobs": {"token_logprobs": edit_logprobs(logprobs)}} | fields
         response = {"weight_version": version, "engine_parameters": {"engine": "external"}}
         request = {"prompt": PROMPT_IDS, "max_tokens": len(OUTPUT_IDS), "logprobs": 0}
+        request["stream"] = True  # A record may then be one later event.
         return json.dumps({"request": request, "response": response | {"choices": [choice]}})
 
     return create_record
 
 
-async def test_correct_output_passes_but_is_not_called_verified(create_record, tmp_path):
+async def test_output_within_the_tolerance_is_not_verified_and_exits_with_5(
+    create_record, tmp_path
+):
     (path := tmp_path / "records.jsonl").write_text(create_record())
     report = await audit_file(path, process_count=1)
-    assert (report.exit_status, report.within_tolerance_count) == (0, 1), report
+    assert (report.exit_status, report.within_tolerance_count) == (5, 1), report
     assert report.verified_count == 0 and "not exact" in report.format_summary()
 
 

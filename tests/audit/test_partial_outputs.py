@@ -13,7 +13,7 @@ from weightcast.engines.registry import open_recomputer
 from weightcast.engines.transformers_engine import get_engine_parameters
 
 REQUEST = {"prompt": "a", "seed": 1, "max_tokens": 12, "min_tokens": 6, "logprobs": 0}
-REQUEST |= {"ignore_eos": True}
+REQUEST |= {"ignore_eos": True, "stream": True}
 
 
 def test_text_of_every_prefix_and_suffix_is_compared_exactly(tmp_path, request):

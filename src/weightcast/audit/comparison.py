@@ -15,14 +15,15 @@ def find_difference(claim: Claim, output: Output, logprob_tolerance: float) -> s
         or _compare_message(claim, output)
         or _compare_logprobs(claim, output, logprob_tolerance)
         or _compare_prompt(claim, output, logprob_tolerance)
-        or compare_fingerprint(claim)
+        or find_contradiction(claim)
     )
 
 
-def compare_fingerprint(claim: Claim) -> str | None:
+def find_contradiction(claim: Claim) -> str | None:
+    """Describe a way in which `claim` is wrong whatever the weights compute."""
     expected = format_fingerprint(claim.version, claim.digest or "")
     if claim.system_fingerprint in (None, expected):
-        return None
+        return claim.usage_difference
     return f"system_fingerprint={claim.system_fingerprint!r:.100}, {expected=}"
 
 
@@ -75,6 +76,10 @@ def _compare_prompt(claim: Claim, output: Output, tolerance: float) -> str | Non
     prompt = output.prompt_details
     if claim.prompt_token_ids not in (None, prompt.token_ids):
         return "the prompt_token_ids do not match the prompt"
+    if claim.prompt_token_count not in (None, len(prompt.token_ids)):
+        return (
+            f"usage has prompt_tokens={claim.prompt_token_count}, expected {len(prompt.token_ids)}"
+        )
     expected = _merge_candidates(prompt.token_ids[1:], prompt.logprobs or (), prompt.top_logprobs)
     return compare_candidates("prompt_logprobs", claim.prompt_logprobs, [{}, *expected], tolerance)
 

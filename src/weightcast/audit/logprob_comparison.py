@@ -5,7 +5,7 @@ Such a server's results depend on its kernels and batches, so its samples cannot
 
 from typing import TYPE_CHECKING
 
-from weightcast.audit.comparison import compare_candidates, compare_fingerprint
+from weightcast.audit.comparison import compare_candidates, find_contradiction
 from weightcast.audit.records import Claim, InvalidRecordError
 
 if TYPE_CHECKING:
@@ -48,5 +48,5 @@ def find_logprob_difference(claim: Claim, scorer: "TokenScorer", tolerance: floa
         compare_candidates("logprobs", sampled, expected[start:], limit)
         or compare_candidates("top_logprobs", claim.top_logprobs, expected[start:], limit)
         or compare_candidates("prompt_logprobs", claim.prompt_logprobs, expected[:start], limit)
-        or compare_fingerprint(claim)
+        or find_contradiction(claim)
     )

@@ -14,9 +14,9 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from weightcast.audit.comparison import find_difference
+from weightcast.audit.comparison import find_contradiction, find_difference
 from weightcast.audit.logprob_comparison import find_logprob_difference
-from weightcast.audit.records import Claim
+from weightcast.audit.records import Claim, InvalidRecordError
 from weightcast.audit.report import Finding, Outcome
 from weightcast.config import MIB
 from weightcast.engines.interface import Recomputer
@@ -27,6 +27,12 @@ if TYPE_CHECKING:
     from weightcast.audit.scoring import TokenScorer
 
 _MAX_RESULT_BYTES = 64 * MIB
+# A record can need more threads than this process has cores, so idle ones must not spin.
+_DEFAULT_ENVIRONMENT = {
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "OMP_WAIT_POLICY": "PASSIVE",
+}
 
 
 class Tolerances(msgspec.Struct):
@@ -54,7 +60,7 @@ class RecomputationProcess:
                 stdin=asyncio.subprocess.PIPE,
                 stdout=asyncio.subprocess.PIPE,
                 limit=_MAX_RESULT_BYTES,
-                env={"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", **os.environ},
+                env=_DEFAULT_ENVIRONMENT | os.environ,
                 start_new_session=True,  # Ctrl-C goes to the parent, which then ends this process.
             )
         return self._process
@@ -106,6 +112,8 @@ def _check_claim(job: _Job, claim: Claim) -> Finding:
             parameters = msgspec.json.encode(claim.engine_parameters, order="sorted")
             output = _get_recomputer(job.directory, claim.version, parameters)(claim.request)
             difference = find_difference(claim, output, job.tolerances.logprob)
+            if difference and output.inexactness and not find_contradiction(claim):
+                raise InvalidRecordError(f"{difference}, but {output.inexactness}")
             outcome = Outcome.VERIFIED
     except WeightcastError as error:
         message = f"cannot recompute: {error}"

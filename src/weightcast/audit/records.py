@@ -39,6 +39,8 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     system_fingerprint: str | None
     prompt_token_ids: list[int] | None
     prompt_logprobs: list[TopLogprobs]
+    prompt_token_count: int | None
+    usage_difference: str | None  # Reported last: a difference in the tokens names the cause.
 
 
 _Logprob = Annotated[float, msgspec.Meta(ge=-1e308, le=1e308)]
@@ -77,6 +79,7 @@ class _ToolCall(msgspec.Struct):
 class _Message(msgspec.Struct):
     content: str | None = None
     tool_calls: list[_ToolCall] | None = None
+    token_ids: list[TokenId] | None = None
 
 
 class _SharedFields(msgspec.Struct, kw_only=True):
@@ -90,12 +93,18 @@ class _SharedFields(msgspec.Struct, kw_only=True):
 
 class _Choice(_SharedFields):
     token_ids: list[TokenId]
-    finish_reason: str | None
+    finish_reason: str | None = None
     index: int = 0
     text: str | None = None
     message: _Message | None = None
     delta: _Message | None = None
     logprobs: _Logprobs | None = None
+
+
+class _Usage(msgspec.Struct):
+    prompt_tokens: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
+    completion_tokens: int
+    total_tokens: int
 
 
 class _Response(_SharedFields):
@@ -105,6 +114,8 @@ class _Response(_SharedFields):
     weight_digest: str | None = None
     system_fingerprint: str | None = None
     created: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)] | None = None
+    usage: _Usage | None = None
+    event_count: int | None = None  # Only the result of `assemble_stream` has one.
 
 
 class _Record(msgspec.Struct):
@@ -144,6 +155,16 @@ def _parse_request(body: dict[str, Any], response_seed: int | None) -> Completio
     if response_seed is not None and (request.seed - response_seed) % (1 << 64):
         raise InconsistentRecordError(f"seed={response_seed}, expected {request.seed} as requested")
     return request
+
+
+def _extract_token_ids(choice: _Choice) -> list[int]:
+    """In the result of OpenAI's stream helper, only `message` has them."""
+    token_ids = choice.token_ids
+    for message in filter(None, (choice.message, choice.delta)):
+        token_ids = token_ids or message.token_ids or []
+        if message.token_ids not in (None, token_ids):
+            raise InconsistentRecordError("a choice and its message have different `token_ids`")
+    return token_ids
 
 
 def _extract_text(choice: _Choice) -> str | None:
@@ -211,31 +232,82 @@ def parse_record(line: str, line_number: int) -> list[Claim]:
         raise InvalidRecordError(
             f'{error}; expected {{"request": BODY, "response": BODY}} on one line'
         ) from error
-    indexes = [choice.index for choice in response.choices]
-    if len(set(indexes).intersection(range(request.sample_count))) != len(indexes):
-        raise InconsistentRecordError(f"the choices have {indexes=}, but n={request.sample_count}")
+    for choice in response.choices:
+        choice.token_ids = _extract_token_ids(choice)
+    _check_choice_indexes(request, response)
+    if conflict := request.constraint.describe_conflict(response.weight_version):
+        raise InconsistentRecordError(
+            f"weight_version={response.weight_version}, but the request has {conflict}"
+        )
+    difference = _compare_usage(request, response)
     claims = (
-        _create_claim(line_number, request.select_sample(choice.index), response, choice)
+        _create_claim(
+            line_number, request.select_sample(choice.index), response, choice, difference
+        )
         for choice in response.choices
     )
     return list(filter(None, claims))
 
 
+def _check_choice_indexes(request: CompletionRequest, response: _Response) -> None:
+    indexes = [choice.index for choice in response.choices]
+    if len(set(indexes).intersection(range(request.sample_count))) != len(indexes):
+        raise InconsistentRecordError(f"the choices have {indexes=}, but n={request.sample_count}")
+    # One event has one choice, and so does each record of `Client`.
+    is_whole = len(indexes) > 1 or response.event_count is not None
+    missing_indexes = sorted(set(request.resumes or range(request.sample_count)) - set(indexes))
+    if is_whole and missing_indexes:
+        raise InvalidRecordError(f"the response lacks choices: {missing_indexes=!s:.200}")
+
+
+def _get_first_token_index(request: CompletionRequest, response: _Response, choice: _Choice) -> int:
+    resume = request.resumes.get(choice.index)
+    resumed_token_count = len(resume.token_ids) if resume else 0
+    token_indexes = (choice.first_token_index, response.first_token_index, resumed_token_count)
+    return next(index for index in token_indexes if index is not None)
+
+
+def _compare_usage(request: CompletionRequest, response: _Response) -> str | None:
+    if (usage := response.usage) is None:
+        return None
+    if usage.total_tokens != usage.prompt_tokens + usage.completion_tokens:
+        return f"usage has total_tokens={usage.total_tokens}, which is not the sum of its parts"
+    expected = sum(
+        _get_first_token_index(request, response, choice) + len(choice.token_ids)
+        for choice in response.choices
+    )
+    # A resumed stream counts only the choices that it continues; `assemble_stream` checks that.
+    may_be_partial = request.is_streamed and request.sample_count > 1
+    if usage.completion_tokens == expected or (
+        may_be_partial and usage.completion_tokens < expected
+    ):
+        return None
+    return f"usage has completion_tokens={usage.completion_tokens}, {expected=}"
+
+
 def _create_claim(
-    line_number: int, request: CompletionRequest, response: _Response, choice: _Choice
+    line_number: int,
+    request: CompletionRequest,
+    response: _Response,
+    choice: _Choice,
+    usage_difference: str | None,
 ) -> Claim | None:
     if choice.seed not in (None, request.seed):
         raise InconsistentRecordError(f"a choice has seed={choice.seed}, expected {request.seed}")
     tool_calls = _extract_tool_calls(choice)
     text, logprobs = _extract_text(choice), _extract_logprobs(choice)
     resumed_token_ids = request.resume.token_ids if request.resume else []
-    token_indexes = (choice.first_token_index, response.first_token_index, len(resumed_token_ids))
-    first_token_index = next(index for index in token_indexes if index is not None)
+    first_token_index = _get_first_token_index(request, response, choice)
     if not choice.token_ids:
         if text or tool_calls:
             raise InconsistentRecordError("the response has text but no token IDs")
         if not resumed_token_ids and (first_token_index or choice.finish_reason is None):
             return None
+    is_single_event = request.is_streamed and response.event_count is None
+    if first_token_index > len(resumed_token_ids) and not is_single_event:
+        raise InconsistentRecordError(
+            f"the record lacks the tokens from {len(resumed_token_ids)} to {first_token_index=}"
+        )
     if response.created is not None:
         request = msgspec.structs.replace(request, created_unix_seconds=response.created)
     generation = request.create_generation_request()
@@ -263,4 +335,6 @@ def _create_claim(
             {token_id: item.logprob for token_id, item in (position or {}).items()}
             for position in choice.prompt_logprobs or response.prompt_logprobs or ()
         ],
+        prompt_token_count=response.usage.prompt_tokens if response.usage else None,
+        usage_difference=usage_difference,
     )

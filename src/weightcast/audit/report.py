@@ -10,6 +10,7 @@ MISMATCH_EXIT_STATUS = 1
 INVALID_EXIT_STATUS = 2
 UNAVAILABLE_EXIT_STATUS = 3
 SKIPPED_EXIT_STATUS = 4
+INEXACT_EXIT_STATUS = 5
 
 
 class Outcome(StrEnum):
@@ -50,7 +51,9 @@ class AuditReport(msgspec.Struct):
             return INVALID_EXIT_STATUS
         if self.unavailable_count:
             return UNAVAILABLE_EXIT_STATUS
-        if not (self.verified_count or self.within_tolerance_count):
+        if self.within_tolerance_count:  # A neighboring version is within the tolerance too.
+            return INEXACT_EXIT_STATUS
+        if not self.verified_count:
             return INVALID_EXIT_STATUS
         return SKIPPED_EXIT_STATUS if self.skipped_count else 0
 

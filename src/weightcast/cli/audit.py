@@ -46,8 +46,9 @@ def run_audit(
 
     Of an external server's output, only the logprobs are compared, within a tolerance.
 
-    Exit status: 0 if every record passes. Otherwise 1 if an output differs, 2 if a record
+    Exit status: 0 if every record is verified. Otherwise 1 if an output differs, 2 if a record
     cannot be checked or none has an output, 3 if some version's weights are no longer archived,
+    5 if an external server's output is only within the tolerance,
     and 4 if the only unverified records are refusals and aborts without tokens.
     """
     import msgspec

@@ -72,6 +72,7 @@ class Output(NamedTuple):
     finish_reason: str
     top_logprobs: list[TopLogprobs]
     prompt_details: PromptDetails
+    inexactness: str = ""  # Why a correct output of the recorded engine may differ from this one.
 
 
 Recomputer = Callable[[GenerationRequest], Output]

@@ -31,7 +31,7 @@ from weightcast.engines.transformers_decoder import (
 )
 from weightcast.engines.transformers_loader import LoadedModel, ModelLoader
 from weightcast.engines.transformers_text import check_tool_support
-from weightcast.errors import ErrorCode, GenerationError, InvalidWeightsError
+from weightcast.errors import ConfigurationError, ErrorCode, GenerationError, InvalidWeightsError
 from weightcast.system.directories import select_temporary_directory
 from weightcast.system.threads import ThreadPool
 from weightcast.versions.pin import VersionPin
@@ -39,22 +39,25 @@ from weightcast.versions.pin import VersionPin
 logger = logging.getLogger(__name__)
 
 MAX_RUNNING_REQUEST_COUNT = 16  # Bounds the key-value caches; further requests wait.
+MAX_THREAD_COUNT = 1024  # Of an audit record.
 
 ResultT = TypeVar("ResultT")
 
 
 def get_engine_parameters() -> dict[str, Any]:
-    """Logits are bit-identical only between equal libraries and instruction sets."""
+    """Logits are bit-identical only between equal libraries, instruction sets and thread counts."""
     return {
         "engine": "transformers",
         "transformers_version": transformers.__version__,
         "torch_version": str(torch.__version__),
         "cpu_capability": torch.backends.cpu.get_cpu_capability(),
+        "thread_count": torch.get_num_threads(),
     }
 
 
-def _load_and_test_model(loader: ModelLoader, directory: Path) -> LoadedModel:
+def _load_and_test_model(loader: ModelLoader, directory: Path, thread_count: int) -> LoadedModel:
     """A version that cannot generate must fail its load, so that the previous one keeps serving."""
+    torch.set_num_threads(thread_count)  # As in an audit. It also stops MKL from choosing fewer.
     model = loader.load_model(directory)
     request = GenerationRequest([0], max_tokens=2, parameters={"ignore_eos": True})
     try:
@@ -104,7 +107,10 @@ class _TransformersModel(Model):
     async def load(self) -> None:
         engine = self._engine
         self._loaded = await engine.run_on_thread(
-            _load_and_test_model, engine.loader, self._pin.directory
+            _load_and_test_model,
+            engine.loader,
+            self._pin.directory,
+            self.parameters["thread_count"],
         )
 
     def start(self, request: GenerationRequest, sink: GenerationSink) -> Callable[[], None]:
@@ -163,15 +169,24 @@ def create_engine(options: EngineOptions) -> Engine:
 
 
 def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
-    if parameters != (local_parameters := get_engine_parameters()):
-        logger.warning(
-            "outputs may differ although they are correct: they were computed with %s, not %s",
-            parameters,
-            local_parameters,
-        )
+    thread_count = parameters.get("thread_count", torch.get_num_threads())
+    if type(thread_count) is not int or not 1 <= thread_count <= MAX_THREAD_COUNT:
+        raise ConfigurationError(f"{thread_count=!r:.40} is not from 1 to {MAX_THREAD_COUNT}")
+    local_parameters = get_engine_parameters() | {"thread_count": thread_count}
+    inexactness = ""
+    if parameters != local_parameters:
+        inexactness = f"the record was computed with {parameters!s:.400}, not {local_parameters}"
     model = ModelLoader().load_model(directory)
 
     def recompute_output(request: GenerationRequest) -> Output:
+        previous_thread_count = torch.get_num_threads()
+        torch.set_num_threads(thread_count)
+        try:
+            return compute_output(request)
+        finally:
+            torch.set_num_threads(previous_thread_count)
+
+    def compute_output(request: GenerationRequest) -> Output:
         request = msgspec.structs.replace(request, token_ids=())
         prompt_ids = encode_prompt(model, request)
         steps = list(generate_steps(model, request, prompt_ids))
@@ -182,6 +197,7 @@ def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
             finish_reason=steps[-1].finish_reason or "length",
             top_logprobs=[step.top_logprobs for step in steps],
             prompt_details=describe_prompt(model, request, prompt_ids),
+            inexactness=inexactness,
         )
 
     return recompute_output
