@@ -11,6 +11,7 @@ from weightcast.errors import (
     AuthenticationError,
     ChecksumMismatchError,
     ConnectionFailedError,
+    PublisherFencedError,
     VersionUnavailableError,
     WeightcastError,
 )
@@ -63,6 +64,8 @@ class ArchiveClient:
                     origin = calls.pop(task)
                     try:
                         reply = task.result()
+                    except PublisherFencedError:  # Another cluster has taken over the archive.
+                        raise
                     except WeightcastError as error:
                         errors[origin.address] = error
                         unavailable_count += isinstance(error, VersionUnavailableError)

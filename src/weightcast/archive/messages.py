@@ -92,6 +92,7 @@ class ArchiveEntries(Struct, frozen=True):
     """
 
     version: int
+    entry_digest: str = ""  # Of `version`, which a restore may have given to another entry.
 
 
 class ArchiveRevocation(Struct, frozen=True):

@@ -1,6 +1,11 @@
-"""Connects an origin's log replica to the network, the disk and the clock."""
+"""Connects an origin's log replica to the network, the disk and the clock.
+
+With an archive URL, the storage decides what a later cluster or a restored one continues from. So
+hosts and readers see a chosen entry as undecided until the storage has it.
+"""
 
 import asyncio
+import contextlib
 import logging
 import random
 import secrets
@@ -8,17 +13,18 @@ from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from weightcast.errors import ChecksumMismatchError, ConfigurationError, WeightcastError
 from weightcast.log import messages
 from weightcast.log.driver import run_operation
-from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.log.entry import ClusterSettings, LogEntry, get_version
 from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT, EvictedEntriesError
 from weightcast.log.lease_file import consume_leases, save_leases
 from weightcast.log.reads import read_page
 from weightcast.log.recovery import Recovery, catch_up, resolve_next_version
 from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
-from weightcast.log.rounds import Operation, Quorum, ResultT
+from weightcast.log.rounds import Backoff, Operation, Quorum, ResultT, run_round
 from weightcast.log.storage import LogStorage
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.system.threads import ThreadPool
@@ -34,6 +40,8 @@ REPAIR_ATTEMPT_SECONDS = 30.0
 CORRUPTION_ATTEMPT_SECONDS = 5.0  # It delays the next repair.
 # How long an entry stays undecided before an origin competes with its publisher to decide it.
 RESOLUTION_DELAY_SECONDS = 0.2
+PEER_RECOVERY_TIMEOUT_SECONDS = 5.0
+ARCHIVE_IMPORT_REASON = "the origin is reading the log and the revocations from the archive"
 
 _FLEET_REQUEST_TYPES = (
     messages.ReadSettings,
@@ -47,6 +55,15 @@ _FLEET_REQUEST_TYPES = (
 )
 
 
+def _wait_for_peer_recovery(origin_count: int) -> Operation[None]:
+    request, indexes = messages.ReadReplicaState(None), range(origin_count)
+    while True:
+        states = yield from run_round(request, messages.ReplicaState, indexes, lambda _: False)
+        if sum(s.is_active or s.has_saved_leases for s in states.values()) == origin_count:
+            return
+        yield Backoff("a peer is recovering")
+
+
 class LogService:
     """`address` is this origin's entry in the origin list; the caller locks `data_directory`."""
 
@@ -55,6 +72,11 @@ class LogService:
     ) -> None:
         # Whether this origin has fsynced everything that is needed to rebuild the version.
         self.can_accept: Callable[[LogEntry], bool] = lambda _: False
+        # With an archive URL: learns the archived entries and revocations, and calls
+        # `set_archived_version`. The replica is inactive until that has succeeded.
+        self.import_archive: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        self.archiving_requested = asyncio.Event()  # By a new chosen entry.
+        self._archived_version = 0
         self._own_index = peers.config.origins.index(address)
         self._peers = peers
         self._data_directory = data_directory
@@ -79,7 +101,8 @@ class LogService:
         self._storage_thread = ThreadPool(1, thread_name_prefix="log-storage")
         self._storage_lock = asyncio.Lock()
         self._saved_acceptor = storage.acceptor
-        self._saved_version = self._announced_version = self._replica.head_version
+        self._saved_version = self._replica.head_version
+        self._announced_version = get_version(self.head)
         self._corrupt_versions: range | None = None
         self._announced_request = 0
         self._announced_revocations = self.revoked_versions
@@ -110,7 +133,20 @@ class LogService:
 
     @property
     def head(self) -> LogEntry | None:
-        return self._replica.head
+        """The newest entry that clients may see."""
+        version = self._replica.head_version
+        if self._has_archive_url and version > self._archived_version:
+            version -= 1  # Origins accept an entry only after its parent is archived.
+        return self._replica.get_entries(range(version, version + 1))[0] if version else None
+
+    @property
+    def chosen_version(self) -> int:
+        """The head's version, or the next one while that waits to be archived."""
+        return self._replica.head_version
+
+    @property
+    def _has_archive_url(self) -> bool:
+        return bool(self.settings and self.settings.archive_url)
 
     @property
     def highest_epoch(self) -> int:
@@ -139,7 +175,7 @@ class LogService:
         return self._replica.find_update_version(update_id)
 
     async def read_entry(self, version: int) -> LogEntry:
-        """`version` must be between 1 and the head's."""
+        """`version` must be between 1 and `chosen_version`."""
         try:
             return self._replica.get_entries(range(version, version + 1))[0]
         except EvictedEntriesError as error:
@@ -149,8 +185,13 @@ class LogService:
         """Store entries that are known to be chosen, in ascending order."""
         for entry in entries:
             self._replica.learn_entry(entry)
+        self._adopt_head_epoch()
         self._announce_changes()
         await self._save_replica()
+
+    def set_archived_version(self, version: int) -> None:
+        self._archived_version = version
+        self._announce_changes()
 
     def learn_revocations(self, versions: Iterable[int]) -> None:
         self._replica.learn_revocations(versions)
@@ -178,7 +219,7 @@ class LogService:
         self, _: Connection, request: msgspec.Struct
     ) -> Reply | Awaitable[Reply]:
         try:
-            return self._replica.handle_request(request)
+            return self._hide_unarchived_entry(self._replica.handle_request(request))
         except EvictedEntriesError:
             return self._handle_with_storage(request)
 
@@ -187,10 +228,27 @@ class LogService:
         loaded_entries: dict[int, LogEntry] = {}
         while True:
             try:
-                return self._replica.repeat_request(request, loaded_entries)
+                reply = self._replica.repeat_request(request, loaded_entries)
+                return self._hide_unarchived_entry(reply)
             except EvictedEntriesError as error:
                 versions = error.versions
             loaded_entries.update(zip(versions, await self._load_entries(versions), strict=True))
+
+    def _hide_unarchived_entry(self, reply: Reply) -> Reply:
+        """Votes still name it, so a publisher waits for the archive before it reports success."""
+        if isinstance(reply, messages.LogTail):
+            return replace(reply, head=self.head)
+        if isinstance(reply, messages.EntryPage):
+            version = get_version(self.head)
+            entries = tuple(entry for entry in reply.entries if entry.version <= version)
+            return messages.EntryPage(version, entries)
+        return reply
+
+    def _adopt_head_epoch(self) -> None:
+        """A new publisher must exceed the epoch of entries that came from the archive."""
+        replica = self._replica
+        if replica.head is not None and replica.head.publisher_epoch > replica.acceptor.epoch:
+            replica.acceptor = replace(replica.acceptor, epoch=replica.head.publisher_epoch)
 
     async def _load_entries(self, versions: range) -> list[LogEntry]:
         try:
@@ -233,23 +291,19 @@ class LogService:
 
     async def _recover(self) -> ClusterSettings:
         replica = self._replica
-        while not replica.is_active:
-            recovery = Recovery(replica, self._own_index).recover_state()
-            try:
-                await run_operation(
-                    self._peers,
-                    recovery,
-                    "recover",
-                    RECOVERY_ATTEMPT_SECONDS,
-                    self._log_wait,
-                    self._save_full_page,
-                )
-                await self._save_replica()
-                replica.is_active = True
-            except WeightcastError as error:
-                replica.inactive_reason = str(error)
-                self._log_wait(str(error))
-                await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
+        if self._has_archive_url and replica.head is None:
+            # Recovery takes an empty log to have no leases, which a restore would make false.
+            await self._repeat_recovery_step(self._recover_from_archive)
+        await self._repeat_recovery_step(self._recover_from_peers)
+        if self._has_archive_url:
+            replica.has_saved_leases = True  # Its table is now as complete as an active one's.
+            if replica.head is None:
+                # A peer of a new cluster that finds imported entries would assume unknown leases.
+                waiting = _wait_for_peer_recovery(len(self._peers))
+                with contextlib.suppress(WeightcastError):
+                    await run_operation(self._peers, waiting, "wait", PEER_RECOVERY_TIMEOUT_SECONDS)
+            await self._repeat_recovery_step(self._recover_from_archive)
+        replica.is_active = True
         settings = replica.acceptor.settings
         assert settings is not None, "recovery finished without settings"
         logger.info(
@@ -261,6 +315,33 @@ class LogService:
         self._notify_watchers(self._watchers)
         self._announce_changes()
         return settings
+
+    async def _repeat_recovery_step(self, step: Callable[[], Awaitable[None]]) -> None:
+        """Return once `step` has succeeded and its result is durable."""
+        while True:
+            try:
+                await step()
+                return await self._save_replica()
+            except WeightcastError as error:
+                self._replica.inactive_reason = str(error)
+                self._log_wait(str(error))
+                await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
+
+    async def _recover_from_peers(self) -> None:
+        await run_operation(
+            self._peers,
+            Recovery(self._replica, self._own_index).recover_state(),
+            "recover",
+            RECOVERY_ATTEMPT_SECONDS,
+            self._log_wait,
+            self._save_full_page,
+        )
+        if self._has_archive_url:
+            self._replica.inactive_reason = ARCHIVE_IMPORT_REASON
+
+    async def _recover_from_archive(self) -> None:
+        await self.import_archive()
+        self._adopt_head_epoch()
 
     async def _repair_forever(self, quorum: Quorum) -> None:
         """Fetch the entries that this origin missed, and decide those that a publisher left."""
@@ -318,13 +399,16 @@ class LogService:
         replica = self._replica
         if not replica.is_active:
             return
-        has_new_head = replica.head_version > self._announced_version
+        head_version = get_version(self.head)
+        has_new_head = head_version > self._announced_version
         requested_version = replica.leases.requested_version
         has_revocation = self.revoked_versions != self._announced_revocations
         self._announced_revocations = self.revoked_versions
+        if head_version < replica.head_version:
+            self.archiving_requested.set()
         if has_new_head or has_revocation or requested_version > self._announced_request:
             self._notify_watchers(self._watchers)
-        self._announced_version = replica.head_version
+        self._announced_version = head_version
         self._announced_request = requested_version
         if has_new_head:
             for callback in self._head_callbacks:

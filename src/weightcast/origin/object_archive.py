@@ -13,7 +13,6 @@ from weightcast.archive.objects.catalog import LOADING_CAUSE, ObjectCatalog
 from weightcast.archive.objects.holds import write_hold
 from weightcast.archive.objects.ownership import HEARTBEAT_INTERVAL_SECONDS, write_heartbeat
 from weightcast.archive.objects.packs import PackName
-from weightcast.archive.objects.revocations import list_revoked_versions
 from weightcast.archive.rebuild import PackSource
 from weightcast.archive.retention import is_full_copy_due
 from weightcast.broadcast.node import BroadcastNode
@@ -25,7 +24,7 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.format.manifest import validate_manifest
-from weightcast.log.entry import ClusterSettings, LogEntry, get_version
+from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest, get_version
 from weightcast.origin.log_archiver import LogArchiver
 from weightcast.origin.log_service import LogService
 from weightcast.origin.object_retention import ObjectRetention
@@ -67,7 +66,16 @@ class ObjectArchive:
         log.add_head_callback(self._scan_requested.set)
 
     async def run(self) -> None:
-        await run_all([self._repeat(self._write_heartbeat), self._repeat(self._scan_storage)])
+        steps = [self._write_heartbeat, self._archive_chosen_entry, self._scan_storage]
+        await run_all(map(self._repeat, steps))
+
+    async def import_archive(self) -> None:
+        try:
+            await self._archiver.import_log()
+            await self._archiver.import_revocations()
+        except WeightcastError as error:
+            self.catalog.storage_error = str(error)
+            raise
 
     def describe_recovery(self) -> str:
         """Return why this origin cannot use the archive yet, or any more."""
@@ -83,7 +91,7 @@ class ObjectArchive:
         is_owner = not self._archiver.is_superseded
         if not (
             is_owner
-            and 0 <= self._archiver.archived_version < entry.version
+            and self._archiver.archived_version == entry.version - 1
             and self.catalog.is_rebuildable(entry.update_id)
         ):
             self._scan_requested.set()
@@ -147,10 +155,15 @@ class ObjectArchive:
         ):
             raise VersionUnavailableError(f"{update_id=} is being removed from the archive")
 
-    async def archive_entries(self, version: int) -> None:
+    async def archive_revocation(self, version: int) -> None:
+        await self._archiver.archive_revocation(version)
+
+    async def archive_entries(self, version: int, entry_digest: str) -> None:
         await self._archiver.synchronize_log(version)
         if self._archiver.archived_version < version:
             raise NotReadyError(f"the origin has not learned version {version} yet")
+        if version and compute_entry_digest(await self._log.read_entry(version)) != entry_digest:
+            raise VersionUnavailableError(f"since a restore, version {version} has another entry")
         if self.catalog.is_loading and not version:
             raise NotReadyError(self.describe_recovery())
 
@@ -192,24 +205,28 @@ class ObjectArchive:
                 await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 
     async def _write_heartbeat(self) -> None:
-        await self._archiver.synchronize_log()
+        await self._archiver.import_log()
         await self.catalog.call_storage(write_heartbeat, self.catalog.bucket, self._origin_index)
         self.catalog.last_chunks.clear()
         await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+
+    async def _archive_chosen_entry(self) -> None:
+        self._log.archiving_requested.clear()
+        if (version := self._log.chosen_version) > self._archiver.archived_version:
+            await self._archiver.synchronize_log(version)
+        await wait_for_event(self._log.archiving_requested, self._scan_interval_seconds)
 
     async def _scan_storage(self) -> None:
         """A removal is decided before the ownership is confirmed, so it harms no later cluster."""
         self._scan_requested.clear()
         start_seconds = time.monotonic()
-        if (catalog := self.catalog).is_loading:  # An earlier cluster may have revoked versions.
-            self._log.learn_revocations(
-                await catalog.call_storage(list_revoked_versions, catalog.bucket)
-            )
         removals = await self._retention.plan_removals()
-        await self._archiver.synchronize_log()
+        await self._archiver.import_log()
         self.catalog.is_loading = False
         pause_seconds = SCAN_PAUSE_MULTIPLE * (time.monotonic() - start_seconds)
         await self._retention.apply_removals(removals)
+        await self._archiver.synchronize_log()
+        await self._archiver.synchronize_revocations()
         self.catalog.storage_error = ""
         await asyncio.sleep(min(pause_seconds, self._scan_interval_seconds))
         await wait_for_event(self._scan_requested, self._scan_interval_seconds)

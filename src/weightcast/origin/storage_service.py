@@ -3,7 +3,7 @@
 import asyncio
 
 from weightcast.archive import messages
-from weightcast.archive.objects import ownership, revocations
+from weightcast.archive.objects import ownership
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.errors import ConfigurationError, NotReadyError
@@ -30,6 +30,7 @@ class StorageService:
         self._origin_index = origin_index
         self._limit_bytes = limit_bytes
         self._archive: ObjectArchive | None = None
+        log.import_archive = self._import_archive
         router.add(messages.PrepareStorage, self._prepare_storage, Role.PUBLISH)
         router.add(messages.BeginObjectUpload, self._begin_upload, Role.PUBLISH)
         router.add(messages.FinishObjectUpload, self._finish_upload, Role.PUBLISH)
@@ -57,6 +58,10 @@ class StorageService:
             raise ConfigurationError("the cluster was initialized without --archive-url")
         return archive
 
+    async def _import_archive(self) -> None:
+        if archive := self.get_archive():
+            await archive.import_archive()
+
     def _begin_upload(self, connection: Connection, message: messages.BeginObjectUpload) -> None:
         self._require_archive().begin_upload(connection, message)
 
@@ -68,15 +73,12 @@ class StorageService:
     async def _archive_entries(
         self, connection: Connection, message: messages.ArchiveEntries
     ) -> None:
-        await self._require_archive().archive_entries(message.version)
+        await self._require_archive().archive_entries(message.version, message.entry_digest)
 
     async def _archive_revocation(
         self, connection: Connection, message: messages.ArchiveRevocation
     ) -> None:
-        archive = self._require_archive()
-        await archive.archive_entries(message.version)  # It raises for a superseded cluster.
-        catalog = archive.catalog
-        await catalog.call_storage(revocations.write_revocation, catalog.bucket, message.version)
+        await self._require_archive().archive_revocation(message.version)
 
     async def _prepare_storage(
         self, connection: Connection, message: messages.PrepareStorage

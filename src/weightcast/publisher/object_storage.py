@@ -14,8 +14,8 @@ from weightcast.archive.objects.bucket import Bucket, retry_until
 from weightcast.archive.objects.full_copy import write_own_files
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.objects.reader import ObjectReader
-from weightcast.errors import PublishOutcomeUnknownError, WeightcastError
-from weightcast.log.entry import LogEntry
+from weightcast.errors import PublisherFencedError, PublishOutcomeUnknownError, WeightcastError
+from weightcast.log.entry import LogEntry, compute_entry_digest
 from weightcast.publisher.base import Base
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
@@ -73,17 +73,20 @@ class ObjectStorage:
         return not thread.is_alive()
 
     async def archive_entry(self, entry: LogEntry, request: PublishRequest) -> None:
-        """Return once the committed `entry` is in the storage, where it outlasts the origins."""
+        """Return once the chosen `entry` is in the storage, which publishes it."""
+        message = ArchiveEntries(entry.version, compute_entry_digest(entry))
         while True:
             try:
                 timeout_seconds = max(request.remaining_seconds, 1.0)
-                await self._client.call_any(ArchiveEntries(entry.version), Empty, timeout_seconds)
+                await self._client.call_any(message, Empty, timeout_seconds)
                 return
+            except PublisherFencedError:  # Another cluster's claim has taken the record's number.
+                raise
             except WeightcastError as error:
                 if not request.remaining_seconds:
                     raise PublishOutcomeUnknownError(
-                        f"version {entry.version} is committed, but its entry is not archived "
-                        f"({error}): retry with request_id={entry.request_id}"
+                        f"the origins accepted version {entry.version}, but its entry is not "
+                        f"archived ({error}): retry with request_id={entry.request_id}"
                     ) from error
             await asyncio.sleep(RETRY_DELAY_SECONDS)
 

@@ -7,9 +7,15 @@ from collections.abc import Sequence
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import ArchiveRevocation
 from weightcast.config import ClusterConfig, TlsConfig, load_config
-from weightcast.errors import ConfigurationError, OperationTimeoutError, WeightcastError
+from weightcast.errors import (
+    ConfigurationError,
+    OperationTimeoutError,
+    PublisherFencedError,
+    WeightcastError,
+)
 from weightcast.log.client import LogClient
 from weightcast.log.messages import check_revocation_count
+from weightcast.publisher.object_storage import RETRY_DELAY_SECONDS
 from weightcast.publisher.request import PublishRequest
 from weightcast.system.loop_thread import LoopThread
 from weightcast.transport.connection import Empty
@@ -50,10 +56,9 @@ async def commit_revocation(config: ClusterConfig, version: int, timeout_seconds
         versions = await log.read_revoked_versions(timeout_seconds=request.remaining_seconds)
         check_revocation_count(versions, version)
         await log.store_revocation(version, request.remaining_seconds, awaits_hosts=False)
+        if (await log.read_settings()).archive_url:
+            await _archive_revocation(ArchiveClient(origins), version, request)
         try:
-            if (await log.read_settings()).archive_url:
-                message = ArchiveRevocation(version)
-                await ArchiveClient(origins).call_any(message, Empty, request.remaining_seconds)
             await log.store_revocation(version, request.remaining_seconds, awaits_hosts=True)
         except WeightcastError as error:
             raise OperationTimeoutError(
@@ -61,3 +66,21 @@ async def commit_revocation(config: ClusterConfig, version: int, timeout_seconds
                 "Repeat the call to keep waiting"
             ) from error
     await asyncio.sleep(2 * REVOCATION_CACHE_SECONDS)
+
+
+async def _archive_revocation(client: ArchiveClient, version: int, request: PublishRequest) -> None:
+    while True:
+        try:
+            timeout_seconds = max(request.remaining_seconds, RETRY_DELAY_SECONDS)
+            await client.call_any(ArchiveRevocation(version), Empty, timeout_seconds)
+            return
+        except PublisherFencedError:
+            raise
+        except WeightcastError as error:
+            if request.remaining_seconds <= RETRY_DELAY_SECONDS:
+                raise OperationTimeoutError(
+                    f"version {version} is revoked in this cluster, but not yet in the archive: "
+                    f"{error}. The origins keep trying while they run. Repeat the call to keep "
+                    "waiting"
+                ) from error
+        await asyncio.sleep(RETRY_DELAY_SECONDS)
