@@ -76,6 +76,7 @@ class LogService:
         # `set_archived_version`. The replica is inactive until that has succeeded.
         self.import_archive: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         self.archiving_requested = asyncio.Event()  # By a new chosen entry.
+        self.write_error = ""  # Why the last write of the log failed.
         self._archived_version = 0
         self._own_index = peers.config.origins.index(address)
         self._peers = peers
@@ -274,7 +275,12 @@ class LogService:
             new_versions = range(self._saved_version + 1, replica.head_version + 1)
             if new_versions or acceptor != self._saved_acceptor:
                 new_entries = replica.get_entries(new_versions)
-                await self._call_storage(self._storage.save_state, acceptor, new_entries)
+                try:
+                    await self._call_storage(self._storage.save_state, acceptor, new_entries)
+                except WeightcastError as error:
+                    self.write_error = str(error)
+                    raise
+                self.write_error = ""
                 self._saved_acceptor = acceptor
                 self._saved_version += len(new_entries)
                 replica.evict_entries(self._saved_version - RESIDENT_ENTRY_COUNT)
