@@ -9,7 +9,7 @@ import logging
 import math
 import time
 from collections import Counter, OrderedDict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -124,6 +124,11 @@ class FleetService:
     def get_summary(self) -> RosterSummary:
         is_settled = self._has_roster_settled and self._log.is_active
         return RosterSummary(len(self._links), is_settled, self._cluster_id)
+
+    @property
+    def requested_versions(self) -> Collection[int]:
+        """The versions for which gateways are waiting."""
+        return self._request_deadlines.keys()
 
     @property
     def _cluster_id(self) -> str:
