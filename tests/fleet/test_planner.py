@@ -19,6 +19,7 @@ class PlannedHost:
         self.evicting_versions = set()
         self.failed_reload_versions = ()
         self.is_draining = False
+        self.refusal_code = ""
         self.is_single_version = False
         self.is_follower = True
         self.plan = RetentionPlan()
@@ -35,6 +36,7 @@ class PlannedHost:
                 WorkerState(
                     self.address,
                     is_draining=self.is_draining,
+                    refusal_code=self.refusal_code,
                     loaded_version=max(self.pin_counts),
                     is_single_version=self.is_single_version,
                 ),
@@ -187,6 +189,16 @@ def test_lost_or_draining_retainer_is_replaced():
     successor.is_draining = True
     fleet.converge([1])
     assert (successor.plan.retained_versions, fleet.count_retainers()[1]) == ((), 1)
+
+
+def test_version_of_a_silent_worker_is_reloaded_but_never_declared_unplaceable():
+    fleet = Fleet({1: 9, 5: 1}, {5: 1})
+    fleet.converge([1])
+    fleet.hosts[0].refusal_code = "worker_lost"
+    fleet.converge([1])
+    assert [host.plan.reload_versions for host in fleet.hosts] == [(), (1,)]
+    fleet.hosts[1].pin_counts[4] = 3
+    assert not fleet.converge([1]).unplaceable_versions
 
 
 def test_failed_reloads_move_to_other_hosts_and_then_give_up():

@@ -236,3 +236,14 @@ def test_starts_are_spread_before_the_deadline_or_after_a_missed_one(
 def test_invalid_deadline_is_named(seconds):
     with pytest.raises(ConfigurationError, match="reload_deadline_seconds"):
         ReloadSchedule(seconds)
+
+
+async def test_later_choices_of_a_direct_group_are_late_if_the_first_is(host, executor):
+    start_request(executor, group_id="early")
+    await assign_engine(host, executor, "keep", 1)
+    await install_version(host, 2)
+    start_request(executor, group_id="late")
+    for group_id in ("early", "late", "late", ""):
+        start_request(executor, group_id=group_id, version=1)
+    state = executor.get_state()
+    assert (state.late_request_count, state.demand_count) == (3, 3)

@@ -49,6 +49,7 @@ class FleetReporter:
         on_leader_address: Callable[[str], object] = lambda address: None,
         get_link_error: Callable[[], str] = str,
         get_cluster_id: Callable[[], str] = str,
+        get_reloaded_bytes: Callable[[], int] = int,
     ) -> None:
         self._origins = origins
         self._address = address
@@ -60,6 +61,7 @@ class FleetReporter:
         self._get_failed_reload_versions = get_failed_reload_versions
         self._get_link_error = get_link_error
         self._get_cluster_id = get_cluster_id
+        self._get_reloaded_bytes = get_reloaded_bytes
         self._parents: tuple[str, ...] | None = None
         self._plan = RetentionPlan()
         self._summaries: list[RosterSummary | None] = [None] * len(origins)
@@ -152,6 +154,7 @@ class FleetReporter:
             failed_versions,
             link_error,
             self._get_cluster_id(),
+            self._get_reloaded_bytes(),
         )
 
     def _build_heartbeat(self, report: HostReport, index: int) -> Heartbeat:

@@ -109,6 +109,7 @@ async def serve_agent(
             host.set_leader_address,
             node.describe_link_failure,
             lambda: follower.settings.cluster_id if follower.settings else "",
+            lambda: updater.reloaded_bytes,
         )
         server.http_routes["/metrics"] = lambda: report_metrics(
             origins, node, host, follower, updater

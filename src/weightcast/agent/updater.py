@@ -60,6 +60,7 @@ class Updater:
     def __init__(self, origins: OriginConnections, relay: Relay, host: Host) -> None:
         self.retention = RetentionController(host, self._reload_version)
         self.activation_durations = DurationHistogram()
+        self.reloaded_bytes = 0  # Of the latest reload.
         self._relay = relay
         self._node = relay.node
         self._host = host
@@ -369,6 +370,7 @@ class Updater:
             with self._node.pacer.track_update(data.size) as report_progress:
 
                 def handle_progress(done_bytes: int, total_bytes: int) -> None:
+                    self.reloaded_bytes = done_bytes
                     done_share = done_bytes / max(total_bytes, 1)
                     report_progress(done_share, deadline_seconds + throttle.paused_seconds)
 

@@ -35,6 +35,7 @@ class HostReport(msgspec.Struct, frozen=True, array_like=True):
     failed_reload_versions: tuple[int, ...] = ()
     link_error: str = ""  # Why it cannot exchange chunks with other hosts.
     cluster_id: str = ""  # Of the log that it follows; empty until it has read one.
+    reloaded_bytes: int = 0  # Of its latest reload. Requests wait for as long as it grows.
 
     def list_failures(self) -> list[tuple[str, str]]:
         """Return the name and the error of the agent and of each worker that reports one."""

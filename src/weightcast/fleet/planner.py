@@ -59,6 +59,10 @@ class _Host:
         self.report = report
         self.is_follower = is_follower
         workers = [worker for worker in state.workers if not worker.is_draining]
+        # A worker that hangs may continue, so its host's versions are not declared unplaceable.
+        is_silent = any(worker.refusal_code == ErrorCode.WORKER_LOST for worker in workers)
+        self.silent_versions = {resident.version for resident in state.versions if is_silent}
+        workers = [worker for worker in workers if worker.refusal_code != ErrorCode.WORKER_LOST]
         self.can_serve = bool(workers)
         can_retain = any(not worker.is_single_version for worker in workers)
         self.slot_count = max(state.max_resident_versions - RESERVED_SLOT_COUNT, 0) * can_retain
@@ -79,7 +83,7 @@ class _Host:
         self.engines = [
             PlannedEngine(report, worker, is_follower, assignments.get(worker.address, default))
             for worker in workers
-            if worker.is_single_version and worker.refusal_code != ErrorCode.WORKER_LOST
+            if worker.is_single_version
         ]
 
     def can_reload(self, version: int) -> bool:
@@ -410,6 +414,8 @@ class _PlanningRound:
     def _describe_unplaceable(self, version: int) -> str:
         """Return why no host can hold `version`, or an empty string if one may yet."""
         if not (self._lacks_retainer(version) and self._is_roster_complete and self._serving_count):
+            return ""
+        if any(version in host.silent_versions for host in self._hosts):
             return ""
         if not self._slot_count:
             return (

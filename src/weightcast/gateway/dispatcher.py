@@ -33,6 +33,7 @@ from weightcast.fleet.view import FleetView
 from weightcast.gateway.affinity import AffinityRouter, compute_affinity_keys
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.gateway.placement import PlacementQueries
+from weightcast.gateway.reload_progress import ReloadProgress
 from weightcast.gateway.shared_state import SharedState
 from weightcast.gateway.version_resolver import VersionResolver
 from weightcast.gateway.worker_link import LinkPool
@@ -91,7 +92,9 @@ class Dispatcher:
         self._tasks: dict[asyncio.Task[None], Trajectory] = {}
         self._placement = PlacementQueries(origins, self.view)
         self._resolver = VersionResolver(origins, self.view)
+        self._reloads = ReloadProgress()
         self.view.add_host_callback(self.table.update_host)
+        self.view.add_host_callback(self._reloads.update_host)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -336,8 +339,12 @@ class Dispatcher:
         cause = self._placement.check_log(pin) if elapsed_seconds >= LOG_CHECK_DELAY_SECONDS else ""
         if not cause and last_error is None:
             cause = planner_cause
-        if not cause and elapsed_seconds >= timeout_seconds:
-            cause = f"no worker accepted it within resume_timeout_seconds={timeout_seconds}"
+        idle_seconds = min(elapsed_seconds, self._reloads.get_idle_seconds(pin.version))
+        if not cause and idle_seconds >= timeout_seconds:
+            cause = (
+                "no worker accepted it, and no reload progressed, within "
+                f"resume_timeout_seconds={timeout_seconds}"
+            )
             if trajectory.is_evaluation:
                 cause += "; a weight_version gets only the slots that training does not need"
         if not cause:

@@ -163,18 +163,22 @@ class Executor:
             message = f"pin_age_seconds={request.pin_age_seconds:.1f} exceeds {max_pin_seconds=}"
             raise RequestAbortedError(message, ErrorCode.PIN_TIMEOUT)
         generation = served.start_generation(request, sink, self._counters, self._revocations)
-        if self._is_late_request(request, served.version):
+        if self._is_late_request(request, served):
             served.late_generations.add(generation)
         if max_pin_seconds is not None:
             generation.set_pin_timeout(max_pin_seconds)
         return generation
 
-    def _is_late_request(self, request: GenerationRequest, version: int) -> bool:
+    def _is_late_request(self, request: GenerationRequest, served: ServedVersion) -> bool:
         """A gateway's requests must finish (P8), and it routes new ones away from keepers."""
-        if not self._is_single_version or request.can_hand_off or request.version is not None:
+        if not self._is_single_version or request.can_hand_off:
             return False
+        if request.version is not None:  # The first choice of a group pins the others.
+            group_ids = (generation.request.group_id for generation in served.late_generations)
+            return bool(request.group_id) and request.group_id in group_ids
         head_version = self._versions.get_engine_notice().head_version
-        return version < max(head_version, self._versions.read_admission_record().current_version)
+        current_version = self._versions.read_admission_record().current_version
+        return served.version < max(head_version, current_version)
 
     def get_refusal(self) -> RequestRefusedError | None:
         """Return why a new request would be refused, capacity aside, or None."""
