@@ -32,6 +32,7 @@ from weightcast.errors import (
 from weightcast.fleet.view import FleetView
 from weightcast.gateway.affinity import AffinityRouter, compute_affinity_keys
 from weightcast.gateway.limits import RoutingLimits
+from weightcast.gateway.origin_clocks import OriginClocks
 from weightcast.gateway.placement import PlacementQueries
 from weightcast.gateway.reload_progress import ReloadProgress
 from weightcast.gateway.shared_state import SharedState
@@ -92,6 +93,7 @@ class Dispatcher:
         self._tasks: dict[asyncio.Task[None], Trajectory] = {}
         self._placement = PlacementQueries(origins, self.view)
         self._resolver = VersionResolver(origins, self.view)
+        self._clocks = OriginClocks(origins)
         self._reloads = ReloadProgress()
         self.view.add_host_callback(self.table.update_host)
         self.view.add_host_callback(self._reloads.update_host)
@@ -100,6 +102,7 @@ class Dispatcher:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.view.run())
             tasks.create_task(self.links.run())
+            tasks.create_task(self._clocks.run())
 
     async def close(self) -> None:
         self.is_draining = True
@@ -110,6 +113,7 @@ class Dispatcher:
 
     async def start(self, trajectory: Trajectory, session_id: str | None) -> Callable[[], object]:
         """Produce `trajectory` in the background; return the function that cancels it."""
+        await self._clocks.date_trajectory(trajectory)
         if session_id is not None:
             await self._join_session(trajectory, session_id)
         elif trajectory.pin is None and (version := trajectory.request.constraint.weight_version):
