@@ -115,8 +115,7 @@ async def test_every_form_of_true_record_is_verified(recorded, tmp_path):
         "resume_token": first_event["resume_token"],
         "token_ids": first_event["choices"][0]["token_ids"],
     }
-    # The first event may hold all 40 tokens, so the resumed request asks for more.
-    resumed_request = recorded.records[2]["request"] | {"resume": resume, "max_tokens": 50}
+    resumed_request = recorded.records[2]["request"] | {"resume": resume}
     records = [
         recorded.records[2],
         recorded.records[1],

@@ -1,5 +1,6 @@
 """The plugin in vLLM's CPU build, behind a worker and a gateway. `scripts/test-vllm` runs these."""
 
+import asyncio
 import json
 import re
 import shlex
@@ -138,6 +139,11 @@ async def test_parameters_that_vllm_repacks_are_named_and_reloaded(fleet, tmp_pa
     config = transformers.MixtralConfig(**SETTINGS, num_local_experts=2, num_experts_per_tok=2)
     learner = Learner(tmp_path / "model", config)
     worker = await fleet.add_reloading_worker(TWO_RANKS)
+    await fleet.publish_directory(learner.save_step(0.02))
+    await wait_for_log(worker, "w13_weight.*--allow-unverified-reload", 280)
+    worker.command.append("--allow-unverified-reload")
+    worker.restart()
+    await asyncio.to_thread(fleet.cluster.wait_until_listening, [worker])
     for _ in range(3):
         await fleet.serve_directory(learner.save_step(0.02))
         await learner.check_logprobs(fleet)
@@ -161,6 +167,7 @@ async def test_adapter_runs_on_a_verified_base_model(fleet, learner, tmp_path):
     base_directory, socket_path = learner.save_step(0.02), fleet.get_socket_path()
     worker = await fleet.add_worker(f"--server-url=unix:{socket_path}", "--server-adapters")
     arguments = (f"--model={base_directory}", f"--uds={socket_path}", "--enable-lora")
+    arguments += ("--lora-target-modules", "gate_up_proj")
     fleet.start_server(
         [*VLLM_COMMAND, *VLLM_ARGUMENTS, *PLUGIN_ARGUMENTS, *arguments],
         VLLM_ALLOW_RUNTIME_LORA_UPDATING="1",
@@ -179,3 +186,10 @@ async def test_adapter_runs_on_a_verified_base_model(fleet, learner, tmp_path):
     await learner.check_logprobs(fleet)
     model_bytes = sum(parameter.nbytes for parameter in learner.model.parameters())
     assert read_last_count(worker, "verified_bytes") == model_bytes
+
+    name = name.replace("mlp.up_proj", "self_attn.o_proj")
+    tensors |= {name.format("A"): torch.randn(8, 128), name.format("B"): torch.randn(128, 8)}
+    save_file(tensors, directory / "adapter_model.safetensors")
+    await fleet.publish_directory(directory)
+    await wait_for_log(worker, "would not apply.*self_attn.o_proj")
+    await learner.check_logprobs(fleet)

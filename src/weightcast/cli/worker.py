@@ -78,6 +78,13 @@ def run_worker(
             metavar="PATTERN",
         ),
     ] = None,
+    allow_unverified_reload: Annotated[
+        bool,
+        _create_server_option(
+            "Reload weights that cannot be verified. An output may then mix versions.",
+            "--allow-unverified-reload",
+        ),
+    ] = False,
     reload_stagger_seconds: Annotated[float | None, typer.Option(hidden=True)] = None,
     reload_group: Annotated[str | None, typer.Option(hidden=True)] = None,
     advertise: AdvertiseOption = None,
@@ -107,6 +114,7 @@ def run_worker(
             timeout_seconds=server_timeout_seconds,
             load_timeout_seconds=load_timeout_seconds,
             ignored_weights=tuple(ignore_weights or ()),
+            allows_unverified_reload=allow_unverified_reload,
         ),
     )
 

@@ -23,7 +23,8 @@ class GenerationRequest(msgspec.Struct, frozen=True):
     max_tokens: int  # Of the whole output, including `token_ids`. 0 only tokenizes the prompt.
     seed: int = 0
     # The other request fields, such as temperature. A chat request has "messages", which an engine
-    # with a chat template uses instead of `prompt`.
+    # with a chat template uses instead of `prompt`. An external engine takes token IDs in `prompt`
+    # as the chat's first rendering.
     parameters: dict[str, Any] = {}
     # Set for in-flight work (a resumed request or a session's turn), which bypasses admission.
     version: int | None = None

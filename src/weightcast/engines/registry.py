@@ -29,6 +29,7 @@ class ServerOptions:
     timeout_seconds: float = 120.0
     load_timeout_seconds: float = 600.0
     ignored_weights: tuple[str, ...] = ()
+    allows_unverified_reload: bool = False
 
 
 @dataclass(frozen=True)

@@ -37,6 +37,7 @@ async def host(tmp_path):
 
 @pytest.fixture
 def open_executor(tmp_path, server):
+    defaults = {"allows_unverified_reload": server.server_type == "sglang"}
     return lambda **options: run_external_executor(
-        tmp_path, server_type=server.server_type, url=server.url, **options
+        tmp_path, server_type=server.server_type, url=server.url, **defaults | options
     )

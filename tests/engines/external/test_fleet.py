@@ -69,6 +69,7 @@ async def start_fleet(start_cluster, tmp_path):
                 worker.command += [
                     *("--engine", "external", "--server-type", server.server_type),
                     *("--server-url", server.url, "--reload-drain-seconds", "0.2"),
+                    *["--allow-unverified-reload"] * (server.server_type == "sglang"),
                 ]
                 worker.environment["WEIGHTCAST_SERVER_API_KEY"] = server.admin_api_key
                 worker.restart()

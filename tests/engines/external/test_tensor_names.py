@@ -33,7 +33,6 @@ def check_layer(directory, file_names: str, server_names: str) -> None:
             "mlp.experts.w2_weight mlp.experts.w2_bias",
         ),
         ("o.qweight o.qzeros o.scales o.g_idx", "o.qweight o.scales o.w_zp"),
-        ("attn.q_a_proj.weight attn.kv_a_proj.weight", "attn.fused_qkv_a_proj.weight"),
     ],
 )
 def test_renamed_fused_and_quantized_tensors_match(tmp_path, file_names, server_names):
@@ -46,7 +45,8 @@ def test_renamed_fused_and_quantized_tensors_match(tmp_path, file_names, server_
         (QKV.rpartition(" ")[0], "attn.qkv_proj.weight", "lacks.*qkv_proj"),
         (EXPERTS.rpartition(" ")[0], FUSED_EXPERTS, r"lacks.*experts\.\*\.w3"),
         (f"{QKV} attn.q_norm.weight", "attn.qkv_proj.weight", "not use.*q_norm"),
-        ("o.weight o.lora_A.weight other.weight", "o.weight renamed.weight", "not use.*lora_A"),
+        ("o.weight o.lora_A.weight other.weight", "o.weight renamed.weight", "unknown.*lora_A"),
+        ("attn.q_a_proj.weight attn.gate.weight", "attn.fused_a.weight", "lacks.*fused_a.*gate"),
     ],
 )
 def test_missing_and_unused_tensors_are_named(tmp_path, file_names, server_names, cause):

@@ -139,6 +139,14 @@ async def test_content_of_renamed_tensors_is_compared(host, server, open_executo
 
 
 @on_sglang
+async def test_reload_that_cannot_be_verified_is_refused_by_default(host, open_executor):
+    async with open_executor(allows_unverified_reload=False) as executor:
+        await install_version(host, 1, encode_files(WEIGHTS))
+        message = await wait_for_engine_error(executor, "--allow-unverified-reload")
+        assert EMBEDDING_NAME in message and NORM_NAME not in message
+
+
+@on_sglang
 @pytest.mark.parametrize("initial_weights", [remove_tensor(create_weights(0), NORM_NAME)])
 async def test_content_check_that_compares_nothing_fails(check_refused):
     await check_refused(encode_files(remove_tensor(WEIGHTS, NORM_NAME)), "no normalization weight")

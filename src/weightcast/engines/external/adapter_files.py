@@ -7,14 +7,18 @@ from pathlib import Path
 from weightcast.engines.external.server_api import ReloadableServerApi
 from weightcast.engines.external.tensor_names import (
     WRAPPER_MODULES,
+    derive_keys,
     find_unmatched_names,
+    is_ignored,
     refuse_unused_weights,
+    remove_wrappers,
 )
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import (
     ADAPTER_CONFIGURATION_NAME,
     ADAPTER_STEM,
     decode_configuration,
+    format_names,
 )
 from weightcast.format.safetensors import decode_header
 from weightcast.versions.tensors import map_safetensors_files
@@ -90,3 +94,26 @@ def check_adapter_modules(
             name for name in names if "layers." in name and _list_wrappers(name) not in wrappers
         )
     refuse_unused_weights(unknown_names, ignored_patterns)
+
+
+def check_modules_adapted(
+    modules: Collection[str], unadapted_names: Collection[str], ignored_patterns: Sequence[str]
+) -> None:
+    """vLLM drops the factors of a module that it has not wrapped in a LoRA layer."""
+    unadapted_keys = set().union(*map(derive_keys, unadapted_names))
+
+    def is_dropped(module: str) -> bool:
+        is_fused_experts = remove_wrappers(module).endswith("experts")
+        return not unadapted_keys.isdisjoint(
+            derive_keys(f"{module}.down_proj" if is_fused_experts else f"{module}.weight")
+        )
+
+    if names := [
+        name
+        for name in modules
+        if is_dropped(name) and not is_ignored(f"{name}.weight", ignored_patterns)
+    ]:
+        raise InvalidWeightsError(
+            f"the server would not apply the adapter's factors of {format_names(names)}: "
+            "start it with --enable-lora, and without --lora-target-modules or with these modules"
+        )

@@ -5,7 +5,11 @@ import contextlib
 import logging
 from pathlib import Path
 
-from weightcast.engines.external.adapter_files import check_adapter_modules, read_adapter_modules
+from weightcast.engines.external.adapter_files import (
+    check_adapter_modules,
+    check_modules_adapted,
+    read_adapter_modules,
+)
 from weightcast.engines.external.base_check import check_base_model
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.model import ExternalModel
@@ -27,6 +31,7 @@ class AdapterEngine(Engine):
         self.options = options
         self.open_names: set[str] = set()
         self._base_names: set[str] = set()  # Of the base model's tensors.
+        self._unadapted_names: set[str] = set()
         # While the server lists one of these adapters, it has not restarted on another base.
         self._verified_base_digests: dict[str, str] = {}
 
@@ -38,8 +43,11 @@ class AdapterEngine(Engine):
         modules = await asyncio.to_thread(read_adapter_modules, directory, api, patterns)
         await api.check_settings(loads_adapters=True)
         if self.open_names.isdisjoint(await api.list_models()):  # It may have restarted.
-            self._base_names = await api.create_weight_control().list_tensor_names()
+            weights = api.create_weight_control()
+            self._base_names = await weights.list_tensor_names()
+            self._unadapted_names = await weights.list_unadapted_names()
         await asyncio.to_thread(check_adapter_modules, modules, self._base_names, api, patterns)
+        await asyncio.to_thread(check_modules_adapted, modules, self._unadapted_names, patterns)
 
     async def check_base(self, name: str, directory: Path) -> None:
         """Call it once the adapter `name` is loaded, so that a later restart removes that name."""

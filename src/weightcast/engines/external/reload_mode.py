@@ -21,6 +21,7 @@ from weightcast.engines.external.weight_control import (
 from weightcast.engines.interface import Engine, Model
 from weightcast.engines.registry import ServerOptions
 from weightcast.errors import RequestRefusedError
+from weightcast.format.model_files import format_names
 from weightcast.system.tasks import cancel_tasks, start_task
 from weightcast.versions.pin import VersionPin
 
@@ -121,7 +122,13 @@ class ReloadEngine(Engine):
         pin.check()
         server_label = await self._check_server()
         is_known_server = (match := _LABEL_PATTERN.fullmatch(server_label)) is not None
-        await self._weights.check_reloadable(expected, is_known_server)
+        unverified_names = await self._weights.check_reloadable(expected, is_known_server)
+        if unverified_names and not self.options.allows_unverified_reload:
+            raise ServerError(
+                f"a reload cannot verify the server's tensors {format_names(unverified_names)}, so "
+                "an output could mix versions: use --server-command, or accept that risk with "
+                "--allow-unverified-reload"
+            )
         await self._configuration_check.check_version(expected, match[1] if match else None)
         # The label precedes the weights: a restart at any later point then removes it.
         label = _format_label(name, expected.configuration_digest)

@@ -1,7 +1,6 @@
 """Compares the names and checksums that SGLang reports with a version's files. No network."""
 
 import hashlib
-import logging
 import re
 from collections.abc import Iterable
 
@@ -11,14 +10,11 @@ from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.expected_weights import ExpectedWeights, map_stored_tensors
 from weightcast.engines.external.tensor_names import (
     derive_keys,
-    exclude_renamed,
     find_incomplete_experts,
     find_unmatched_names,
 )
 from weightcast.format.model_files import format_names
 from weightcast.versions.tensors import TensorView
-
-logger = logging.getLogger(__name__)
 
 Checksums = dict[tuple[str, str], str]  # By rank and tensor name.
 
@@ -67,17 +63,7 @@ def check_names(
     server_names = {name for _, name in checksums}.difference(constant_names)
     unused_names = expected.exclude_optional(find_unmatched_names(names, server_names))
     missing_names = expected.exclude_ignored(find_unmatched_names(server_names, names))
-    # Only the other checks can show that a tensor was loaded under another name. No architecture
-    # renames an output head or an adapter's tensor.
-    sources = {name for name in unused_names if not re.search("lm_head|lora_|/", name)}
-    targets = {name for name in missing_names if "lm_head" not in name}
-    renamed_sources = sources - exclude_renamed(sources, targets)
-    missing_names -= targets - exclude_renamed(targets, sources)
-    expected.refuse_unmatched_names(
-        missing_names | find_incomplete_experts(names), unused_names - renamed_sources
-    )
-    if renamed_sources:
-        logger.warning("assuming that the server renames %s", format_names(renamed_sources))
+    expected.refuse_unmatched_names(missing_names | find_incomplete_experts(names), unused_names)
 
 
 def check_norm_weights(expected: ExpectedWeights, sha256_digests: Checksums) -> None:

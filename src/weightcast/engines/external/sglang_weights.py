@@ -51,7 +51,7 @@ class SglangWeightControl(WeightControl):
             async with pause_server(self._api):
                 await self._reset_and_reload(expected, checksums)
 
-    async def check_reloadable(self, expected: ExpectedWeights, is_known_server: bool) -> None:
+    async def check_reloadable(self, expected: ExpectedWeights, is_known_server: bool) -> set[str]:
         if not is_known_server:
             self._verified_checksums = None
             self._verified_loader_inputs.clear()
@@ -63,6 +63,7 @@ class SglangWeightControl(WeightControl):
                 f"the server's buffers {format_names(names)} are in no checkpoint and may derive "
                 "from its initial weights, which a reload would not update: use --server-command"
             )
+        return {name for _, name in checksums} - self._constant_names - select_norm_names(checksums)
 
     async def replace_weights(self, expected: ExpectedWeights, transition: Transition) -> None:
         if expected.loader_input in self._verified_loader_inputs:

@@ -88,10 +88,6 @@ def derive_keys(name: str) -> frozenset[str]:
     return frozenset(f"{path}.{parameter}" for path in paths)
 
 
-def _find_layer_index(name: str) -> str | None:
-    return next((part for part in name.split(".") if part.isdigit()), None)
-
-
 def find_unmatched_names(names: Iterable[str], other_names: Iterable[str]) -> set[str]:
     """Return those of `names` that have a part which none of `other_names` has."""
     # Experts share their keys, and can be 100,000 tensors.
@@ -102,15 +98,6 @@ def find_unmatched_names(names: Iterable[str], other_names: Iterable[str]) -> se
         return derive_keys(name) <= other_keys or is_inert(name)
 
     return {name for name in names if not is_matched(_remove_expert_index(name))}
-
-
-def exclude_renamed(names: Iterable[str], other_names: Iterable[str]) -> set[str]:
-    """Of unmatched `names`, return those whose layer has none of the unmatched `other_names`.
-
-    The rest may be one tensor under two names, in an architecture that this module does not know.
-    """
-    layer_indexes = set(map(_find_layer_index, other_names))
-    return {name for name in names if _find_layer_index(name) not in layer_indexes}
 
 
 def find_incomplete_experts(names: Iterable[str]) -> set[str]:

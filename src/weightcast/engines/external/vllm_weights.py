@@ -41,6 +41,10 @@ class VllmWeightControl(WeightControl):
         reports = await self._run_request(self._send_query, self._create_request())
         return {name for report in reports for name in report.parameter_names}
 
+    async def list_unadapted_names(self) -> set[str]:
+        reports = await self._run_request(self._send_query, self._create_request())
+        return {name for report in reports for name in report.unadapted_names}
+
     async def check_values(self, expected: ExpectedWeights) -> None:
         reports = await self._run_request(self._send_query, self._create_request(expected))
         self._check_verified(reports)
@@ -50,13 +54,14 @@ class VllmWeightControl(WeightControl):
         _check_names(expected, reports)
         self._check_verified(reports)
 
-    async def check_reloadable(self, expected: ExpectedWeights, is_known_server: bool) -> None:
+    async def check_reloadable(self, expected: ExpectedWeights, is_known_server: bool) -> set[str]:
         request = self._create_request(expected)
         request.compares_values = False
         reports = await self._run_request(self._send_query, request)
         if any(report.has_open_update for report in reports):  # An earlier worker has died.
             await self._client.run_command("/finish_weight_update", {})
         _check_names(expected, reports)
+        return {name for report in reports for name in report.unverified_names}
 
     async def prepare_transition(self, transition: Transition) -> None:
         request = self._create_update_request(transition)

@@ -30,6 +30,10 @@ class WeightControl(ABC):
     @abstractmethod
     async def list_tensor_names(self) -> set[str]: ...
 
+    async def list_unadapted_names(self) -> set[str]:
+        """Return the tensors for which the server accepts LoRA factors without applying them."""
+        return set()
+
     @abstractmethod
     async def check_values(self, expected: ExpectedWeights) -> None:
         """Compare the server's weights with `expected`, while it may run requests."""
@@ -39,8 +43,11 @@ class WeightControl(ABC):
         """`is_known_input`: another server has passed this check with the same `loader_input`."""
 
     @abstractmethod
-    async def check_reloadable(self, expected: ExpectedWeights, is_known_server: bool) -> None:
-        """Change nothing. `is_known_server`: it has run a version since its start."""
+    async def check_reloadable(self, expected: ExpectedWeights, is_known_server: bool) -> set[str]:
+        """Change nothing, and return the server's tensors whose values a reload cannot verify.
+
+        `is_known_server`: it has run a version since its start.
+        """
 
     @abstractmethod
     async def replace_weights(self, expected: ExpectedWeights, transition: Transition) -> None:

@@ -5,6 +5,7 @@ import logging
 import torch
 import torch._inductor.config
 from vllm.distributed.weight_transfer.base import WeightTransferEngine
+from vllm.lora.layers import BaseLayerWithLoRA
 
 from weightcast.engines.vllm_plugin.layers import reload_layers
 from weightcast.engines.vllm_plugin.mapping import ModelUpdate, WeightMapping, map_torch_tensors
@@ -17,6 +18,16 @@ from weightcast.engines.vllm_plugin.protocol import (
 from weightcast.errors import ConfigurationError
 
 logger = logging.getLogger(__name__)
+
+
+def _list_unadapted_names(model: torch.nn.Module) -> list[str]:
+    prefixes = tuple(
+        f"{path}."
+        for path, module in model.named_modules(remove_duplicate=False)
+        if isinstance(module, BaseLayerWithLoRA)
+    )
+    names = (name for name, _ in model.named_parameters(remove_duplicate=False))
+    return [name for name in names if not name.startswith(prefixes)]
 
 
 class SlotTransferEngine(WeightTransferEngine):  # type: ignore[misc]
@@ -69,6 +80,7 @@ class SlotTransferEngine(WeightTransferEngine):  # type: ignore[misc]
         report.incomplete_names = sorted(mapping.incomplete_names)
         report.unverified_names = sorted(mapping.unverified_names)
         if request.directory is None:
+            report.unadapted_names = _list_unadapted_names(self.model)
             return
         tensors, report.missing_names, report.unused_names = mapping.match_tensors(
             map_torch_tensors(request.directory)
