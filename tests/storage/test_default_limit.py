@@ -21,7 +21,7 @@ async def test_files_of_other_programs_do_not_shrink_the_archive(start_cluster, 
     entries = ArchivedLog(archive.bucket).read_entries(range(1, VERSION_COUNT + 1))
     log = Mock(head=entries[-1], find_version={e.update_id: e.version for e in entries}.get)
     archive.bucket.measure_free_bytes = lambda: 0
-    retention = ObjectRetention(log, ObjectCatalog(archive.bucket), 0.0, limit_bytes=None)
+    retention = ObjectRetention(log, ObjectCatalog(archive.bucket), 0.0, None, "token")
 
     for _ in range(5):
         await retention.apply_removals(await retention.plan_removals())

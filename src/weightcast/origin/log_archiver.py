@@ -1,15 +1,19 @@
 """Exchanges entries and revocations with the storage, and confirms that the cluster owns it."""
 
 import asyncio
+import logging
 
 from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.archive.objects.log import ArchivedLog, LogRecord
-from weightcast.archive.objects.ownership import claim_archive
+from weightcast.archive.objects.ownership import claim_archive, list_claimants
 from weightcast.archive.objects.revocations import list_revoked_versions, write_revocation
-from weightcast.errors import ConfigurationError, PublisherFencedError
+from weightcast.errors import ChecksumMismatchError, ConfigurationError, PublisherFencedError
 from weightcast.origin.log_service import LogService
 
+logger = logging.getLogger(__name__)
+
 IMPORT_PAGE_ENTRY_COUNT = 256
+VERIFIED_RECORD_COUNT = 8  # Per call, besides the last record.
 
 
 class LogArchiver:
@@ -23,6 +27,7 @@ class LogArchiver:
         self._archived = ArchivedLog(catalog.bucket)
         self._cluster_id = cluster_id
         self._last: LogRecord | None = None
+        self._verified_number = 0
         self._lock = asyncio.Lock()
 
     @property
@@ -71,29 +76,84 @@ class LogArchiver:
         for version in sorted(set(self._log.revoked_versions) - archived_versions):
             await self.archive_revocation(version)
 
-    async def _follow_records(self, last_version: int, *, may_append: bool) -> None:
+    async def verify_records(self) -> None:
+        """Rewrite missing and corrupt records. Each call reads the last one and a few others."""
+        if (last := self._last) is None or self.is_superseded:
+            return
+        start = self._verified_number % last.number + 1
+        numbers = range(start, min(start + VERIFIED_RECORD_COUNT, last.number))
+        for number in [*numbers, last.number]:
+            try:
+                await self._catalog.call_storage(self._archived.read_record, number)
+            except ChecksumMismatchError as error:
+                await self.import_log()
+                try:
+                    record = last if number == last.number else await self._rebuild_record(number)
+                except ChecksumMismatchError:
+                    logger.error("cannot restore a log record: cause=%r", str(error))
+                else:
+                    await self._restore_record(record, error)
+        self._verified_number = numbers[-1] if len(numbers) == VERIFIED_RECORD_COUNT else 0
+
+    async def _restore_record(self, record: LogRecord, error: ChecksumMismatchError) -> None:
         call = self._catalog.call_storage
+        try:  # A new cluster's claim may have taken the number of a missing record.
+            stored = await call(self._archived.append_record, record)
+        except ChecksumMismatchError:
+            await call(self._archived.restore_record, record)
+        else:
+            if stored != record:
+                await self._check_record(stored)
+        logger.warning("restored a log record: cause=%r", str(error))
+
+    async def _rebuild_record(self, number: int) -> LogRecord:
+        """Derive it from its neighbors and the origin's log, or raise ChecksumMismatchError."""
+        call, read_record = self._catalog.call_storage, self._archived.read_record
+        previous = await call(read_record, number - 1) if number > 1 else LogRecord(0, "", 0, None)
+        if claimants := await call(list_claimants, self._bucket, number):
+            following = await call(read_record, number + 1)
+            if following.entry is None:  # Then the record is a claim only if it added no version.
+                is_claim = following.head_version == previous.head_version
+                cluster_id = claimants[0]
+            else:
+                is_claim = following.cluster_id != previous.cluster_id
+                cluster_id = following.cluster_id
+            if is_claim:
+                return LogRecord(number, cluster_id, previous.head_version, None)
+        if (version := previous.head_version + 1) > self._log.chosen_version or number == 1:
+            raise ChecksumMismatchError(
+                f"log record {number=} is corrupt in the archive {self._bucket.url}, and the "
+                f"origin lacks {version=}"
+            )
+        return LogRecord(number, previous.cluster_id, version, await self._log.read_entry(version))
+
+    async def _follow_records(self, last_version: int, *, may_append: bool) -> None:
         async with self._lock:
             last = self._last = self._last or await self._check_record(
-                await call(claim_archive, self._bucket, self._cluster_id)
+                await self._catalog.call_storage(claim_archive, self._bucket, self._cluster_id)
             )
             while True:
                 await self._import_entries(last.head_version)
                 self._log.set_archived_version(last.head_version)
                 if 0 < last_version <= last.head_version:
                     return
-                number, version = last.number + 1, last.head_version + 1
-                if may_append and version <= self._log.chosen_version:
-                    entry = await self._log.read_entry(version)
-                    record: LogRecord | None = await call(
-                        self._archived.append_record,
-                        LogRecord(number, self._cluster_id, version, entry),
-                    )
-                else:
-                    record = await call(self._archived.find_record, number)
-                if record is None:
+                if (record := await self._find_next_record(last, may_append)) is None:
                     return
                 last = self._last = await self._check_record(record)
+
+    async def _find_next_record(self, last: LogRecord, may_append: bool) -> LogRecord | None:
+        call, number, version = self._catalog.call_storage, last.number + 1, last.head_version + 1
+        try:
+            if may_append and version <= self._log.chosen_version:
+                entry = await self._log.read_entry(version)
+                record = LogRecord(number, self._cluster_id, version, entry)
+                return await call(self._archived.append_record, record)
+            found = await call(self._archived.find_record, number)
+        except ChecksumMismatchError as error:
+            await self._restore_record(found := await self._rebuild_record(number), error)
+        if found is not None:
+            await call(self._archived.sync_record, number)
+        return found
 
     async def _check_record(self, record: LogRecord) -> LogRecord:
         if record.cluster_id != self._cluster_id:

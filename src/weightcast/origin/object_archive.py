@@ -10,12 +10,13 @@ from weightcast.archive import messages
 from weightcast.archive.messages import FullCopyNeed
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.catalog import LOADING_CAUSE, ObjectCatalog
-from weightcast.archive.objects.holds import write_hold
+from weightcast.archive.objects.holds import list_active_removers, write_hold
 from weightcast.archive.objects.ownership import HEARTBEAT_INTERVAL_SECONDS, write_heartbeat
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.rebuild import PackSource
 from weightcast.archive.retention import is_full_copy_due
 from weightcast.broadcast.node import BroadcastNode
+from weightcast.config import MAX_VERSION_LAG
 from weightcast.errors import (
     ChecksumMismatchError,
     ConfigurationError,
@@ -57,7 +58,13 @@ class ObjectArchive:
         self._announcer = announcer
         self._origin_index = origin_index
         self._archiver = LogArchiver(log, self.catalog, settings.cluster_id)
-        self._retention = ObjectRetention(log, self.catalog, settings.max_pin_seconds, limit_bytes)
+        self._retention = ObjectRetention(
+            log,
+            self.catalog,
+            settings.max_pin_seconds,
+            limit_bytes,
+            removal_token=f"{settings.cluster_id}.{origin_index}",
+        )
         self._scan_interval_seconds = min(SCAN_INTERVAL_SECONDS, settings.max_pin_seconds)
         self._scan_requested = asyncio.Event()
         self.catalog.is_loading = True
@@ -148,6 +155,12 @@ class ObjectArchive:
             await self._check_chain(update_id)
             catalog.require_intact_chain(update_id)
         removed_ids = await catalog.call_storage(write_hold, catalog.bucket, update_id, version)
+        is_old = (self._log.find_version(update_id) or 0) < version - 1 - MAX_VERSION_LAG
+        if is_old and (names := await catalog.call_storage(list_active_removers, catalog.bucket)):
+            raise NotReadyError(
+                f"an origin is removing old versions from the full storage {catalog.bucket.url}; "
+                f"if that origin has stopped for good, delete the object {names[0]}"
+            )
         await self._check_chain(update_id)
         if any(
             pack.summary.update_id in removed_ids
@@ -227,6 +240,7 @@ class ObjectArchive:
         await self._retention.apply_removals(removals)
         await self._archiver.synchronize_log()
         await self._archiver.synchronize_revocations()
+        await self._archiver.verify_records()
         self.catalog.storage_error = ""
         await asyncio.sleep(min(pause_seconds, self._scan_interval_seconds))
         await wait_for_event(self._scan_requested, self._scan_interval_seconds)

@@ -4,8 +4,8 @@ One that is behind only keeps more: no rule depends on an upload's age, or on kn
 It learns of a rollback from its hold in the storage.
 """
 
+import contextlib
 import logging
-import secrets
 from typing import NamedTuple
 
 from weightcast.archive.messages import ArchiveState
@@ -14,6 +14,7 @@ from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.retention import PinHorizon, find_required_packs, select_packs_to_drop
 from weightcast.config import GIB
+from weightcast.errors import InsufficientSpaceError
 from weightcast.log.entry import get_version
 from weightcast.origin.log_service import LogService
 from weightcast.system.runtime import get_boot_seconds
@@ -37,7 +38,9 @@ class ObjectRetention:
         catalog: ObjectCatalog,
         max_pin_seconds: float,
         limit_bytes: int | None,
+        removal_token: str,
     ) -> None:
+        """`removal_token` is that of the origin's earlier processes, and of no other origin."""
         self.latest_order = (0, 0)  # Of the uploads that have begun.
         self._log = log
         self._catalog = catalog
@@ -49,8 +52,8 @@ class ObjectRetention:
         self._versions: dict[str, int] = {}  # Of the committed uploads that have objects.
         self._first_kept_version = 1
         self._held_versions: dict[str, int] = {}  # By update ID, as of the last removal.
-        self._removal_token = secrets.token_hex(8)
-        self._announced_ids: set[str] = set()  # Their removals have begun.
+        self._removal_token = removal_token
+        self._has_removal_markers = True  # Maybe of a process that was killed.
 
     def get_state(self) -> ArchiveState:
         return ArchiveState(
@@ -88,21 +91,30 @@ class ObjectRetention:
         catalog = self._catalog
         for name in removals.unfinished_packs:
             await catalog.call_storage(packs.remove_unfinished_pack, catalog.bucket, name)
-        if removals.packs or self._announced_ids:
+        if removals.packs:
             await self._remove_unless_held(removals.packs)
+        if self._has_removal_markers:
+            await self._end_removals()
 
     async def _remove_unless_held(self, names: list[PackName]) -> None:
         """After a new hold it removes nothing, and the next plan takes that hold into account."""
         catalog, token = self._catalog, self._removal_token
-        self._announced_ids |= (update_ids := {name.update_id for name in names})
+        self._has_removal_markers = True
+        update_ids = {name.update_id for name in names}
         versions = await catalog.call_storage(
             holds.begin_removals, catalog.bucket, update_ids, token
         )
         if versions == self._held_versions:
             await self._remove_packs(names)
         self._held_versions = versions
-        await catalog.call_storage(holds.end_removals, catalog.bucket, self._announced_ids, token)
-        self._announced_ids.clear()
+
+    async def _end_removals(self) -> None:
+        call, bucket, token = self._catalog.call_storage, self._catalog.bucket, self._removal_token
+        if update_ids := await call(holds.list_removals, bucket, token):
+            await call(holds.end_removals, bucket, update_ids, token)
+        with contextlib.suppress(InsufficientSpaceError):  # The next scan repeats it.
+            await call(holds.write_idle_remover, bucket, token)
+            self._has_removal_markers = False
 
     async def _remove_packs(self, names: list[PackName]) -> None:
         catalog = self._catalog
@@ -147,7 +159,10 @@ class ObjectRetention:
 
     def _is_abandoned(self, name: PackName, head_order: tuple[int, int]) -> bool:
         if name.is_full_copy and (version := self._versions.get(name.update_id)):
-            return version + FULL_COPY_VERSION_COUNT <= get_version(self._log.head)
+            # Its segments may be what keeps the later uploads from fitting.
+            last_order = name.publisher_epoch, name.upload_index + FULL_COPY_VERSION_COUNT
+            is_old = version + FULL_COPY_VERSION_COUNT <= get_version(self._log.head)
+            return is_old or last_order <= self.latest_order
         return name.order < max(head_order, self.latest_order) and self._is_unused(name)
 
     def _update_default_limit(

@@ -6,6 +6,7 @@ import logging
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from functools import partial
 
 from weightcast.archive.client import ArchiveClient
@@ -14,7 +15,12 @@ from weightcast.archive.objects.bucket import Bucket, retry_until
 from weightcast.archive.objects.full_copy import write_own_files
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.objects.reader import ObjectReader
-from weightcast.errors import PublisherFencedError, PublishOutcomeUnknownError, WeightcastError
+from weightcast.errors import (
+    PublisherFencedError,
+    PublishOutcomeUnknownError,
+    StorageUnavailableError,
+    WeightcastError,
+)
 from weightcast.log.entry import LogEntry, compute_entry_digest
 from weightcast.publisher.base import Base
 from weightcast.publisher.request import PublishRequest
@@ -29,6 +35,31 @@ REQUEST_TIMEOUT_SECONDS = 60.0  # Eight segments at 5 MB/s in total.
 RETRY_DELAY_SECONDS = 0.1
 FULL_COPY_DELAY_SECONDS = 3.0  # Until then the hosts need the link for the version's deltas.
 FULL_COPY_RETRY_SECONDS = 30.0  # For each request. A failed copy is repeated for a later version.
+
+
+def run_storage_request(operation: Callable[[], None], url: str, request: PublishRequest) -> None:
+    """Repeat `operation` through an outage. After the timeout, a stalled call may still run."""
+    result: Future[None] = Future()
+    causes = [f"the archive {url} has not completed a request"]
+
+    def call_operation() -> None:
+        try:
+            operation()
+        except StorageUnavailableError as error:
+            causes[0] = str(error)
+            raise
+
+    def repeat_operation() -> None:
+        try:
+            result.set_result(retry_until(call_operation, lambda: not request.remaining_seconds))
+        except Exception as error:
+            result.set_exception(error)
+
+    start_daemon_thread(repeat_operation, "weightcast-storage-request")
+    try:
+        result.result(request.remaining_seconds)
+    except (TimeoutError, StorageUnavailableError) as error:
+        raise request.create_timeout_error(causes[0]) from error
 
 
 class ObjectStorage:
@@ -51,7 +82,7 @@ class ObjectStorage:
         """Write this rank's part of the full copy that the commit of the latest upload needs."""
         logger.warning("storing a full copy, because the archive's earlier versions are damaged")
         name = self._name._replace(is_full_copy=True)
-        run_request = partial(retry_until, is_expired=lambda: not request.remaining_seconds)
+        run_request = partial(run_storage_request, url=self.bucket.url, request=request)
         write_own_files(self.bucket, name, snapshot.data, run_request, snapshot.unmap_range)
 
     def start_full_copy(self, base: Base) -> None:

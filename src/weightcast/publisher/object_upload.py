@@ -13,18 +13,19 @@ from weightcast.archive.messages import (
     FullCopyNeed,
     UploadStored,
 )
-from weightcast.archive.objects.bucket import Bucket, retry_until
+from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.packs import PackName, write_index
 from weightcast.archive.pack import ChunkRecord
 from weightcast.archive.rebuild import MAX_REPLACED_DELTA_SHARE
 from weightcast.archive.retention import MAX_KEPT_DELTAS_SHARE
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.codec.base_ranges import copy_bytes
-from weightcast.errors import ChecksumMismatchError, StorageUnavailableError
+from weightcast.errors import ChecksumMismatchError
 from weightcast.format.chunk_table import ChunkTable, UploadDigests
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import MIN_CHUNK_SIZE, ChunkRange
+from weightcast.publisher.object_storage import run_storage_request
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
@@ -111,10 +112,7 @@ class ObjectUpload(OriginUpload):
         write = partial(write_index, self._bucket, self._name, self._manifest, records, table)
         request = self._request
         try:
-            try:
-                retry_until(write, self._is_expired)
-            except StorageUnavailableError as error:
-                raise request.create_timeout_error(str(error)) from error
+            run_storage_request(write, self._bucket.url, request)
             request.end_phase("index")
             loop.call_soon(self.set_digests, digests)
             while not loop.run(self.wait_until_durable(request, request.remaining_seconds)):

@@ -1,5 +1,7 @@
 """Refuses a version that lacks or changes the tensors or the model files of the log's head."""
 
+import contextlib
+import logging
 import re
 from collections.abc import Container
 from typing import NamedTuple
@@ -12,6 +14,8 @@ from weightcast.format.safetensors import Schema
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.tensors.model_format import ModelFormat
+
+logger = logging.getLogger(__name__)
 
 # What an engine needs beside the weights. The files of one entry are alternatives, because
 # releases of transformers save a tokenizer in different forms.
@@ -61,6 +65,13 @@ class SchemaCheck:
             try:
                 schema = await self._archive.read_schema(head.update_id, timeout_seconds)
             except VersionUnavailableError as error:
+                if await self._has_files_of(head, snapshot):
+                    logger.warning(
+                        "compared only the file names and sizes with version %d: error=%r",
+                        head.version,
+                        str(error),
+                    )
+                    return
                 raise VersionUnavailableError(
                     f"cannot compare the tensors with those of version {head.version}: {error}. "
                     "To replace it, pass allow_schema_change=True or --allow-schema-change"
@@ -79,6 +90,14 @@ class SchemaCheck:
             snapshot.list_alias_names(),
             snapshot.model_format,
         )
+
+    async def _has_files_of(self, head: LogEntry, snapshot: Snapshot) -> bool:
+        """A damaged head must not block the publish that replaces it."""
+        with contextlib.suppress(VersionUnavailableError):
+            head_files = (await self._archive.read_manifest(head.update_id)).files
+            files = snapshot.data.manifest.files
+            return [(f.name, f.size) for f in head_files] == [(f.name, f.size) for f in files]
+        return False
 
 
 def check_model_files(names: list[str], head_names: list[str], head_version: int) -> None:

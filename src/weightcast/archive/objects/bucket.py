@@ -2,8 +2,10 @@
 
 import contextlib
 import logging
+import os
 import random
 import re
+import secrets
 import shutil
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -19,7 +21,7 @@ from weightcast.errors import (
     StorageUnavailableError,
     WeightcastError,
 )
-from weightcast.system.directories import sync_directory, sync_file
+from weightcast.system.directories import sync_directory
 
 if TYPE_CHECKING:
     from obstore.store import ObjectStore
@@ -37,7 +39,7 @@ MAX_RETRY_DELAY_SECONDS = 5.0
 # The library gives these no class of their own in a listing, or on a directory.
 _PERMANENT_CAUSE = re.compile(
     r"status code: (301|401|403|404|405|501)|Received redirect|Permission denied|Read-only file"
-    r"|Not a directory"
+    r"|Not a directory|ExpiredToken|InvalidToken|InvalidAccessKeyId|AuthorizationHeaderMalformed"
 )
 _SPACE_CAUSE = re.compile(r"status code: 507|No space left|quota exceeded")
 _RANGE_CAUSE = re.compile(r"status code: 416|Requested range was invalid")
@@ -114,8 +116,10 @@ class Bucket:
     def write_object(self, name: str, parts: Sequence[bytes | memoryview]) -> None:
         """One request: a failed multipart upload would leave parts that no listing shows."""
         with self._convert_errors(f"write {name} to"):
-            self._store.put(ROOT_PREFIX + name, iter(parts), use_multipart=False)
-            self._sync_object(name)
+            if self._directory is None:
+                self._store.put(ROOT_PREFIX + name, iter(parts), use_multipart=False)
+            else:
+                self._write_file(self._directory, name, parts, os.replace)
 
     def create_object(self, name: str, content: bytes) -> bytes:
         """Write the object unless it exists, and return the content that it has afterward."""
@@ -123,15 +127,26 @@ class Bucket:
 
         with self._convert_errors(f"write {name} to"):
             try:
-                self._store.put(ROOT_PREFIX + name, content, mode="create")
-            except AlreadyExistsError as error:
+                if self._directory is None:
+                    self._store.put(ROOT_PREFIX + name, content, mode="create")
+                else:
+                    self._write_file(self._directory, name, [content], os.link)
+            except (AlreadyExistsError, FileExistsError) as error:
                 if (existing := self.read_object(name)) is None:  # The other write may yet fail.
                     raise StorageUnavailableError(
                         f"another process is writing {name} in the archive {self.url}"
                     ) from error
                 content = existing
-            self._sync_object(name)
+                self.sync_object(name)
         return content
+
+    def sync_object(self, name: str) -> None:
+        """Make an object durable whose writer has not returned yet."""
+        if self._directory is not None:
+            with self._convert_errors(f"write {name} to"):
+                path = self._directory / ROOT_PREFIX / name
+                for directory in path.parents[: name.count("/") + 2]:
+                    sync_directory(directory)
 
     def read_object(self, name: str) -> bytes | None:
         """Return None if the object does not exist."""
@@ -184,12 +199,27 @@ class Bucket:
                         path.unlink()
                 directory.rmdir()
 
-    def _sync_object(self, name: str) -> None:
-        """The library renames a file into a directory, but calls no fsync."""
-        if self._directory is not None:
-            sync_file(path := self._directory / ROOT_PREFIX / name)
-            for directory in path.parents[: name.count("/") + 2]:
-                sync_directory(directory)
+    def _write_file(
+        self,
+        directory: Path,
+        name: str,
+        parts: Sequence[bytes | memoryview],
+        assign_name: Callable[[Path, Path], None],
+    ) -> None:
+        """The library gives a file its name before any fsync. It does not list `NAME#DIGITS`."""
+        _ = self._store  # It raises if `directory` does not exist.
+        path = directory / ROOT_PREFIX / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        temporary_path = path.with_name(f"{path.name}#{secrets.randbits(64)}")
+        try:
+            with temporary_path.open("xb") as file:
+                file.writelines(parts)
+                file.flush()
+                os.fsync(file.fileno())
+            assign_name(temporary_path, path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+        self.sync_object(name)
 
     @contextlib.contextmanager
     def _convert_errors(self, action: str) -> Iterator[None]:
@@ -206,3 +236,11 @@ class Bucket:
                 error_type = ConfigurationError
                 cause += "; check the URL, and this process's credentials and endpoint"
             raise error_type(f"cannot {action} the archive {self.url}: {cause}") from error
+        except BaseException as error:
+            if type(error).__name__ != "PanicException":  # No module exports this class.
+                raise
+            raise ConfigurationError(
+                f"cannot {action} the archive {self.url}: the library cannot form a request. Check "
+                "that this process's credentials and region have no line break or other control "
+                "character, and that its endpoint is an http:// or https:// URL"
+            ) from None

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Collection, Iterable
-from functools import lru_cache, partial
+from functools import lru_cache
 from typing import ParamSpec, TypeVar
 
 from weightcast.archive.catalog import PackCatalog, StoredPack, UnreadPayload
@@ -21,7 +21,7 @@ from weightcast.errors import ChecksumMismatchError, NotReadyError
 from weightcast.format.chunk_table import ChunkTable
 from weightcast.format.manifest import validate_manifest
 from weightcast.store.interface import PayloadHeader
-from weightcast.system.tasks import run_all, run_in_thread
+from weightcast.system.tasks import run_all
 
 logger = logging.getLogger(__name__)
 
@@ -52,7 +52,8 @@ class ObjectCatalog(PackCatalog):
         *arguments: Parameters.args,
         **options: Parameters.kwargs,
     ) -> ResultT:
-        return await run_in_thread(self.executor, partial(function, *arguments, **options))
+        """A cancellation does not wait for the call, which must write to no shared buffer."""
+        return await asyncio.wrap_future(self.executor.submit(function, *arguments, **options))
 
     async def list_indexes(self) -> tuple[list[PackName], list[PackName]]:
         """Return the complete packs and the tombstones, and forget the removed packs."""

@@ -7,6 +7,8 @@ all segments present writes the index.
 from collections.abc import Callable
 from functools import partial
 
+import numpy
+
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.packs import (
     SEGMENT_SIZE,
@@ -17,7 +19,9 @@ from weightcast.archive.objects.packs import (
     write_index,
 )
 from weightcast.archive.pack import ChunkRecord
+from weightcast.codec.base_ranges import copy_bytes
 from weightcast.errors import ChecksumMismatchError
+from weightcast.format.chunk_table import ChunkTable
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import ChunkRange
 from weightcast.format.version_data import VersionData
@@ -36,7 +40,7 @@ def write_own_files(
 ) -> None:
     """Write the files that `data` holds; those of other ranks are empty. Blocks.
 
-    `run_request` calls its argument, and may repeat it.
+    `run_request` calls its argument, may repeat it, and may raise while that still runs.
     """
     segments = [
         ChunkRange(file_index, offset, min(SEGMENT_SIZE, file.size - offset))
@@ -46,18 +50,24 @@ def write_own_files(
 
     def write_segment(segment: ChunkRange) -> None:
         indexes = data.layout.find_chunks(segment)
+        copy_bytes(
+            content := numpy.empty(segment.length, numpy.uint8).data, data.get_range(segment)
+        )
         for index in indexes:
-            if not data.table.get_row(index).matches_content(data.get_chunk(index)):
+            _, offset, length = data.layout.locate_chunk(index)
+            chunk = content[offset - segment.offset :][:length]
+            if not data.table.get_row(index).matches_content(chunk):
                 raise ChecksumMismatchError(f"chunk {index=} has changed in the publisher's memory")
         segment_name = name.get_segment_name(indexes.start)
-        run_request(partial(bucket.write_object, segment_name, [data.get_range(segment)]))
+        run_request(partial(bucket.write_object, segment_name, [content]))
         on_written(segment)
 
     def write_index_if_complete() -> None:
-        records = [record for segment in segments for record in _list_records(data, segment)]
         if find_missing_segment(name, records, list_segments(bucket, name)) is None:
-            write_index(bucket, name, data.manifest, records, data.table)
+            write_index(bucket, name, data.manifest, records, table)
 
+    records = [record for segment in segments for record in _list_records(data, segment)]
+    table = ChunkTable(data.manifest, bytes(data.table.rows))
     own_segments = [segment for segment in segments if data.files[segment.file_index].size]
     with ThreadPool(THREAD_COUNT, "weightcast-full-copy") as pool:
         run_in_parallel(write_segment, own_segments, THREAD_COUNT, pool)

@@ -5,6 +5,7 @@ in order. A later cluster's claim takes the number of the earlier cluster's next
 one can append nothing more. All functions block.
 """
 
+import contextlib
 import re
 from collections.abc import Iterable
 
@@ -41,18 +42,33 @@ class ArchivedLog:
 
     def append_record(self, record: LogRecord) -> LogRecord:
         """Return `record`, or the one that took its number."""
-        body = msgspec.msgpack.encode(record)
         name = _get_name(record.number)
-        return self._decode(name, self._bucket.create_object(name, blake3(body).digest() + body))
+        return self._decode(name, self._bucket.create_object(name, _encode_record(record)))
+
+    def restore_record(self, record: LogRecord) -> None:
+        """Write a missing or corrupt record again. It must equal the original."""
+        self._bucket.write_object(_get_name(record.number), [_encode_record(record)])
+
+    def sync_record(self, number: int) -> None:
+        self._bucket.sync_object(_get_name(number))
 
     def find_record(self, number: int) -> LogRecord | None:
         content = self._bucket.read_object(name := _get_name(number))
         return None if content is None else self._decode(name, content)
 
     def find_last_record(self) -> LogRecord | None:
+        numbers = self.list_numbers()
+        return self.read_record(numbers[-1]) if numbers else None
+
+    def find_last_intact_record(self) -> LogRecord | None:
+        for number in reversed(self.list_numbers()):
+            with contextlib.suppress(ChecksumMismatchError):
+                return self.read_record(number)
+        return None
+
+    def list_numbers(self) -> list[int]:
         names = filter(_RECORD_NAME.fullmatch, self._bucket.list_objects(LOG_PREFIX))
-        number = max(map(int, names), default=0)
-        return self.read_record(number) if number else None
+        return sorted(map(int, names))
 
     def read_entries(self, versions: range) -> list[LogEntry]:
         """`versions` must be archived."""
@@ -93,6 +109,11 @@ class ArchivedLog:
         if _get_name(record.number) != name:
             raise ChecksumMismatchError(f"{location} holds the record of number={record.number}")
         return record
+
+
+def _encode_record(record: LogRecord) -> bytes:
+    body = msgspec.msgpack.encode(record)
+    return blake3(body).digest() + body
 
 
 def _get_name(number: int) -> str:

@@ -13,6 +13,7 @@ from weightcast.errors import ConfigurationError
 HEARTBEAT_INTERVAL_SECONDS = 3
 HEARTBEAT_TIMEOUT_SECONDS = 7
 _HEARTBEAT_PREFIX = "heartbeats"
+_REGISTRATION_PREFIX = "clusters"
 
 
 def write_heartbeat(bucket: Bucket, origin_index: int) -> None:
@@ -44,11 +45,29 @@ def check_registration(bucket: Bucket, cluster_id: str) -> None:
 
 
 def claim_archive(bucket: Bucket, cluster_id: str) -> LogRecord:
-    """Return the last record, which is another cluster's if the claim has failed. Idempotent."""
-    log, number = ArchivedLog(bucket), _read_claim_number(bucket, cluster_id)
+    """Return the last intact record, which is another cluster's if the claim has failed.
+
+    A repeated call writes nothing.
+    """
+    log = ArchivedLog(bucket)
+    last = log.find_last_intact_record()
+    if last is not None and last.cluster_id == cluster_id:
+        log.sync_record(last.number)
+        return last
+    number = _read_claim_number(bucket, cluster_id)
+    if last is not None and last.number >= number:
+        return last
     head_version = log.read_record(number - 1).head_version if number > 1 else 0
-    claim = log.append_record(LogRecord(number, cluster_id, head_version, None))
-    return log.find_last_record() or claim
+    return log.append_record(LogRecord(number, cluster_id, head_version, None))
+
+
+def list_claimants(bucket: Bucket, number: int) -> list[str]:
+    """Return the clusters whose claim, if it has succeeded, is the record `number`."""
+    return [
+        cluster_id
+        for cluster_id in bucket.list_objects(_REGISTRATION_PREFIX)
+        if bucket.read_object(_get_registration_name(cluster_id)) == b"%d" % number
+    ]
 
 
 def _read_claim_number(bucket: Bucket, cluster_id: str) -> int:
@@ -62,4 +81,4 @@ def _read_claim_number(bucket: Bucket, cluster_id: str) -> int:
 
 
 def _get_registration_name(cluster_id: str) -> str:
-    return f"clusters/{cluster_id}"
+    return f"{_REGISTRATION_PREFIX}/{cluster_id}"

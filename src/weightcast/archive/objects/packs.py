@@ -13,7 +13,7 @@ from typing import NamedTuple
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.pack import ChunkRecord, encode_index, summarize_pack
 from weightcast.config import MIB
-from weightcast.errors import PublisherFencedError
+from weightcast.errors import InsufficientSpaceError, PublisherFencedError
 from weightcast.format.chunk_table import ChunkTable
 from weightcast.format.manifest import UPDATE_ID_LENGTH, Manifest
 
@@ -106,7 +106,12 @@ def remove_unfinished_pack(bucket: Bucket, name: PackName) -> None:
     """Do nothing if its writer completes it first."""
     if not (numbers := list_segments(bucket, name)):
         bucket.remove_directory(name.segment_prefix, _SEGMENT_NAME)  # It fails a write in progress.
-    elif not bucket.create_object(name.index_name, b""):
+        return
+    try:
+        index = bucket.create_object(name.index_name, b"")
+    except InsufficientSpaceError:  # Its writer cannot store the index either.
+        index = bucket.read_range(name.index_name, 0, 1).tobytes()
+    if not index:
         _remove_segments(bucket, name, numbers)
 
 

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Iterator
+from functools import partial
 
-from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.bucket import MIN_RETRY_DELAY_SECONDS, Bucket
 from weightcast.archive.objects.catalog import MAX_REBUILD_COUNT, ObjectCatalog
 from weightcast.archive.objects.log import ArchivedLog
 from weightcast.archive.objects.packs import PackName
@@ -15,6 +17,8 @@ from weightcast.broadcast.state.masks import ALL_CHUNKS
 from weightcast.errors import (
     ChecksumMismatchError,
     ConfigurationError,
+    OperationTimeoutError,
+    StorageUnavailableError,
     VersionUnavailableError,
 )
 from weightcast.format.chunk_table import ChunkTable, UploadDigests
@@ -25,8 +29,10 @@ from weightcast.format.safetensors import Schema
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
 from weightcast.store.content import ContentStore
-from weightcast.store.interface import ChunkSink, FileRange
-from weightcast.system.tasks import run_all
+from weightcast.store.interface import ChunkSink, FileRange, PayloadHeader
+from weightcast.system.tasks import run_all, run_in_thread
+
+logger = logging.getLogger(__name__)
 
 
 class ObjectLogReader:
@@ -100,7 +106,22 @@ class ObjectReader:
         return bytes(content)
 
     async def read_schema(self, update_id: str, timeout_seconds: float) -> Schema:
-        """Each request to the storage has its own timeout."""
+        """Wait through an outage of the storage."""
+        cause = "it does not answer"
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while True:
+                    try:
+                        return await self._read_schema_once(update_id)
+                    except StorageUnavailableError as error:
+                        logger.warning("retrying a storage request: error=%r", cause := str(error))
+                    await asyncio.sleep(MIN_RETRY_DELAY_SECONDS)
+        raise OperationTimeoutError(
+            f"cannot read the tensor names of {update_id=} from the archive "
+            f"{self._catalog.bucket.url} within {timeout_seconds=:.3g}: {cause}"
+        )
+
+    async def _read_schema_once(self, update_id: str) -> Schema:
         await self._open_pack(update_id)
         with _convert_corruption(update_id):
             return await self._catalog.call_storage(
@@ -133,22 +154,26 @@ class ObjectReader:
         indexes = (index for index in range(layout.chunk_count) if required_mask >> index & 1)
         completed_bytes = 0
 
-        def copy_chunk(source: PackSource, index: int) -> None:
+        def read_chunk(source: PackSource, index: int) -> tuple[PayloadHeader, memoryview]:
             header, payload = source.read_payload(index, sink.base_update_id)
             assert not isinstance(payload, FileRange), f"chunk {index=} is in a file"
             header = header._replace(row=table.get_row(index))
             digest = header.row.digest if header.encoding is Encoding.RAW else header.digest
             if hash_chunk(payload) != digest:
                 raise ChecksumMismatchError(f"chunk {index=} differs from its digest")
+            return header, memoryview(payload)
+
+        def write_chunk(index: int, header: PayloadHeader, payload: memoryview) -> None:
             sink.table.set_row(index, header.row)
-            if not sink.write_payload(index, header, memoryview(payload)):
-                sink.rebuild_chunk(index, header, memoryview(payload))
+            if not sink.write_payload(index, header, payload):
+                sink.rebuild_chunk(index, header, payload)
 
         async def copy_chunks() -> None:
             nonlocal completed_bytes
             source = PackSource.open_pack(self._catalog, manifest.update_id)
             for index in indexes:
-                await self._catalog.call_storage(copy_chunk, source, index)
+                chunk = await self._catalog.call_storage(read_chunk, source, index)
+                await run_in_thread(self._catalog.executor, partial(write_chunk, index, *chunk))
                 completed_bytes += layout.locate_chunk(index).length
                 if on_progress is not None:
                     on_progress(completed_bytes, manifest.total_size)

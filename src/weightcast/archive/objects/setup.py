@@ -7,7 +7,7 @@ from collections.abc import Iterable
 import msgspec
 
 from weightcast.archive.messages import ArchiveEntries, PrepareStorage
-from weightcast.errors import NotReadyError, WeightcastError
+from weightcast.errors import NotReadyError, StorageUnavailableError, WeightcastError
 from weightcast.log.entry import ClusterSettings
 from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import PersistentConnection
@@ -39,6 +39,7 @@ async def _call_each(
                 await origin.call(message, Empty, timeout_seconds=timeout_seconds)
                 break
             except WeightcastError as error:
-                if not isinstance(error, NotReadyError) or time.monotonic() > deadline:
+                is_transient = isinstance(error, NotReadyError | StorageUnavailableError)
+                if not is_transient or time.monotonic() > deadline:
                     raise type(error)(f"origin {origin.address}: {error}") from error
             await asyncio.sleep(RETRY_DELAY_SECONDS)

@@ -1,0 +1,194 @@
+"""Publishing recovers from a full storage, a power loss, damaged log records and bad settings."""
+
+import os
+import threading
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import weightcast
+from tests.support import s3
+from tests.support.cluster import wait_until
+from tests.support.weights import perturb_words
+from weightcast.archive.objects import holds
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.packs import parse_pack_names
+from weightcast.errors import (
+    ConfigurationError,
+    InsufficientSpaceError,
+    OperationTimeoutError,
+    VersionUnavailableError,
+)
+
+STORAGE_FULL = s3.Response(507, b"<Error><Code>XMinioStorageFull</Code></Error>")
+
+
+def refuse_every_write(request, forward):
+    return STORAGE_FULL if request.method == "PUT" else forward()
+
+
+def read_log_objects(archive):
+    return {name: archive.bucket.read_object(name) for name in archive.list_objects("log")}
+
+
+@pytest.mark.parametrize("method", ["create_object", "write_object"])
+def test_a_file_gets_its_name_only_after_its_fsync(tmp_path, monkeypatch, method):
+    def record_fsync(descriptor):
+        path = Path(f"/proc/self/fd/{descriptor}").readlink()
+        if path.is_file():
+            states.append((path.read_bytes(), bucket.list_objects("log")))
+
+    bucket, states = Bucket(tmp_path.as_uri()), []
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    getattr(bucket, method)("log/1", b"record" if method == "create_object" else [b"rec", b"ord"])
+    assert states == [(b"record", {})]
+    assert [path.read_bytes() for path in tmp_path.glob("*/log/*")] == [b"record"]
+
+
+def test_an_origin_starts_with_an_empty_last_record(start_archive):
+    archive = start_archive("--lease-seconds=1", origin_count=1)
+    archive.publish_dense(2)
+    archive.kill_cluster()
+    expected = read_log_objects(archive)
+    archive.bucket.write_object(max(expected), [b""])
+    archive.origins[0].start()
+    archive.wait_for_origins()
+    assert read_log_objects(archive) == expected
+    archive.publish_sparse()
+    archive.assert_fetchable()
+
+
+def test_missing_and_corrupt_records_are_written_again(start_archive):
+    archive = start_archive("--max-pin-seconds=0.5", origin_count=1)
+    archive.publish_dense(4)
+    expected = read_log_objects(archive)
+    for name, damage in zip(list(expected)[::2], ("corrupt", "missing", "missing"), strict=True):
+        archive.damage_object(name, damage)
+    wait_until(lambda: read_log_objects(archive) == expected)
+
+
+def test_a_full_storage_loses_its_old_versions_and_failed_uploads(
+    start_archive, origin_proxy, proxy
+):
+    archive = start_archive("--max-pin-seconds=0.5", "--lease-seconds=1", origin_count=1)
+    archive.publish_dense(6)
+    origin_proxy.fault = refuse_every_write
+    proxy.fault = lambda request, forward: (
+        STORAGE_FULL if "/indexes/" in request.path else forward()
+    )
+    archive.origins[0].command.append("--archive-limit-bytes=1")
+    archive.origins[0].restart()
+    for _ in range(2):
+        with pytest.raises(InsufficientSpaceError):
+            archive.publish_dense()
+    wait_until(lambda: len(archive.bucket.list_prefixes("segments")) == 4 + 1)
+    assert holds.list_active_removers(archive.bucket)
+
+    origin_proxy.fault = proxy.fault = s3.forward_request
+    archive.publish_dense()
+    archive.assert_fetchable(4, 7)
+    wait_until(lambda: not holds.list_active_removers(archive.bucket))
+
+
+def test_a_removal_from_a_full_storage_delays_only_rollbacks_to_old_versions(start_archive):
+    archive = start_archive(origin_count=1)
+    archive.publish_dense(5)
+    archive.bucket.create_object("removers/abc.0", b"")
+    with pytest.raises(OperationTimeoutError, match=r"removers/abc\.0"):
+        weightcast.roll_back_to(1, timeout_seconds=4)
+    assert weightcast.roll_back_to(2).version == 6
+    holds.write_idle_remover(archive.bucket, "abc.0")
+    assert weightcast.roll_back_to(1).version == 7
+
+
+def test_a_partial_full_copy_is_removed_while_publishes_fail(start_archive, proxy):
+    archive = start_archive("--max-pin-seconds=0.5", origin_count=1)
+    archive.publish_dense()
+    archive.publish_sparse()
+    name = parse_pack_names(archive.bucket.list_objects("indexes"))[-1]._replace(is_full_copy=True)
+    archive.bucket.write_object(name.get_segment_name(0), [b"segment"])
+    proxy.fault = refuse_every_write
+    for _ in range(2):
+        with pytest.raises(InsufficientSpaceError):
+            archive.publish_dense()
+    wait_until(lambda: not archive.bucket.list_objects(name.segment_prefix))
+
+
+def test_a_restarted_origin_withdraws_its_removal_markers(start_archive, origin_proxy):
+    archive = start_archive(
+        "--max-pin-seconds=0.5",
+        "--lease-seconds=1",
+        origin_count=1,
+        origin_arguments=["--archive-limit-bytes=1"],
+    )
+    origin_proxy.fault = lambda request, forward: (
+        s3.SLOW_DOWN if request.method in ("POST", "DELETE") else forward()
+    )
+    archive.publish_dense(5)
+    wait_until(lambda: archive.list_objects("removals", 1))
+    archive.kill_cluster()
+    origin_proxy.fault = s3.forward_request
+    archive.origins[0].command.remove("--archive-limit-bytes=1")
+    archive.origins[0].start()
+    wait_until(lambda: not archive.list_objects("removals"))
+    assert weightcast.roll_back_to(1).version == 6
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("AWS_ACCESS_KEY_ID", "key\n"), ("AWS_ENDPOINT", "127.0.0.1:1")]
+)
+def test_a_malformed_variable_is_a_configuration_error(
+    proxy, archive_url, monkeypatch, name, value
+):
+    monkeypatch.setenv(name, value)
+    bucket = Bucket(archive_url)
+    for call in (bucket.read_object, bucket.list_objects, lambda n: bucket.write_object(n, [b""])):
+        with pytest.raises(ConfigurationError, match="credentials"):
+            call("log")
+
+
+def test_an_expired_token_is_a_configuration_error(proxy, archive_url):
+    proxy.fault = lambda *_: s3.Response(400, b"<Error><Code>ExpiredToken</Code></Error>")
+    with pytest.raises(ConfigurationError, match="ExpiredToken"):
+        Bucket(archive_url).read_object("log")
+
+
+def test_a_first_publish_waits_through_an_outage(start_archive, proxy):
+    archive, paths = start_archive(origin_count=1), []
+    archive.publish_dense()
+    proxy.fault = lambda request, forward: paths.append(request.path) or s3.SLOW_DOWN
+    with weightcast.Publisher() as publisher:
+        future = publisher.publish_async(archive.weights[1], timeout_seconds=120)
+        wait_until(lambda: future.done() or len(paths) > 12)  # Beyond the library's retries.
+        proxy.fault = s3.forward_request
+        assert future.result().version == 2
+
+
+@pytest.mark.parametrize("stalled_method", ["GET", "PUT"])
+def test_a_stalled_request_does_not_outlast_the_timeout(start_archive, proxy, stalled_method):
+    def stall_index(request, forward):
+        if request.method == stalled_method and "/indexes/" in request.path:
+            timely_returns.append(has_returned.wait(30))
+        return forward()
+
+    archive, has_returned, timely_returns = start_archive(origin_count=1), threading.Event(), []
+    archive.publish_dense()
+    proxy.fault = stall_index
+    with weightcast.Publisher() as publisher:
+        with pytest.raises(OperationTimeoutError):
+            publisher.publish(archive.weights[1], timeout_seconds=4)
+        has_returned.set()
+    assert all(timely_returns)
+
+
+def test_a_new_learner_replaces_a_head_whose_header_is_lost(start_archive):
+    archive = start_archive(origin_count=1)
+    archive.publish_dense()
+    archive.publish_sparse()
+    archive.damage_object(min(archive.list_objects("segments", 1)), "missing")
+    with weightcast.Publisher() as archive.publisher:
+        with pytest.raises(VersionUnavailableError, match="allow_schema_change"):
+            archive.publish({"other": np.zeros(8)})
+        archive.publish({"w": perturb_words(archive.weights[2]["w"], 0.01)})
+    archive.assert_fetchable(3)
