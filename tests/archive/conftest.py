@@ -14,9 +14,7 @@ def start_archive(start_cluster, tmp_path) -> Iterator[Any]:
 
         def start(limit_bytes: int | None = None, max_pin_seconds: float = 900, **spec) -> Archive:
             cluster = start_cluster(
-                **spec,
-                agent_count=0,
-                gateway_count=0,
+                **{"agent_count": 0, "gateway_count": 0, **spec},
                 origin_arguments=["--archive-limit-bytes", str(limit_bytes)] if limit_bytes else [],
                 init_arguments=["--max-pin-seconds", str(max_pin_seconds), "--lease-seconds", "2"],
             )

@@ -5,6 +5,8 @@ import pytest
 
 from tests.support.archive import ELEMENT_COUNT
 from tests.support.cluster import wait_until
+from tests.support.weights import generate_bf16_words
+from weightcast.archive.retention import FULL_COPY_INTERVAL
 from weightcast.errors import InsufficientSpaceError
 
 SIZE_BYTES = 2 * ELEMENT_COUNT
@@ -47,3 +49,22 @@ def test_chain_that_fills_the_archive_is_compacted(start_archive, frozen_share):
     archive.assert_fetchable(*range(version_count - 3, version_count + 1))
     for origin in archive.origins:
         wait_until(lambda origin=origin: archive.read_state(origin).used_bytes <= limit_bytes)
+
+
+def test_documented_size_suffices_for_sparse_updates_within_max_pin_seconds(start_archive):
+    version_count, words = 130, generate_bf16_words(ELEMENT_COUNT // 4)
+    archive = start_archive()
+    archive.publish({"w": words})
+    archive.publish_sparse()
+    archive.wait_for_packs()
+    delta_bytes = archive.get_pack_path(archive.origins[0], 2).stat().st_size
+    version_bytes = 1.5 * delta_bytes + words.nbytes / FULL_COPY_INTERVAL
+    limit_bytes = int(3 * words.nbytes + 64 * delta_bytes + version_count * version_bytes)
+    for origin in archive.origins:
+        origin.command += ["--archive-limit-bytes", str(limit_bytes)]
+        origin.restart()
+        archive.wait_for_origins()
+
+    archive.publish_sparse(version_count - 2)
+
+    archive.assert_fetchable(1, version_count)

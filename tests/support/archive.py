@@ -159,16 +159,16 @@ class Archive:
     def restart_with_delay(
         self, origin: ServerProcess, function: str, delay_seconds: float
     ) -> None:
-        self._restart_with_statement(origin, function, f"time.sleep({delay_seconds})")
+        self.restart_with_statement(origin, function, f"time.sleep({delay_seconds})")
 
     def restart_with_stall(self, origin: ServerProcess, function: str) -> Path:
         """Calls of `os.<function>` block while the returned path exists."""
         path = self.directory / "stall"
         statement = f"while os.path.exists({str(path)!r}): time.sleep(0.05)"
-        self._restart_with_statement(origin, function, statement)
+        self.restart_with_statement(origin, function, statement)
         return path
 
-    def _restart_with_statement(self, origin: ServerProcess, function: str, statement: str) -> None:
+    def restart_with_statement(self, origin: ServerProcess, function: str, statement: str) -> None:
         """Run `statement` before each call of `os.<function>`."""
         program = (
             "import os, time\n"
@@ -176,8 +176,12 @@ class Archive:
             f"    {statement}\n"
             "    return function(*arguments)\n"
             f"os.{function} = wrapper\n"
-            "from weightcast.cli.main import main; main()"
         )
+        self.restart_with_program(origin, program)
+
+    def restart_with_program(self, origin: ServerProcess, program: str) -> None:
+        """Run `program` in the origin's process before the origin starts."""
+        program += "from weightcast.cli.main import main; main()"
         origin.command[: len(WEIGHTCAST_COMMAND)] = [sys.executable, "-c", program]
         origin.restart()
         self.wait_for_origins()

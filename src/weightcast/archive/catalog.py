@@ -59,6 +59,7 @@ class PackCatalog(ABC):
     ) -> None:
         self.packs: dict[str, StoredPack] = {}
         self.storage_error = ""  # Why storing a version failed, until the next one is stored.
+        self.is_space_error = True  # Whether lack of space caused `storage_error`.
         self.executor = ThreadPool(thread_count, thread_name_prefix="archive")
         self.rebuild_permits = threading.Semaphore(max_rebuild_count)  # Never held while sending.
         # Each reader's last rebuilt chunk, with its index. The owner clears it periodically,

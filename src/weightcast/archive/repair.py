@@ -25,10 +25,13 @@ def _split_into_batches(pack: PackSummary) -> list[range]:
 
 async def copy_pack(store: ArchiveStore, reader: ArchiveReader, pack: PackSummary) -> None:
     """Store `pack`, whose base must be here, from the origins where its chunks are intact."""
-    if not store.is_writing(pack.update_id):
-        async with store.open_writer(pack.manifest) as writer:
-            await reader.read_chunks(PackSink(store, writer, pack.base_update_id), pack.digests)
-            await store.seal_pack(writer)
+    is_repair = pack.update_id in store.packs  # The old pack stays until the new one is durable.
+    async with store.unlimited_writer_lock if is_repair else contextlib.nullcontext():
+        if not store.is_writing(pack.update_id):
+            async with store.open_writer(pack.manifest, may_exceed_limit=is_repair) as writer:
+                sink = PackSink(store, writer, pack.base_update_id)
+                await reader.read_chunks(sink, pack.digests)
+                await store.seal_pack(writer)
 
 
 async def write_full_copy(

@@ -1,7 +1,7 @@
 """Which packs an archive may drop, and when it stores a full copy. No I/O."""
 
 from collections import deque
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from weightcast.archive.messages import PackSummary
 from weightcast.config import MAX_VERSION_LAG
@@ -11,6 +11,11 @@ FULL_COPY_INTERVAL = 32
 MAX_CHAIN_SIZE_RATIO = 3
 MAX_KEPT_DELTAS_SHARE = 1 / 4  # Of the version size.
 MAX_LAYOUT_CHANGE_COUNT = 3  # A rebuild holds one chunk of each layout in memory.
+# A full copy needs spare space, so it may be skipped. Beyond this, an origin stores no more deltas.
+MAX_CHAIN_LAYOUT_CHANGE_COUNT = 12
+MAX_HEAD_AGE_COUNT = 4096
+# A version stays protected this long after its last report, while a request moves between hosts.
+PIN_GRACE_SECONDS = 30.0
 
 
 class PinHorizon:
@@ -18,11 +23,23 @@ class PinHorizon:
 
     No host admits version v once v + MAX_VERSION_LAG + 1 is chosen, and no pin outlives
     `max_pin_seconds`. Learning of an entry late only makes the result more conservative.
+    A request that names its version can pin an older one, so those pins are recorded too.
     """
 
     def __init__(self) -> None:
         self.first_protected_version = 1
         self._heads: deque[tuple[float, int]] = deque()
+        self._pin_seconds: dict[int, float] = {}  # By version, the time of its last report.
+
+    @property
+    def pinned_versions(self) -> list[int]:
+        return sorted(self._pin_seconds)
+
+    def is_protected(self, version: int) -> bool:
+        return version >= self.first_protected_version or version in self._pin_seconds
+
+    def record_pins(self, versions: Iterable[int], now_seconds: float) -> None:
+        self._pin_seconds.update((version, now_seconds) for version in versions if version > 0)
 
     def observe_head(self, version: int, now_seconds: float) -> None:
         if not self._heads or version > self._heads[-1][1]:
@@ -31,24 +48,39 @@ class PinHorizon:
     def advance(self, now_seconds: float, max_pin_seconds: float) -> None:
         while self._heads and now_seconds - self._heads[0][0] >= max_pin_seconds:
             self.raise_to(self._heads.popleft()[1] - MAX_VERSION_LAG)
+        if self._pin_seconds:
+            start_seconds = now_seconds - min(PIN_GRACE_SECONDS, max_pin_seconds)
+            self._pin_seconds = {v: s for v, s in self._pin_seconds.items() if s > start_seconds}
+
+    def list_head_ages(self, now_seconds: float) -> list[tuple[float, int]]:
+        """Return pairs of a version's minimum age and its number. Any subset of them is safe."""
+        heads = list(self._heads)[:: len(self._heads) // MAX_HEAD_AGE_COUNT + 1]
+        return [(now_seconds - seconds, version) for seconds, version in heads]
+
+    def merge_head_ages(self, head_ages: Iterable[tuple[float, int]], now_seconds: float) -> None:
+        """Adopt the result of a peer's or an earlier process's `list_head_ages`."""
+        heads = [*self._heads, *((now_seconds - age, version) for age, version in head_ages)]
+        self._heads.clear()
+        for seconds, version in sorted(heads):
+            self.observe_head(version, seconds)
 
     def raise_to(self, first_protected_version: int) -> None:
         """Adopt a value that a peer or an earlier process computed; any such value stays true."""
         self.first_protected_version = max(self.first_protected_version, first_protected_version)
 
 
+def count_layout_changes(chain: Sequence[PackSummary]) -> int:
+    return sum(pack.manifest.base_extents is not None for pack in chain[1:])
+
+
 def is_full_copy_due(version: int, chain: Sequence[PackSummary]) -> bool:
     """Return whether the last pack of `chain` should be rewritten without deltas."""
     chain_bytes = sum(pack.payload_bytes for pack in chain)
-    return (
-        len(chain) > 1
-        and (
-            version % FULL_COPY_INTERVAL == 1  # The same versions on every origin.
-            or len(chain) > FULL_COPY_INTERVAL
-            or sum(pack.manifest.base_extents is not None for pack in chain[1:])
-            > MAX_LAYOUT_CHANGE_COUNT
-            or chain_bytes > MAX_CHAIN_SIZE_RATIO * chain[-1].manifest.total_size
-        )
+    return len(chain) > 1 and (
+        version % FULL_COPY_INTERVAL == 1  # The same versions on every origin.
+        or len(chain) > FULL_COPY_INTERVAL
+        or count_layout_changes(chain) > MAX_LAYOUT_CHANGE_COUNT
+        or chain_bytes > MAX_CHAIN_SIZE_RATIO * chain[-1].manifest.total_size
     )
 
 

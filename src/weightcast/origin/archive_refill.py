@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections import deque
 from collections.abc import Container, Iterator
@@ -10,7 +11,7 @@ from typing import NamedTuple
 import msgspec
 
 from weightcast.archive.client import ArchiveClient
-from weightcast.archive.messages import ArchiveState, PackSummary, ReadArchiveState
+from weightcast.archive.messages import PackSummary
 from weightcast.archive.reader import ArchiveReader
 from weightcast.archive.repair import copy_pack
 from weightcast.archive.store import ArchiveStore
@@ -24,6 +25,7 @@ from weightcast.format.chunk_table import UploadDigests
 from weightcast.log.entry import get_version
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
+from weightcast.origin.peer_progress import PeerProgress
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
@@ -31,9 +33,9 @@ logger = logging.getLogger(__name__)
 
 SCAN_INTERVAL_SECONDS = 1.0
 PEER_TIMEOUT_SECONDS = 5.0
-PEER_STATE_TIMEOUT_SECONDS = 1.0
 MIN_RETRY_DELAY_SECONDS = 0.5
 MAX_RETRY_DELAY_SECONDS = 10.0
+FULL_DISK_RETRY_SECONDS = 2.0
 REPLICATION_SECONDS = (
     2.0  # An origin that has caught up may store a version this long after its commit.
 )
@@ -54,10 +56,11 @@ class ArchiveRefill:
         log: LogService,
         store: ArchiveStore,
         retention: ArchiveRetention,
+        progress: PeerProgress,
     ) -> None:
         self.wakeup = asyncio.Event()
         self._address = address
-        self._peers = peers
+        self._progress = progress
         self._client = ArchiveClient(peers)
         self._reader = ArchiveReader(peers, timeout_seconds=PEER_TIMEOUT_SECONDS)
         # It also reads from this origin, whose corrupt pack may hold the only copy of a chunk.
@@ -65,25 +68,38 @@ class ArchiveRefill:
         self._log = log
         self._store = store
         self._retention = retention
-        self._first_peer_version = 1  # Every peer has dropped the earlier versions.
-        self._complete_version = 0  # No kept version up to this one is missing.
+        self._complete_versions = range(0)  # None of them is missing.
+        self._history_retry_seconds = 0.0  # Until this boot time, the disk is too full for history.
         self._unavailable_update_ids: set[str] = set()  # No peer had them at the last attempt.
         self._failed_update_ids: set[str] = set()  # Until their next attempt.
         self._retries: dict[str, tuple[float, float]] = {}  # Boot time of the next one, and delay.
         self._recent_heads: deque[tuple[float, int]] = deque()  # Boot time, and version.
         self._head_version = 0
         log.add_head_callback(self._record_head)
+        retention.on_full_disk = self._handle_full_disk
+        progress.on_peer_return = self._handle_peer_return
 
     def _record_head(self) -> None:
         now_seconds, previous_version = get_boot_seconds(), self._head_version
         self._head_version = get_version(self._log.head)
-        if previous_version and self._head_version == previous_version + 1:
+        is_next = previous_version and self._head_version == previous_version + 1
+        if is_next and self._progress.is_log_current():
             self._recent_heads.append((now_seconds, self._head_version))
             while self._recent_heads[0][0] < now_seconds - REPLICATION_SECONDS:
                 self._recent_heads.popleft()
 
     def handle_corruption(self) -> None:
-        self._complete_version = 0
+        self._complete_versions = range(0)
+        self.wakeup.set()
+
+    def _handle_full_disk(self) -> None:
+        self._complete_versions = range(0)
+        self._history_retry_seconds = get_boot_seconds() + FULL_DISK_RETRY_SECONDS
+
+    def _handle_peer_return(self) -> None:
+        """The peer may hold what no other had."""
+        self._unavailable_update_ids.clear()
+        self._retries.clear()
         self.wakeup.set()
 
     def count_missing_versions(self, arriving_update_ids: Container[str]) -> int:
@@ -120,18 +136,26 @@ class ArchiveRefill:
         for entry in self._retention.get_pending_entries():
             if not self._store.is_rebuildable(entry.update_id):
                 yield _MissingEntry(entry.version, entry.update_id, entry.digests)
-        first_version = min(
-            self._retention.horizon.first_protected_version,
-            max(self._retention.first_kept_version, self._first_peer_version),
+        retention, head_version = self._retention, get_version(self._log.head)
+        first_stored_version = min(
+            [retention.find_first_stored_version(), *self._progress.list_first_stored_versions()]
         )
-        head_version = get_version(self._log.head)
+        first_version = min(
+            retention.horizon.first_protected_version,
+            max(retention.first_fitting_version, first_stored_version),
+        )
+        complete = self._complete_versions
+        versions = range(
+            complete.stop if first_version in complete else first_version, head_version + 1
+        )
+        pinned_versions = [v for v in retention.list_pinned_versions() if v < first_version]
         is_complete = True
-        for version in range(head_version, max(first_version - 1, self._complete_version), -1):
+        for version in itertools.chain(reversed(versions), pinned_versions):
             if not self._store.is_rebuildable(update_id := self._log.get_update_id(version)):
-                is_complete = False
+                is_complete &= version < first_version
                 yield _MissingEntry(version, update_id, None)
         if is_complete:
-            self._complete_version = head_version
+            self._complete_versions = range(first_version, head_version + 1)
 
     async def run(self) -> None:
         while True:
@@ -142,7 +166,6 @@ class ArchiveRefill:
             if self._find_due_entry() is None:
                 continue
             with self._reader.keep_links_open(excluded_address=self._address):
-                await self._read_peer_states()
                 while (entry := self._find_due_entry()) is not None:
                     await self._refill_or_postpone(entry)
 
@@ -157,48 +180,38 @@ class ArchiveRefill:
 
     def _find_due_entry(self) -> _MissingEntry | None:
         now_seconds = get_boot_seconds()
+        is_disk_full = now_seconds < self._history_retry_seconds
         for entry in self._find_missing_entries():
+            if is_disk_full and not self._retention.horizon.is_protected(entry.version):
+                continue
             retry_seconds, _ = self._retries.get(entry.update_id, (0.0, 0.0))
             if retry_seconds <= now_seconds and not self._store.is_writing(entry.update_id):
                 return entry
         return None
 
-    async def _read_peer_states(self) -> None:
-        replies = await asyncio.gather(
-            *(
-                peer.connection.call(
-                    ReadArchiveState(), ArchiveState, timeout_seconds=PEER_STATE_TIMEOUT_SECONDS
-                )
-                for peer in self._peers
-                if peer.address != self._address and peer.connection is not None
-            ),
-            return_exceptions=True,
-        )
-        states = [reply for reply in replies if isinstance(reply, ArchiveState)]
-        for state in states:
-            self._retention.horizon.raise_to(state.first_protected_version)
-        self._first_peer_version = min((state.first_kept_version for state in states), default=1)
-        if len(states) == len(self._peers) - 1:
-            self._retention.first_kept_version = max(
-                self._retention.first_kept_version, self._first_peer_version
-            )
-
     async def _refill_or_postpone(self, entry: _MissingEntry) -> None:
-        self._unavailable_update_ids.discard(entry.update_id)
+        was_unavailable = entry.update_id in self._unavailable_update_ids
+        if self._store.has_damaged_chain(entry.update_id):  # Readers wait for the attempt.
+            self._unavailable_update_ids.discard(entry.update_id)
         self._failed_update_ids.discard(entry.update_id)
         try:
             await self._refill(entry)
-        except (WeightcastError, OSError) as error:
-            logger.warning("cannot refill: version=%d error=%r", entry.version, str(error))
+        except VersionUnavailableError as error:
+            if not was_unavailable:
+                logger.warning("cannot refill: version=%d error=%r", entry.version, str(error))
             self._failed_update_ids.add(entry.update_id)
-            if isinstance(error, VersionUnavailableError):
-                self._unavailable_update_ids.add(entry.update_id)
-            is_required = entry.version >= self._retention.horizon.first_protected_version
+            self._unavailable_update_ids.add(entry.update_id)
+        except Exception as error:
+            logger.warning("cannot refill: version=%d error=%r", entry.version, repr(error))
+            self._failed_update_ids.add(entry.update_id)
+            self._unavailable_update_ids.discard(entry.update_id)
+            is_required = self._retention.horizon.is_protected(entry.version)
             if is_required and isinstance(error, InsufficientSpaceError):
-                self._store.storage_error = str(error)
+                self._store.storage_error, self._store.is_space_error = str(error), True
         if self._store.is_rebuildable(entry.update_id):
             logger.info("refilled version: version=%d", entry.version)
             self._retries.pop(entry.update_id, None)
+            self._unavailable_update_ids.discard(entry.update_id)
             return
         _, delay_seconds = self._retries.get(entry.update_id, (0.0, 0.0))
         delay_seconds = min(
@@ -214,8 +227,10 @@ class ArchiveRefill:
         packs = chain
         for _ in range(MAX_SKIPPED_FULL_COPY_COUNT + 1):
             for index in reversed(range(len(packs))):
-                if self._store.is_rebuildable(packs[index].update_id):
-                    return packs[index + 1 :]
+                if self._store.is_rebuildable(update_id := packs[index].update_id):
+                    manifests = [pack.manifest for pack in packs[index + 1 :]]
+                    is_too_long = not self._store.can_extend_chain(update_id, manifests)
+                    return chain if is_too_long and packs is not chain else packs[index + 1 :]
             base_update_id = packs[0].manifest.base_update_id
             if base_update_id is None or self._store.has_damaged_chain(base_update_id):
                 break
@@ -233,6 +248,27 @@ class ArchiveRefill:
             packs = [*older_packs, deltas, *packs[1:]]
         return chain
 
+    async def _free_space(self, version: int, packs: list[PackSummary]) -> None:
+        """A repair needs none, because it may exceed the limit."""
+        store, retention = self._store, self._retention
+        required_bytes = sum(p.payload_bytes for p in packs if p.update_id not in store.packs)
+        if not required_bytes:
+            return
+        if retention.horizon.is_protected(version):
+            await retention.free_space(required_bytes)
+            has_space = store.available_bytes >= required_bytes
+        else:
+            kept_ids = [packs[0].base_update_id or "", *(pack.update_id for pack in packs)]
+            if not (
+                has_space := await retention.free_history_space(version, required_bytes, kept_ids)
+            ):
+                self._history_retry_seconds = get_boot_seconds() + FULL_DISK_RETRY_SECONDS
+        if not has_space:
+            raise InsufficientSpaceError(
+                f"no space in the archive {store.directory}: "
+                f"{required_bytes=}, available_bytes={store.available_bytes}"
+            )
+
     async def _refill(self, entry: _MissingEntry) -> None:
         chain, address = await self._client.read_chain(
             entry.update_id, PEER_TIMEOUT_SECONDS, [self._address]
@@ -241,19 +277,7 @@ class ArchiveRefill:
         if (digests := chain[-1].digests) != expected_digests:
             raise ChecksumMismatchError(f"{address} has {digests}, expected {expected_digests}")
         packs = await self._select_packs(chain)
-        required_bytes = sum(
-            pack.payload_bytes for pack in packs if pack.update_id not in self._store.packs
-        )
-        if entry.version >= self._retention.horizon.first_protected_version:
-            await self._retention.free_space(required_bytes)
-        elif self._store.available_bytes < required_bytes + self._retention.get_head_size():
-            self._retention.first_kept_version = entry.version + 1  # Kept only for audits.
-            raise InsufficientSpaceError(f"{required_bytes=} exceed the archive's free space")
-        if (available_bytes := self._store.available_bytes) < required_bytes:
-            raise InsufficientSpaceError(
-                f"no space in the archive {self._store.directory}: "
-                f"{required_bytes=}, {available_bytes=}"
-            )
+        await self._free_space(entry.version, packs)
         for pack in packs:
             is_repair = self._store.is_corrupt(pack.update_id)
             if pack.base_update_id and pack.update_id in self._store.packs and not is_repair:

@@ -1,30 +1,24 @@
 """Relates the archive's packs to the log's entries, and keeps the archive within its limit."""
 
 import logging
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
 
-import msgspec
+from msgspec.structs import replace
 
 from weightcast.archive.retention import PinHorizon, select_packs_to_drop
+from weightcast.archive.retention_marks import RetentionMarks, read_marks, write_marks
 from weightcast.archive.store import ArchiveStore
 from weightcast.config import MAX_VERSION_LAG
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.origin.log_service import LogService
-from weightcast.system.runtime import get_boot_seconds
+from weightcast.origin.messages import OriginProgress
+from weightcast.system.runtime import get_boot_seconds, read_boot_id
 from weightcast.system.tasks import run_in_thread
 
 logger = logging.getLogger(__name__)
 
-MARKS_FILE_NAME = "retention.json"
-
-
-class RetentionMarks(msgspec.Struct, frozen=True):
-    """Saved without fsync: lost or outdated marks only make the archive keep more."""
-
-    cluster_id: str
-    first_kept_version: int
-    first_protected_version: int
-    format_version: int = 1
+PROPOSAL_LIFETIME_SECONDS = 5.0  # A proposer repeats a refused entry several times a second.
 
 
 class ArchiveRetention:
@@ -32,16 +26,19 @@ class ArchiveRetention:
         self, log: LogService, store: ArchiveStore, get_upload_ids: Callable[[], Collection[str]]
     ) -> None:
         self.horizon = PinHorizon()
-        self.first_kept_version = 1
+        self.get_pinned_versions: Callable[[], Iterable[int]] = list
+        # Earlier versions do not fit within the limit. Those that a full disk displaces do.
+        self.first_fitting_version = 1
+        self.on_full_disk: Callable[[], None] = lambda: None  # It has displaced versions.
+        self._fitting_limit_bytes = 0  # The limit at which `first_fitting_version` was set.
         self._log = log
         self._store = store
         self._get_upload_ids = get_upload_ids
         self._versions: dict[str, int] = {}  # By update ID. It caches those of stored packs.
         self._indexed_version = 0
-        # Entries above the head that a proposer has offered. The log's own list of accepted
-        # entries may lag behind `can_accept`, and lacks those that were refused.
-        self._proposed: dict[str, LogEntry] = {}
-        self._marks_path = store.directory / MARKS_FILE_NAME
+        # Entries above the head that a proposer has offered, and the boot time of the last offer.
+        # The log's own list of accepted entries lacks those that were refused.
+        self._proposed: dict[str, tuple[LogEntry, float]] = {}
         self._saved_marks: RetentionMarks | None = None
         store.free_space = self.free_space
 
@@ -58,125 +55,206 @@ class ArchiveRetention:
     def get_pending_entries(self) -> list[LogEntry]:
         """Return the entries above the head that may yet be chosen."""
         self._index_entries()
-        return [*self._log.get_undecided_entries(), *self._proposed.values()]
+        return [*self._log.get_undecided_entries(), *(item[0] for item in self._proposed.values())]
 
     def is_named(self, update_id: str) -> bool:
         return self.get_version(update_id) is not None or any(
             entry.update_id == update_id for entry in self.get_pending_entries()
         )
 
+    def find_first_stored_version(self) -> int:
+        """Return the oldest version with a pack here, or the one after the head if none has."""
+        for update_id in self._store.packs.keys() - self._versions.keys():
+            self.get_version(update_id)
+        return min(self._versions.values(), default=get_version(self._log.head) + 1)
+
     def add_proposal(self, entry: LogEntry) -> None:
-        """Keep the bytes of `entry` at least until its version number is decided."""
+        """Keep the bytes of `entry` while it is being proposed. Once accepted, the log names it."""
         if entry.version > self._indexed_version:
-            self._proposed[entry.update_id] = entry
+            self._proposed[entry.update_id] = entry, get_boot_seconds()
+
+    def adopt_progress(self, progress: OriginProgress) -> None:
+        self.horizon.raise_to(progress.first_protected_version)
+        if progress.head_ages:
+            self.horizon.merge_head_ages(progress.head_ages, get_boot_seconds())
+        self.horizon.record_pins(progress.pinned_versions, get_boot_seconds())
 
     async def free_space(self, required_bytes: int) -> None:
         """Drop unnamed packs, then the oldest versions, until `required_bytes` fit or none may."""
-        if self._store.available_bytes >= required_bytes:
-            return
-        await self._store.measure_capacity()
-        candidates = sorted(self._store.packs, key=lambda item: self.get_version(item) or 0)
-        await self._drop_packs(candidates, required_bytes - self._store.available_bytes)
+        if self._store.available_bytes < required_bytes:
+            await self._store.measure_capacity()
+            await self._drop_oldest_packs(self._store.packs, required_bytes)
+
+    async def drop_old_versions(self, required_bytes: int) -> None:
+        """Like `free_space`, but keep the unnamed packs, whose publishers may yet commit them."""
+        if self._store.available_bytes < required_bytes:
+            await self._store.measure_capacity()
+            await self._drop_oldest_packs(
+                filter(self.get_version, self._store.packs), required_bytes
+            )
+
+    async def free_history_space(
+        self, version: int, required_bytes: int, kept_update_ids: Collection[str]
+    ) -> bool:
+        """Return whether an unprotected `version` fits, if need be in the place of older ones."""
+        store = self._store
+        required_bytes += self.get_head_size()
+        await store.measure_capacity()
+        if store.available_bytes >= required_bytes:
+            return True
+        older_ids = [
+            update_id
+            for update_id in store.packs
+            if 0 < (self.get_version(update_id) or 0) < version and update_id not in kept_update_ids
+        ]
+        droppable_ids = self._select_packs(older_ids, store.used_bytes)
+        remaining_bytes = required_bytes - sum(store.packs[item].size for item in droppable_ids)
+        if store.available_bytes >= remaining_bytes:
+            await self._drop_oldest_packs(droppable_ids, required_bytes)
+            return True
+        if store.nominal_available_bytes < remaining_bytes:
+            self._exclude_versions(version)
+        return False
 
     async def remove_unnamed_pack(self, update_id: str) -> None:
         if update_id in self._store.packs and not self.is_named(update_id):
-            await self._drop_packs([update_id], self._store.used_bytes)
+            await self._drop_packs(self._select_packs([update_id], self._store.used_bytes))
 
     async def run_periodic_work(self) -> None:
         """Expire unnamed packs, leave space for one more full version, and save the marks."""
-        settings = self._log.settings
+        settings, store = self._log.settings, self._store
         if settings is None or not self._log.is_active:
             return
         if self._saved_marks is None:
             await self._load_marks(settings.cluster_id)
-        self._index_entries()
+        self._update_horizon()
         expiry_seconds = get_boot_seconds() - settings.max_pin_seconds
         expired = [
             update_id
-            for update_id, pack in self._store.packs.items()
+            for update_id, pack in store.packs.items()
             if pack.stored_boot_seconds < expiry_seconds and self.get_version(update_id) is None
         ]
         if expired:
-            await self._drop_packs(expired, self._store.used_bytes)
-        await self._store.measure_capacity()
-        await self.free_space(self.get_head_size())
+            await self._drop_packs(self._select_packs(expired, store.used_bytes))
+        await store.measure_capacity()
+        if store.nominal_limit_bytes > self._fitting_limit_bytes + self.get_head_size():
+            self.first_fitting_version = 1
+        await self.reserve_upload_space()
         await self._save_marks(settings.cluster_id)
+
+    async def reserve_upload_space(self) -> None:
+        """An unnamed pack becomes the next version, or yields to the next upload."""
+        packs = self._store.packs
+        unnamed_ids = [key for key in packs.keys() - self._versions if not self.get_version(key)]
+        await self.drop_old_versions(self.get_head_size() - sum(packs[i].size for i in unnamed_ids))
 
     def get_head_size(self) -> int:
         pack = self._store.packs.get(self._log.head.update_id) if self._log.head else None
         return pack.summary.manifest.total_size if pack else 0
 
     def _index_entries(self) -> None:
-        head, settings = self._log.head, self._log.settings
-        if head is None or settings is None:
-            return
-        if head.version > self._indexed_version:
-            for version in range(self._indexed_version + 1, head.version + 1):
+        head_version, now_seconds = get_version(self._log.head), get_boot_seconds()
+        if head_version > self._indexed_version:
+            for version in range(self._indexed_version + 1, head_version + 1):
                 if (update_id := self._log.get_update_id(version)) in self._store.packs:
                     self._versions[update_id] = version
-            self._indexed_version = head.version
+            self._indexed_version = head_version
+            self.horizon.observe_head(head_version, now_seconds)
+        if self._proposed:
             self._proposed = {
-                update_id: entry
-                for update_id, entry in self._proposed.items()
-                if entry.version > head.version
+                update_id: (entry, seconds)
+                for update_id, (entry, seconds) in self._proposed.items()
+                if entry.version > head_version
+                and now_seconds - seconds < PROPOSAL_LIFETIME_SECONDS
             }
-            self.horizon.observe_head(head.version, get_boot_seconds())
-        self.horizon.advance(get_boot_seconds(), settings.max_pin_seconds)
 
-    async def _drop_packs(self, candidates: Sequence[str], excess_bytes: int) -> None:
+    def _update_horizon(self) -> None:
+        self._index_entries()
+        self.horizon.record_pins(self.get_pinned_versions(), get_boot_seconds())
+        if (settings := self._log.settings) is not None:
+            self.horizon.advance(get_boot_seconds(), settings.max_pin_seconds)
+
+    def _exclude_versions(self, last_version: int) -> None:
+        self.first_fitting_version = max(self.first_fitting_version, last_version + 1)
+        self._fitting_limit_bytes = self._store.nominal_limit_bytes
+
+    async def _drop_oldest_packs(self, candidates: Iterable[str], required_bytes: int) -> None:
+        store, candidates = self._store, list(candidates)
+        dropped = self._select_packs(candidates, required_bytes - store.available_bytes)
+        over_limit = self._select_packs(candidates, required_bytes - store.nominal_available_bytes)
+        if last_version := max((self.get_version(item) or 0 for item in over_limit), default=0):
+            self._exclude_versions(last_version)
+        if len(dropped) > len(over_limit):
+            self.on_full_disk()
+        await self._drop_packs(dropped)
+
+    def _select_packs(self, candidates: Iterable[str], excess_bytes: int) -> list[str]:
+        """Return the oldest `candidates` that may be dropped, to free `excess_bytes`."""
         if not self._log.is_active:
-            return  # Until recovery ends, any pack may belong to an entry that is unknown here.
+            return []  # Until recovery ends, any pack may belong to an entry that is unknown here.
+        self._update_horizon()
         packs = self._store.packs
         protected = {
             *(entry.update_id for entry in self.get_pending_entries()),
             *self._store.get_writing_update_ids(),
             *self._get_upload_ids(),
+            *(self._log.get_update_id(version) for version in self.list_pinned_versions()),
             *(
                 update_id
                 for update_id in packs
                 if (self.get_version(update_id) or 0) >= self.horizon.first_protected_version
             ),
         }
-        dropped = select_packs_to_drop(
+        return select_packs_to_drop(
             bases={update_id: pack.summary.base_update_id for update_id, pack in packs.items()},
             sizes={update_id: pack.size for update_id, pack in packs.items()},
-            candidates=candidates,
+            candidates=sorted(candidates, key=lambda item: self.get_version(item) or 0),
             protected_update_ids=protected,
             excess_bytes=excess_bytes,
         )
-        for update_id in dropped:
-            version = self._versions.pop(update_id, 0)
-            logger.info("dropping pack: version=%s update_id=%s", version or None, update_id)
-            self.first_kept_version = max(self.first_kept_version, version + 1)
-        await self._store.remove_packs(dropped)
+
+    def list_pinned_versions(self) -> list[int]:
+        head_version = get_version(self._log.head)
+        return [version for version in self.horizon.pinned_versions if version <= head_version]
+
+    async def _drop_packs(self, update_ids: list[str]) -> None:
+        for update_id in update_ids:
+            version = self._versions.pop(update_id, None)
+            logger.info("dropping pack: version=%s update_id=%s", version, update_id)
+        await self._store.remove_packs(update_ids)
 
     async def _load_marks(self, cluster_id: str) -> None:
-        try:
-            content = await run_in_thread(self._store.executor, self._marks_path.read_bytes)
-            marks = msgspec.json.decode(content, type=RetentionMarks)
-        except (OSError, ValueError, msgspec.DecodeError):
-            marks = RetentionMarks(cluster_id, 1, 1)
-        self._saved_marks = marks
+        store = self._store
+        marks = await run_in_thread(store.executor, partial(read_marks, store.directory))
+        self._saved_marks, now_seconds = marks, get_boot_seconds()
         # Higher marks are damaged or newer than a restored log, and would let the head be dropped.
-        max_mark = get_version(self._log.head) - MAX_VERSION_LAG
-        is_plausible = max(marks.first_kept_version, marks.first_protected_version) <= max_mark
-        if marks.cluster_id == cluster_id and is_plausible:
-            self.first_kept_version = max(self.first_kept_version, marks.first_kept_version)
+        head_version = get_version(self._log.head)
+        if (
+            marks.cluster_id == cluster_id
+            and marks.first_protected_version <= max(1, head_version - MAX_VERSION_LAG)
+            and marks.head_version <= head_version
+        ):
+            store.restore_peak(marks.peak_bytes)
             self.horizon.raise_to(marks.first_protected_version)
+            self.horizon.record_pins(marks.pinned_versions, now_seconds)
+            is_same_boot = marks.boot_id == read_boot_id()
+            saved_seconds = min(marks.boot_seconds, now_seconds) if is_same_boot else now_seconds
+            self.horizon.merge_head_ages(marks.head_ages, saved_seconds)
 
     async def _save_marks(self, cluster_id: str) -> None:
+        now_seconds, store = get_boot_seconds(), self._store
         marks = RetentionMarks(
-            cluster_id, self.first_kept_version, self.horizon.first_protected_version
+            cluster_id=cluster_id,
+            first_protected_version=self.horizon.first_protected_version,
+            head_version=self._indexed_version,
+            pinned_versions=self.horizon.pinned_versions,
+            peak_bytes=store.peak_bytes,
         )
         if marks == self._saved_marks:
             return
-
-        def write_marks() -> None:
-            self._marks_path.touch(mode=0o600)
-            self._marks_path.write_bytes(msgspec.json.encode(marks))
-
-        try:
-            await run_in_thread(self._store.executor, write_marks)
-        except OSError as error:
-            logger.warning("cannot save marks: path=%s error=%r", self._marks_path, error.strerror)
+        head_ages = self.horizon.list_head_ages(now_seconds)
+        dated_marks = replace(
+            marks, head_ages=head_ages, boot_id=read_boot_id(), boot_seconds=now_seconds
+        )
+        await run_in_thread(store.executor, partial(write_marks, store.directory, dated_marks))
         self._saved_marks = marks

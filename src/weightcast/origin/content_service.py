@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from pathlib import Path
 
@@ -24,13 +25,16 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.format.manifest import Manifest
-from weightcast.log.entry import LogEntry
-from weightcast.origin.archive_refill import ArchiveRefill
+from weightcast.log.entry import LogEntry, get_version
+from weightcast.origin.archive_refill import REPLICATION_SECONDS, ArchiveRefill
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
+from weightcast.origin.messages import OriginProgress, ReadProgress
+from weightcast.origin.peer_progress import PeerProgress
 from weightcast.origin.storage_service import StorageService
 from weightcast.origin.upload_announcer import UploadAnnouncer
 from weightcast.origin.upload_receiver import UploadReceiver
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import run_all, run_in_thread
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
@@ -47,6 +51,20 @@ SCRUB_INTERVAL_SECONDS = 6 * 3600.0
 SCRUB_BYTES_PER_SECOND = 64 * MIB
 
 
+async def _run_maintenance(step: Callable[[], Awaitable[None]]) -> None:
+    """Every origin runs the same steps on the same packs, so no error may end the process."""
+    try:
+        await step()
+    except Exception as error:
+        logger.error("archive maintenance failed: error=%r", repr(error))
+
+
+async def _repeat_maintenance(step: Callable[[], Awaitable[None]]) -> None:
+    while True:
+        await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+        await _run_maintenance(step)
+
+
 class ContentService:
     def __init__(
         self,
@@ -56,6 +74,7 @@ class ContentService:
         server: Server,
         peers: OriginConnections,
         log_service: LogService,
+        get_pinned_versions: Callable[[], Iterable[int]],
         archive_limit_bytes: int | None = None,
     ) -> None:
         self.node = BroadcastNode(config, NodeKind.ORIGIN, address, open_source=self._open_source)
@@ -68,8 +87,12 @@ class ContentService:
             on_corruption=lambda: self._refill.handle_corruption(),
         )
         self._retention = ArchiveRetention(log_service, self._store, lambda: self._receiver.uploads)
+        self._retention.get_pinned_versions = get_pinned_versions
+        self._progress = PeerProgress(address, peers, log_service)
+        self._progress.on_progress = self._retention.adopt_progress
+        self._copied_head_version = 0  # The head at the last check for a due full copy.
         self._refill: ArchiveRefill = ArchiveRefill(
-            address, peers, log_service, self._store, self._retention
+            address, peers, log_service, self._store, self._retention, self._progress
         )
         self._announcer = UploadAnnouncer(server.router, log_service)
         self._receiver: UploadReceiver = UploadReceiver(
@@ -97,19 +120,21 @@ class ContentService:
         server.router.add(messages.ReadSchema, self._read_schema)
         server.router.add(messages.ReadChain, self._read_chain)
         server.router.add(messages.ReadArchiveState, lambda connection, message: self.get_state())
+        server.router.add(ReadProgress, self._read_progress, Role.PUBLISH)
 
     async def run(self) -> None:
         try:
             while self._log.settings is None:  # They say where the archive is.
                 await asyncio.sleep(SETTINGS_POLL_SECONDS)
+            common_tasks = [self._progress.run(), _repeat_maintenance(self._maintain_retention)]
             if objects := self._storage.get_archive():
-                return await objects.run()
+                return await run_all([objects.run(), *common_tasks])
             await run_all(
                 [
                     self._receiver.run(),
                     self._refill.run(),
-                    self._maintain_retention(),
-                    self._store_full_copies(),
+                    *common_tasks,
+                    _repeat_maintenance(self._shorten_chains),
                     self._scrub_archive(),
                 ]
             )
@@ -120,6 +145,10 @@ class ContentService:
     def storage_error(self) -> str:
         """Why this origin last failed to store a version; empty once it has stored one."""
         return self._catalog.storage_error
+
+    @property
+    def is_out_of_space(self) -> bool:
+        return bool(self.storage_error) and self._catalog.is_space_error
 
     @property
     def rebuild_error(self) -> str:
@@ -135,10 +164,39 @@ class ContentService:
     def describe_recovery(self) -> str:
         """Return why this origin's archive is not ready, or an empty string."""
         if objects := self._storage.get_archive():
-            return objects.describe_recovery()
-        if missing_version_count := self.get_state().missing_version_count:
-            return f"the origin is refilling its archive: {missing_version_count=}"
-        return ""
+            cause = objects.describe_recovery()
+        else:
+            cause = self._describe_refill()
+        if not cause and not self._progress.is_log_current():
+            return "the origin's log is behind, or it cannot reach a majority of the origins"
+        return cause
+
+    def _describe_refill(self) -> str:
+        if not (missing_version_count := self._count_missing_versions()):
+            return ""
+        cause = f"the origin is refilling its archive: {missing_version_count=}"
+        if self._store.available_bytes < self._store.nominal_available_bytes:
+            cause += "; other programs use its space: free some, or lower --archive-limit-bytes"
+        return cause
+
+    def _count_missing_versions(self) -> int:
+        uploads = self._receiver.uploads.items()
+        arriving_ids = {key for key, upload in uploads if upload.idle_seconds < REPLICATION_SECONDS}
+        return self._refill.count_missing_versions(arriving_ids)
+
+    def _read_progress(self, connection: Connection, message: ReadProgress) -> OriginProgress:
+        settings, horizon = self._log.settings, self._retention.horizon
+        return OriginProgress(
+            cluster_id=settings.cluster_id if settings else "",
+            is_active=self._log.is_active,
+            head_version=get_version(self._log.head),
+            first_stored_version=self._retention.find_first_stored_version(),
+            first_protected_version=horizon.first_protected_version,
+            head_ages=horizon.list_head_ages(get_boot_seconds())
+            if message.includes_head_ages
+            else [],
+            pinned_versions=sorted(self._retention.get_pinned_versions()),
+        )
 
     def get_state(self) -> messages.ArchiveState:
         if objects := self._storage.get_archive():
@@ -147,9 +205,9 @@ class ContentService:
             used_bytes=self._store.used_bytes,
             limit_bytes=self._store.limit_bytes,
             pack_count=len(self._store.packs),
-            first_kept_version=self._retention.first_kept_version,
+            first_kept_version=self._retention.find_first_stored_version(),
             first_protected_version=self._retention.horizon.first_protected_version,
-            missing_version_count=self._refill.count_missing_versions(self._receiver.uploads),
+            missing_version_count=self._count_missing_versions(),
         )
 
     def _can_accept(self, entry: LogEntry) -> bool:
@@ -173,39 +231,29 @@ class ContentService:
         return PackSource.open_pack(catalog, update_id) if update_id in catalog.packs else None
 
     async def _maintain_retention(self) -> None:
-        while True:
-            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
-            self._store.last_chunks.clear()
-            try:
-                await self._retention.run_periodic_work()
-            except OSError as error:
-                logger.error("archive maintenance failed: error=%r", str(error))
+        self._store.last_chunks.clear()
+        await self._retention.run_periodic_work()
 
-    async def _store_full_copies(self) -> None:
+    async def _shorten_chains(self) -> None:
         """Shorten the chain at the head's base, because hosts may still need the head's deltas."""
-        attempted_version = 0
-        while True:
-            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
-            await self._compact_oldest_version()
-            head = self._log.head
-            if head is None or head.version == attempted_version:
-                continue
-            if not self._store.is_usable_base(head.update_id):
-                continue
-            attempted_version = head.version
-            chain = [pack.summary for pack in self._store.get_chain(head.update_id) or ()][:-1]
-            if chain and is_full_copy_due(head.version - 1, chain):
-                try:
-                    await self._store_full_copy(head.version - 1, chain[-1])
-                except (WeightcastError, OSError) as error:
-                    logger.warning(
-                        "no full copy: version=%d error=%r", head.version - 1, str(error)
-                    )
+        await self._compact_oldest_version()
+        head = self._log.head
+        if head is None or head.version == self._copied_head_version:
+            return
+        if not self._store.is_usable_base(head.update_id):
+            return
+        self._copied_head_version = head.version
+        chain = [pack.summary for pack in self._store.get_chain(head.update_id) or ()][:-1]
+        if chain and is_full_copy_due(head.version - 1, chain):
+            try:
+                await self._store_full_copy(head.version - 1, chain[-1])
+            except (WeightcastError, OSError) as error:
+                logger.warning("no full copy: version=%d error=%r", head.version - 1, str(error))
 
     async def _store_full_copy(self, version: int, pack: messages.PackSummary) -> None:
         size = pack.manifest.total_size
         required_bytes = 2 * size  # The copy must leave space for a dense upload.
-        await self._retention.free_space(required_bytes)
+        await self._retention.drop_old_versions(required_bytes)
         if (available_bytes := self._store.available_bytes) < required_bytes:
             raise InsufficientSpaceError(f"{required_bytes=} exceed {available_bytes=}")
         await write_full_copy(self._store, pack)
@@ -219,16 +267,17 @@ class ContentService:
             return
         update_id, size = self._log.get_update_id(version), self._retention.get_head_size()
         try:
-            await self._retention.free_space(size)
+            await self._retention.reserve_upload_space()
             if not store.is_usable_base(update_id) or store.free_disk_bytes < size:
                 return
             chain = [pack.summary for pack in store.get_chain(update_id) or ()]
             # After a refused upload, any gain may be the one that it needs.
             is_refusing = bool(store.storage_error) and store.available_bytes < size
             if is_compaction_due(chain, 0 if is_refusing else store.available_bytes):
-                await write_full_copy(store, chain[-1], may_exceed_limit=True)
+                async with store.unlimited_writer_lock:
+                    await write_full_copy(store, chain[-1], may_exceed_limit=True)
                 logger.info("compacted the archive: version=%d", version)
-                await self._retention.free_space(size)
+                await self._retention.drop_old_versions(size)
         except (WeightcastError, OSError) as error:
             logger.warning("no compaction: version=%d error=%r", version, str(error))
 
@@ -236,7 +285,9 @@ class ContentService:
         await asyncio.sleep(SCRUB_START_DELAY_SECONDS)
         while True:
             for update_id in list(self._store.packs):
-                await scrub_pack(self._store, update_id, SCRUB_BYTES_PER_SECOND)
+                await _run_maintenance(
+                    partial(scrub_pack, self._store, update_id, SCRUB_BYTES_PER_SECOND)
+                )
             await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
 
     def _read_manifest(self, connection: Connection, message: messages.ReadManifest) -> Manifest:

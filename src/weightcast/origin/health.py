@@ -13,6 +13,8 @@ def get_health(log: LogService, content: ContentService, fleet: FleetService) ->
     recovery_cause = ""
     if not log.is_active:
         recovery_cause = log.inactive_reason
+    elif log.write_error:
+        recovery_cause = log.write_error
     elif archive_cause := content.describe_recovery():
         recovery_cause = archive_cause
     elif not fleet.sessions.has_caught_up.is_set():

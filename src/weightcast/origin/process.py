@@ -14,6 +14,7 @@ from weightcast.origin.fleet_service import FleetService
 from weightcast.origin.health import get_health, report_health
 from weightcast.origin.log_service import LogService
 from weightcast.origin.metrics import report_metrics
+from weightcast.origin.pinned_versions import PinnedVersions
 from weightcast.system.directories import lock_directory
 from weightcast.system.runtime import run_until_stopped
 from weightcast.transport.persistent import OriginConnections
@@ -51,10 +52,17 @@ async def serve_origin(
         peers = await stack.enter_async_context(OriginConnections(config, Role.PUBLISH))
         log_service = LogService(address, data_directory, router, peers)
         stack.callback(log_service.close)
-        content_service = ContentService(
-            config, address, data_directory, server, peers, log_service, archive_limit_bytes
-        )
         fleet_service = FleetService(config, address, router, peers, log_service, data_directory)
+        content_service = ContentService(
+            config,
+            address,
+            data_directory,
+            server,
+            peers,
+            log_service,
+            PinnedVersions(fleet_service).find_versions,
+            archive_limit_bytes,
+        )
         services = log_service, content_service, fleet_service
         router.add(ReadOriginHealth, lambda _connection, _message: get_health(*services))
         server.http_routes["/health"] = lambda: report_health(*services)

@@ -18,6 +18,7 @@ from weightcast.archive.store import ArchiveStore
 from weightcast.broadcast.node import BroadcastNode, Download
 from weightcast.errors import (
     ChecksumMismatchError,
+    InsufficientSpaceError,
     NotReadyError,
     VersionUnavailableError,
     WeightcastError,
@@ -191,12 +192,14 @@ class UploadReceiver:
                 logger.exception("upload failed: update_id=%s", update_id)
                 upload.error = WeightcastError(f"cannot receive {update_id=}: {error!r}")
             self._store.storage_error = str(upload.error)
+            self._store.is_space_error = isinstance(error, InsufficientSpaceError)
 
     async def _store_upload(self, upload: Upload) -> None:
         """Deltas may precede their base, but no entry is accepted until the whole chain is here."""
         manifest = upload.manifest
         has_base = self._is_base_expected(manifest.base_update_id)
         has_base &= manifest.update_id not in self._store.packs  # Else its deltas were of no use.
+        has_base &= self._store.can_extend_chain(manifest.base_update_id or "", [manifest])
         async with self._store.open_writer(manifest) as writer:
             upload.writer = writer
             sink = PackSink(self._store, writer, manifest.base_update_id if has_base else None)

@@ -1,0 +1,82 @@
+"""Polls how far the other origins' logs and archives have advanced."""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Callable
+
+from weightcast.errors import WeightcastError
+from weightcast.log.entry import get_version
+from weightcast.origin.log_service import LogService
+from weightcast.origin.messages import OriginProgress, ReadProgress
+from weightcast.system.runtime import get_boot_seconds
+from weightcast.system.tasks import run_all
+from weightcast.transport.persistent import OriginConnections, PersistentConnection
+
+POLL_INTERVAL_SECONDS = 0.5
+POLL_TIMEOUT_SECONDS = 5.0
+MAX_LOG_AGE_SECONDS = 3.0
+REPLY_LIFETIME_SECONDS = 30.0  # A peer that is silent for longer is no source for a refill.
+_REPLY_COUNT = round(MAX_LOG_AGE_SECONDS / POLL_INTERVAL_SECONDS) + 1
+
+
+class PeerProgress:
+    """`on_progress` receives the replies of active peers, while this origin is active too."""
+
+    def __init__(self, address: str, peers: OriginConnections, log: LogService) -> None:
+        self.on_progress: Callable[[OriginProgress], None] = lambda progress: None
+        self.on_peer_return: Callable[[], None] = lambda: None
+        self._log = log
+        self._required_peer_count = peers.config.majority_count - 1
+        # Each peer's last replies, with the boot time of their requests.
+        self._replies: dict[PersistentConnection, deque[tuple[float, OriginProgress]]] = {
+            peer: deque(maxlen=_REPLY_COUNT) for peer in peers if peer.address != address
+        }
+
+    async def run(self) -> None:
+        await run_all([self._poll_forever(peer) for peer in self._replies])
+
+    def is_log_current(self) -> bool:
+        """Return whether the log has every entry that a majority had MAX_LOG_AGE_SECONDS ago."""
+        start_seconds = get_boot_seconds() - MAX_LOG_AGE_SECONDS
+        head_version = get_version(self._log.head)
+        peer_count = sum(
+            any(seconds > start_seconds and p.head_version <= head_version for seconds, p in items)
+            for items in self._replies.values()
+        )
+        return peer_count >= self._required_peer_count
+
+    def list_first_stored_versions(self) -> list[int]:
+        start_seconds = get_boot_seconds() - REPLY_LIFETIME_SECONDS
+        latest_replies = (items[-1] for items in self._replies.values() if items)
+        return [
+            progress.first_stored_version
+            for seconds, progress in latest_replies
+            if seconds > start_seconds and progress.is_active
+        ]
+
+    async def _poll_forever(self, peer: PersistentConnection) -> None:
+        was_active = False
+        while True:
+            is_active = False
+            with contextlib.suppress(WeightcastError):
+                is_active = await self._poll_peer(peer, includes_head_ages=not was_active)
+            if is_active and not was_active:
+                self.on_peer_return()
+            was_active = is_active
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _poll_peer(self, peer: PersistentConnection, *, includes_head_ages: bool) -> bool:
+        """Return whether both origins are active members of one cluster."""
+        await peer.wait_connected(POLL_TIMEOUT_SECONDS)
+        request_seconds = get_boot_seconds()
+        progress = await peer.call(
+            ReadProgress(includes_head_ages), OriginProgress, timeout_seconds=POLL_TIMEOUT_SECONDS
+        )
+        settings = self._log.settings
+        if settings is None or progress.cluster_id not in ("", settings.cluster_id):
+            return False
+        self._replies[peer].append((request_seconds, progress))
+        if is_active := progress.is_active and self._log.is_active:
+            self.on_progress(progress)
+        return is_active

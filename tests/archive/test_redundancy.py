@@ -1,0 +1,203 @@
+"""Real origins regain every copy after a fault, and `/health` is 200 only once they have."""
+
+import json
+import time
+
+import pytest
+
+from tests.support.archive import Archive
+from tests.support.cluster import wait_until
+from tests.support.operations import send_request
+from tests.support.weights import generate_bf16_words, perturb_words
+from weightcast.archive.retention import FULL_COPY_INTERVAL
+from weightcast.config import GIB, MIB
+from weightcast.devtools.cluster.process import ServerProcess
+
+
+def read_health(archive: Archive, origin: ServerProcess) -> tuple[int, str]:
+    return send_request(archive.cluster, origin, "/health")
+
+
+def wait_for_horizon(archive: Archive, origins: list[ServerProcess]) -> None:
+    """Wait until only the latest four versions are protected."""
+    version = len(archive.weights) - 3
+    wait_until(
+        lambda: all(archive.read_state(o).first_protected_version == version for o in origins)
+    )
+
+
+def list_stored_versions(archive: Archive, origin: ServerProcess) -> list[int]:
+    return [item for item in archive.weights if archive.get_pack_path(origin, item).exists()]
+
+
+@pytest.mark.parametrize("limit_bytes", [None, GIB])
+def test_history_that_a_full_disk_displaced_is_refilled(start_archive, tmp_path, limit_bytes):
+    archive = start_archive(limit_bytes, max_pin_seconds=0.2)
+    origin, marker_path = archive.origins[0], tmp_path / "full"
+    usage = "os.statvfs_result((4096, 4096, 1 << 20, 0, 0, 0, 0, 0, 0, 255))"
+    statement = f"if os.path.exists({str(marker_path)!r}): return {usage}"
+    archive.restart_with_statement(origin, "statvfs", statement)
+    archive.publish_dense(8)
+    archive.wait_for_packs()
+    wait_for_horizon(archive, archive.origins)
+
+    marker_path.touch()
+    wait_until(lambda: list_stored_versions(archive, origin) == [5, 6, 7, 8])
+    assert read_health(archive, origin)[0] == 503
+    origin.restart()
+    wait_until(lambda: "other programs use its space" in read_health(archive, origin)[1])
+    marker_path.unlink()
+
+    wait_until(lambda: len(list_stored_versions(archive, origin)) == 8)
+    archive.wait_for_origins()
+
+
+def test_history_is_refilled_from_a_peer_that_was_silent(start_archive):
+    archive = start_archive(max_pin_seconds=0.2, origin_count=5)
+    empty_origin, *small_origins, large_origin = archive.origins
+    for origin in small_origins:
+        origin.command += ["--archive-limit-bytes", str(13 * MIB)]
+        origin.restart()
+        archive.wait_for_origins()
+    for _ in range(7):
+        archive.publish_dense()
+        wait_until(lambda: archive.get_pack_path(large_origin, len(archive.weights)).exists())
+        if len(archive.weights) > 4:
+            wait_for_horizon(archive, archive.origins)
+    wait_until(lambda: all(archive.read_state(o).first_kept_version == 3 for o in small_origins))
+    large_origin.pause()
+    empty_origin.restart(erase_data=True)
+    wait_until(lambda: archive.cluster.is_healthy(empty_origin))
+
+    large_origin.resume()
+
+    wait_until(lambda: list_stored_versions(archive, empty_origin) == list(archive.weights))
+
+
+def test_missed_versions_replace_older_ones_in_a_full_archive(start_archive):
+    archive = start_archive(max_pin_seconds=0.2)
+    origin = archive.origins[0]
+    archive.publish_dense(7)
+    archive.wait_for_packs()
+    origin.kill()
+    archive.publish_dense(7)
+    wait_for_horizon(archive, archive.origins[1:])
+
+    origin.command += ["--archive-limit-bytes", str(17 * MIB)]
+    origin.start()
+
+    wait_until(lambda: list_stored_versions(archive, origin) == list(range(8, 15)))
+    archive.wait_for_origins()
+
+
+def test_corrupt_pack_is_repaired_in_an_archive_at_its_limit(start_archive):
+    archive = start_archive(limit_bytes=13 * MIB)
+    archive.publish_dense(6)
+    archive.wait_for_packs()
+    origin = archive.origins[0]
+    for index in range(3):  # A fetch reads one of them from this origin.
+        archive.corrupt_chunk(origin, 1, index)
+
+    def is_repaired() -> bool:
+        archive.assert_fetchable(1)
+        return archive.is_pack_intact(origin, 1)
+
+    wait_until(is_repaired)
+    archive.assert_fetchable()
+
+
+def test_origin_without_a_majority_is_not_healthy(start_archive):
+    archive = start_archive()
+    archive.wait_for_origins()
+    for origin in archive.origins[1:]:
+        origin.pause()
+
+    wait_until(lambda: "cannot reach a majority" in read_health(archive, archive.origins[0])[1])
+
+    archive.origins[1].resume()
+    wait_until(lambda: archive.cluster.is_healthy(archive.origins[0]))
+
+
+def test_origin_that_was_paused_is_not_healthy_while_it_lacks_a_version(start_archive):
+    archive = start_archive()
+    origin = archive.origins[0]
+    stall_path = archive.restart_with_stall(origin, "pwritev")
+    archive.publish_dense()
+    archive.wait_for_packs()
+    origin.pause()
+    stall_path.touch()
+    archive.publish_dense()
+    time.sleep(3.5)  # Longer than an origin may lack a version.
+
+    origin.resume()
+
+    assert read_health(archive, origin)[0] == 503
+    stall_path.unlink()
+    archive.wait_for_origins()
+    archive.wait_for_packs()
+
+
+def test_origin_that_cannot_write_its_log_is_not_healthy(start_archive, tmp_path):
+    archive = start_archive()
+    origin, marker_path = archive.origins[0], tmp_path / "full"
+    program = f"""
+import os, weightcast.log.storage as storage
+def save_state(*arguments, function=storage.LogStorage.save_state):
+    if os.path.exists({str(marker_path)!r}): raise storage.InsufficientSpaceError("log is full")
+    function(*arguments)
+storage.LogStorage.save_state = save_state
+"""
+    archive.restart_with_program(origin, program)
+    marker_path.touch()
+
+    archive.publish_dense()
+
+    wait_until(lambda: read_health(archive, origin) == (503, "log is full\n"))
+    marker_path.unlink()
+    archive.wait_for_origins()
+
+
+def test_unexpected_error_in_a_full_copy_does_not_end_the_origin(start_archive):
+    archive = start_archive()
+    origin = archive.origins[0]
+    archive.restart_with_statement(origin, "link", "raise MemoryError")
+    archive.publish({"w": generate_bf16_words(1 << 17)})
+
+    archive.publish_sparse(FULL_COPY_INTERVAL + 1)
+
+    wait_until(lambda: "MemoryError" in origin.read_log())
+    archive.publish_sparse()
+    archive.wait_for_packs(len(archive.weights))
+    assert origin.is_running
+
+
+def test_chain_of_layout_changes_ends_without_space_for_a_full_copy(start_archive, tmp_path):
+    words = generate_bf16_words(1 << 18)
+    archive = start_archive(limit_bytes=int(2.9 * words.nbytes))
+    (extra_directory := tmp_path / "extra").mkdir()
+
+    for version in range(1, 17):
+        words = perturb_words(words, 0.001, version)
+        (extra_directory / "generation_config.json").write_text(json.dumps({"n": 10**version}))
+        archive.publish({"w": words}, extra_files=extra_directory)
+        archive.wait_for_packs(version)
+
+    assert max(archive.read_chain_length(origin, 16) for origin in archive.origins) <= 13
+    archive.assert_fetchable(13, 16)
+
+
+def test_version_that_an_evaluation_pins_stays_archived(start_archive):
+    archive = start_archive(limit_bytes=15 * MIB, max_pin_seconds=6, agent_count=1, gateway_count=1)
+    archive.publish_dense(6)
+    wait_for_horizon(archive, archive.origins)
+    archive.cluster.wait_until_serving()
+    gateway = archive.cluster.gateways[0]
+    status, text = send_request(archive.cluster, gateway, "/v1/sessions", {"weight_version": 1})
+    assert status == 200, text
+    time.sleep(1)  # An origin outside the session's majority learns of it.
+
+    archive.publish_dense()
+
+    for origin in archive.origins:
+        wait_until(lambda origin=origin: not archive.get_pack_path(origin, 2).exists())
+    archive.assert_fetchable(1)
