@@ -126,7 +126,7 @@ class InvalidMetadataError(WeightcastError):
 
 
 class PinRevokedError(RequestAbortedError):
-    """The host has reused a pinned version's slot. Discard what was computed since `check()`."""
+    """A pin's slot was reused or its version revoked. Discard what was computed since `check()`."""
 
     default_code: str = ErrorCode.VERSION_EVICTED
 

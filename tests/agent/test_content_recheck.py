@@ -6,9 +6,18 @@ import pytest
 
 import weightcast
 from tests.support.cluster import wait_until_async
-from tests.support.host import install_version, open_host
+from tests.support.engine_assignments import assign_engine
+from tests.support.host import (
+    RecordingSink,
+    install_version,
+    open_host,
+    run_executor,
+    wait_for_serving_version,
+)
 from tests.support.http_api import compute_tokens, create_weights, get_token_ids, open_http_api
 from weightcast.agent import slot_monitor
+from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.standin import StandinEngine
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.system.tasks import cancel_tasks
 
@@ -31,6 +40,25 @@ async def test_recheck_revokes_only_the_changed_version(
         await wait_until_async(lambda: host.get_versions() == [3 - changed_version])
         assert host.get_state().is_admitting == (changed_version == 1)
         await cancel_tasks([task])
+
+
+@pytest.mark.parametrize("window_seconds", [0.0, 500.0])
+async def test_copy_of_changed_bytes_does_not_outlive_its_slot(tmp_path, window_seconds):
+    engine = StandinEngine(0.005, max_loaded_versions=1)
+    async with open_host(tmp_path) as host:
+        await install_version(host, 1)
+        host.get_data(1).files[0].view[-1] ^= 1
+        async with run_executor(tmp_path, engine, reload_deadline_seconds=1e6) as executor:
+            await wait_for_serving_version(executor, 1)
+            executor.start(GenerationRequest("prompt", 1 << 20), sink := RecordingSink())
+            await assign_engine(host, executor, "keep", 1)
+            await install_version(host, 2)
+
+            await host.evict(1, window_seconds)
+
+            token_count = len(sink.token_ids)
+            await wait_until_async(lambda: sink.outcome or len(sink.token_ids) > token_count)
+            assert sink.outcome == "version_evicted"
 
 
 def flip_weight_byte(process_id, path):

@@ -52,11 +52,11 @@ from weightcast.system import directories
 from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
+from weightcast.versions.revocation_check import RevocationCheck
 from weightcast.worker.executor import Executor
 from weightcast.worker.fallback_file import FallbackFile
 from weightcast.worker.generation import Generation
 from weightcast.worker.reload_schedule import ReloadSchedule
-from weightcast.worker.revocation_check import RevocationCheck
 from weightcast.worker.served_version import ServedVersion
 
 

@@ -18,6 +18,7 @@ from tests.support.host import (
 )
 from weightcast.format.safetensors import encode_header
 from weightcast.system.runtime import get_boot_seconds
+from weightcast.versions.admission import REVOCATION_CACHE_SECONDS
 
 
 @pytest.fixture
@@ -239,7 +240,41 @@ async def test_stored_version_cannot_be_pinned_until_an_agent_has_verified_it(di
         await install_version(host, 1)
     with weightcast.LocalVersions(directory) as versions:
         assert get_refusal_code(versions.pin_version, 1) == "version_unavailable"
-        async with open_host(directory):
+        async with open_host(directory) as host:
             await wait_until_async(lambda: versions.read_admission_record().agent_id)
+            # Without any lease, the host may have missed a revocation.
+            assert get_refusal_code(versions.pin_version, 1) == "version_unavailable"
+            host.set_admission(get_boot_seconds(), "lease_expired")
             with versions.pin_version(1) as pin:  # Admission is still closed.
                 assert pin.is_valid()
+
+
+async def test_revoked_version_ends_its_pins_and_admits_nothing(directory, versions):
+    async with open_host(directory) as host:
+        await install_version(host, 1)
+        await wait_for_version(versions, 1)
+        pin = versions.pin_current_version()
+
+        host.apply_revocations({1}, is_complete=True)
+        await asyncio.sleep(2 * REVOCATION_CACHE_SECONDS)  # As before a host confirms it.
+
+        assert not pin.is_valid()
+        with pytest.raises(weightcast.PinRevokedError) as raised:
+            pin.check()
+        assert raised.value.code == "version_revoked"
+        assert get_refusal_code(versions.pin_current_version) == "not_ready"
+        assert get_refusal_code(versions.check_admission, 1) == "not_ready"
+        assert get_refusal_code(versions.pin_version, 1) == "version_unavailable"
+
+
+async def test_pin_ends_on_a_host_that_may_have_missed_a_revocation(directory, versions):
+    async with open_host(directory, max_pin_seconds=2.0) as host:
+        await install_version(host, 1)
+        await wait_for_version(versions, 1)
+        pin = versions.pin_current_version()
+
+        host.set_admission(get_boot_seconds() - 2.0, "lease_expired")
+        await asyncio.sleep(2 * REVOCATION_CACHE_SECONDS)
+
+        with pytest.raises(weightcast.PinRevokedError, match="no lease within max_pin_seconds"):
+            pin.check()

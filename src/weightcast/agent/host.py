@@ -54,6 +54,7 @@ class _Resident:
     data: VersionData
     is_adopted: bool  # False for a recovered version until the agent has checked it in the log.
     is_skipped: bool = False  # Evicted while current; admission on an older version continues.
+    is_dropped: bool = False  # Its pins are revoked at once, those of copies included.
     eviction: asyncio.Task[None] | None = None
     eviction_boot_seconds: float = math.inf
     revocation_boot_seconds: float = math.inf
@@ -424,6 +425,7 @@ class Host:
         self, resident: _Resident, window_seconds: float, grace_seconds: float
     ) -> asyncio.Task[None]:
         deadline = get_boot_seconds() + window_seconds
+        resident.is_dropped |= not grace_seconds
         resident.eviction_boot_seconds = min(resident.eviction_boot_seconds, deadline)
         resident.revocation_boot_seconds = min(
             resident.revocation_boot_seconds, deadline + grace_seconds
@@ -443,6 +445,7 @@ class Host:
             and get_boot_seconds() < resident.eviction_boot_seconds
         ):
             await self._wait_for_eviction_progress()
+        await self._recheck_copied_version(resident)
         announced_header = None
         while True:
             if version == self.current_version and not resident.is_skipped:
@@ -466,6 +469,23 @@ class Host:
         self._notify_workers()
         logger.info("evicted version=%d", version)
         await self._release_slot(slot, resident.data)
+
+    async def _recheck_copied_version(self, resident: _Resident) -> None:
+        """An engine keeps its copy after the eviction, and nothing could then find a change."""
+        version = resident.entry.version
+        states = (report.state for report in self._get_reports() if report.state)
+        if resident.is_dropped or not any(
+            state.copies_weights and version in (state.loaded_version, state.loading_version)
+            for state in states
+        ):
+            return
+        start_seconds = get_boot_seconds()
+        recheck = start_task(self._evictions, self._monitor.recheck_version(resident.data))
+        recheck.add_done_callback(lambda _: self._eviction_wakeup.set())
+        while not (recheck.done() or resident.is_dropped):
+            await self._wait_for_eviction_progress()
+        if not resident.is_dropped:  # The workers have not been asked to release their pins yet.
+            resident.revocation_boot_seconds += get_boot_seconds() - start_seconds
 
     async def _wait_for_eviction_progress(self) -> None:
         self._eviction_wakeup.clear()

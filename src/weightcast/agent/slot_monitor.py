@@ -18,6 +18,7 @@ from collections.abc import Callable, Iterable
 from weightcast.agent.slot import CommittedFiles
 from weightcast.agent.write_watcher import WriteWatcher
 from weightcast.format.version_data import VersionData
+from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import run_all
 from weightcast.versions.integrity import describe_difference, read_writable_mappings, scan_files
@@ -107,17 +108,27 @@ class SlotMonitor:
                     if cause:
                         self._on_corruption(data, cause)
 
-    def _recheck_content(self, data: VersionData) -> tuple[str, float]:
-        """Return how `data` has changed, if it has, and the CPU time that this took."""
-        start_seconds, cause = time.thread_time(), ""
-        with contextlib.suppress(ValueError):  # The version was removed, and its files closed.
-            for index in data.layout.list_chunks(data.partition):
+    async def recheck_version(self, data: VersionData) -> None:
+        """Compare `data` with its checksums now, on several threads."""
+        with contextlib.suppress(RuntimeError):  # No thread is free.
+            cause, _ = await asyncio.to_thread(self._recheck_content, data, MAX_THREAD_COUNT)
+            if cause:
+                self._on_corruption(data, cause)
+
+    def _recheck_content(self, data: VersionData, thread_count: int = 1) -> tuple[str, float]:
+        """Return how `data` has changed, if it has, and the CPU time of the calling thread."""
+        start_seconds = time.thread_time()
+        causes: list[str] = []
+
+        def check_chunk(index: int) -> None:
+            if not causes and data in self._versions:
                 self._wait_for_budget()
-                if cause or data not in self._versions:
-                    break
                 if not data.table.get_row(index).matches_content(data.get_chunk(index)):
-                    cause = f"chunk {index=} differs from its checksum"
-        return cause, time.thread_time() - start_seconds
+                    causes.append(f"chunk {index=} differs from its checksum")
+
+        with contextlib.suppress(ValueError):  # The version was removed, and its files closed.
+            run_in_parallel(check_chunk, data.layout.list_chunks(data.partition), thread_count)
+        return causes[0] if causes else "", time.thread_time() - start_seconds
 
     def _find_changed_files(self) -> _Causes:
         return {

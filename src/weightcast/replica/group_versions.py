@@ -27,6 +27,8 @@ class GroupVersions(LocalVersions):
     The replica admits by the leader's admission record, so the leader's lease gives it P3 and P5.
     """
 
+    _pins_check_revocations = False  # A worker checks each token itself, and keeps its models.
+
     def __init__(
         self,
         agent_directory: str | os.PathLike[str],

@@ -56,6 +56,8 @@ class ReplicaVersions(GroupVersions):
     `listen_address` is where they reach the leader. The secrets come from the environment.
     """
 
+    _pins_check_revocations = True
+
     def __init__(
         self,
         agent_directory: str | os.PathLike[str],

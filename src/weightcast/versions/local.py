@@ -21,6 +21,7 @@ from weightcast.versions.admission import AdmissionRecord, read_admission_record
 from weightcast.versions.layout import VERSIONS_DIRECTORY
 from weightcast.versions.link import EngineNotice, LinkClient, WorkerReport
 from weightcast.versions.pin import Eviction, VersionPin
+from weightcast.versions.revocation_check import RevocationCheck
 from weightcast.versions.state import WorkerState
 
 logger = logging.getLogger(__name__)
@@ -42,9 +43,14 @@ class LocalVersions:
     quickly.
     """
 
+    _pins_check_revocations = True
+
     def __init__(self, agent_directory: str | os.PathLike[str]) -> None:
         self._directory = Path(agent_directory).absolute()
         self._condition = threading.Condition()
+        self._revocations = (
+            RevocationCheck(self._directory) if self._pins_check_revocations else None
+        )
         self._pins: dict[VersionPin, Eviction | None] = {}  # With the last eviction announced.
         # A record counts only if it is from an agent that was seen alive and is not older than one
         # already read. That rejects a directory left from before a reboot or restored from a copy.
@@ -111,7 +117,9 @@ class LocalVersions:
 
     def get_current_version(self) -> int:
         """Return the version for new requests, or raise RequestRefusedError with the cause."""
-        return self._read_admitting_record().current_version
+        version = self._read_admitting_record().current_version
+        self._check_not_revoked(version, ErrorCode.NOT_READY)
+        return version
 
     def pin_current_version(self) -> VersionPin:
         """Admit a new request, or raise RequestRefusedError."""
@@ -120,6 +128,7 @@ class LocalVersions:
     def pin_version(self, version: int, digest: str | None = None) -> VersionPin:
         """Pin a resident version for work that already runs on it, or raise RequestRefusedError."""
         pin = self._create_pin(version)
+        pin.revocations = self._revocations
         with self._condition:
             self._pins[pin] = None
         try:
@@ -128,6 +137,7 @@ class LocalVersions:
                 message = f"no agent has verified {version=} in agent_directory={self._directory}"
                 raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
             pin.check_digest(digest)
+            self._check_not_revoked(version, ErrorCode.VERSION_UNAVAILABLE)
         except RequestRefusedError:
             pin.release()
             raise
@@ -141,6 +151,7 @@ class LocalVersions:
         """
         with self._condition:
             record = self._read_admitting_record()
+            self._check_not_revoked(version, ErrorCode.NOT_READY)
             min_version = max(record.lease_version, self._highest_admitted_version)
             if not min_version <= version <= record.current_version:
                 raise RequestRefusedError(
@@ -207,6 +218,10 @@ class LocalVersions:
         record.check_admitting(get_boot_seconds())
         return record
 
+    def _check_not_revoked(self, version: int, code: str) -> None:
+        if self._revocations and (error := self._revocations.find_error(version)):
+            raise RequestRefusedError(str(error), code)
+
     def _remove_pin(self, pin: VersionPin) -> None:
         with self._condition:
             eviction = self._pins.pop(pin, None)
@@ -233,6 +248,8 @@ class LocalVersions:
     def announce_changes(self) -> None:
         """Run the callbacks for what has changed since the last call."""
         evictions = {}
+        if self._revocations:  # It must see each lease: a restarted agent's record has none.
+            self._revocations.read_record()
         with self._condition:
             record = self.read_admission_record()
             for pin, announced_eviction in self._pins.items():

@@ -10,11 +10,12 @@ from typing import Any, NamedTuple, Self
 
 import msgspec
 
-from weightcast.errors import ErrorCode, PinRevokedError, RequestRefusedError
+from weightcast.errors import ErrorCode, GenerationError, PinRevokedError, RequestRefusedError
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions import layout
 from weightcast.versions.integrity import compare_with_manifest
 from weightcast.versions.layout import SlotState
+from weightcast.versions.revocation_check import RevocationCheck
 from weightcast.versions.tensors import TensorView, map_tensors
 
 # A pin outside the agent's directory is safe, but its memory is not counted in the host's bound.
@@ -37,8 +38,8 @@ class VersionPin:
     """One complete, verified version. Its files and tensors are valid only while the pin is.
 
     The host revokes a pin whose slot it urgently needs, whose files have changed, or whose version
-    the log has lost. So call `check()` after computing a result and before using it. Leaving a
-    `with` block does that, then releases the pin.
+    the log has lost or revoked. So call `check()` after computing a result and before using it.
+    Leaving a `with` block does that, then releases the pin.
     """
 
     def __init__(
@@ -49,6 +50,7 @@ class VersionPin:
         self.directory = path / layout.FILES_DIRECTORY
         self.request_count = 1  # How many requests the pin stands for; guides retention.
         self.is_copied = False
+        self.revocations: RevocationCheck | None = None
         self._is_detached = False  # The slot was given up, and the pin stands for the copy alone.
         self._agent_directory = agent_directory
         self._record_path = path / layout.RECORD_FILE
@@ -77,13 +79,19 @@ class VersionPin:
         self.metadata: dict[str, Any] = entry.metadata
 
     def is_valid(self) -> bool:
-        """Return whether everything read from this version so far was intact. One syscall."""
+        """Return whether everything read from this version so far was intact, and may be used."""
+        if self._find_revocation():
+            return False
         with self._lock:
             if self._descriptor < 0:
                 return self._is_detached
             return layout.is_content_intact(self._descriptor)
 
     def check(self) -> None:
+        if error := self._find_revocation():
+            raise PinRevokedError(
+                f"the pin on version={self.version} has ended: {error}", error.code
+            )
         if not self.is_valid():
             cause = "released" if self._descriptor < 0 else "revoked by the host"
             raise PinRevokedError(f"the pin on version={self.version} was {cause}")
@@ -174,6 +182,9 @@ class VersionPin:
                 self.check()
         finally:
             self.release()
+
+    def _find_revocation(self) -> GenerationError | None:
+        return self.revocations.find_error(self.version) if self.revocations else None
 
     def _unlock_slot(self) -> None:
         descriptor, self._descriptor = self._descriptor, -1
