@@ -294,12 +294,15 @@ async def test_group_keeps_its_version_across_a_lost_worker_and_gateway(start_ap
     assert refusal["error"]["code"] == "invalid_resume_token"
 
 
-async def test_group_beyond_a_workers_capacity_waits_only_on_a_gateway(start_api):
+async def test_group_beyond_a_workers_capacity_waits_and_is_cancelled_whole(start_api):
     api = await start_api(agent_count=1, worker_arguments=["--max-concurrent-requests", "2"])
     _, response = await api.complete(prompt="a", n=5, max_tokens=3)
     assert get_token_ids([response]) == [i for s in range(5) for i in compute_tokens(1, "a", 3, s)]
     (worker,) = api.cluster.workers
     body = {"prompt": "a", "n": 3, "max_tokens": ENDLESS_TOKEN_COUNT}
+    stream = await api.open_stream(worker, **body)
+    await api.wait_for_metric("weightcast_worker_active_requests", 3, worker)
     async with api.session.post(api.get_url("/v1/completions", worker), json=body) as refusal:
         assert (refusal.status, refusal.headers["Retry-After"]) == (503, "1")
+    stream.response.close()
     await api.wait_for_metric("weightcast_worker_active_requests", 0, worker)

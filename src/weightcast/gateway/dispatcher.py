@@ -5,6 +5,7 @@ The gateway and the Python `Client` are both thin layers over this class.
 
 import asyncio
 import logging
+import math
 import random
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
@@ -68,6 +69,11 @@ class _Search:
     last_error: GenerationError | None = None
     failure_count: int = 0
     delay_seconds: float = MIN_RETRY_DELAY_SECONDS
+    first_wait_seconds: float = math.inf  # When a round first ended without a worker.
+
+    @property
+    def wait_seconds(self) -> float:
+        return max(get_boot_seconds() - self.first_wait_seconds, 0.0)
 
 
 class Dispatcher:
@@ -114,6 +120,9 @@ class Dispatcher:
     async def start(self, trajectory: Trajectory, session_id: str | None) -> Callable[[], object]:
         """Produce `trajectory` in the background; return the function that cancels it."""
         await self._clocks.date_trajectory(trajectory)
+        max_concurrent_requests = self._limits.max_concurrent_requests
+        if (n := trajectory.request.sample_count) > max_concurrent_requests:
+            raise InvalidRequestError(f"{n=} exceeds the gateway's {max_concurrent_requests=}")
         if session_id is not None:
             await self._join_session(trajectory, session_id)
         elif trajectory.pin is None and (version := trajectory.request.constraint.weight_version):
@@ -270,7 +279,8 @@ class Dispatcher:
                 excluded.add(worker)
                 continue
             token_count = len(trajectory.token_ids)
-            error = await self.links.get_link(worker).run_attempt(trajectory, is_probe)
+            worker_link = self.links.get_link(worker)
+            error = await worker_link.run_attempt(trajectory, is_probe, search.wait_seconds)
             if error is None:
                 return
             if isinstance(error, InvalidRequestError):
@@ -282,7 +292,12 @@ class Dispatcher:
             if len(trajectory.token_ids) > token_count:
                 search = _Search(get_boot_seconds())
                 excluded.clear()
-            if isinstance(error, RequestAbortedError):
+            if error.code == ErrorCode.OVERLOADED and trajectory.pin:
+                search.start_seconds = get_boot_seconds()  # A holder exists; wait for its capacity.
+                if isinstance(error, RequestAbortedError):  # It has waited in the worker's queue.
+                    excluded.clear()
+                    continue
+            elif isinstance(error, RequestAbortedError):
                 self.resume_counts[error.code] += 1
                 search.start_seconds = get_boot_seconds()
                 search.failure_count += error.code != ErrorCode.VERSION_EVICTED
@@ -312,10 +327,9 @@ class Dispatcher:
                 f"max_pin_seconds={self.view.settings.max_pin_seconds}",
                 code=ErrorCode.PIN_TIMEOUT,
             )
-        elif is_overloaded:
-            search.start_seconds = get_boot_seconds()  # A holder exists; wait for its capacity.
         else:
             self._require_placement(trajectory, elapsed_seconds, last_error)
+        search.first_wait_seconds = min(search.first_wait_seconds, get_boot_seconds())
         self.waiting_count += 1
         try:
             await asyncio.sleep(search.delay_seconds * random.uniform(0.5, 1.0))

@@ -66,7 +66,9 @@ class WorkerLink:
         self._interval_seconds = 0.0  # The last one sent.
         self.task = create_logged_task(self._run())
 
-    async def run_attempt(self, trajectory: Trajectory, is_probe: bool) -> GenerationError | None:
+    async def run_attempt(
+        self, trajectory: Trajectory, is_probe: bool, wait_seconds: float
+    ) -> GenerationError | None:
         """Pin `trajectory` and add the worker's tokens to it; return why that ended early.
 
         A probe only pins.
@@ -78,9 +80,8 @@ class WorkerLink:
         else:
             request = trajectory.create_generation_request(can_hand_off=True)
             interval_seconds = self._interval_seconds = self._pool.stream_interval_seconds
-            self._send(
-                link.Start(attempt_id, request, trajectory.request.is_streamed, interval_seconds)
-            )
+            is_streamed = trajectory.request.is_streamed
+            self._send(link.Start(attempt_id, request, is_streamed, interval_seconds, wait_seconds))
         self._attempts[attempt_id] = attempt
         self._pool.table.set_own_count(self._worker, len(self._attempts))
         try:

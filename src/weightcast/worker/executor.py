@@ -31,6 +31,7 @@ from weightcast.worker.fallback_file import Fallback, FallbackFile
 from weightcast.worker.generation import Generation, GenerationCounters
 from weightcast.worker.load_failures import LoadFailure, LoadFailures
 from weightcast.worker.reload_schedule import ReloadSchedule
+from weightcast.worker.request_queue import RequestQueue
 from weightcast.worker.revocation_check import RevocationCheck
 from weightcast.worker.served_version import ServedVersion
 
@@ -67,6 +68,7 @@ class Executor:
         self._engine = engine
         self._address = address
         self._capacity = capacity
+        self._queue = RequestQueue(capacity, lambda: self.active_count)
         self._counters = GenerationCounters()
         self._served: list[ServedVersion] = []  # Includes those that are retiring.
         self._revocations = RevocationCheck(agent_directory)
@@ -146,10 +148,16 @@ class Executor:
         if tasks := [served.task for served in self._served]:
             await asyncio.wait(tasks, timeout=timeout_seconds + _CLOSE_TIMEOUT_SECONDS)
 
-    def start(self, request: GenerationRequest, sink: GenerationSink) -> Generation:
-        """Pin `request` and begin generating, or raise a GenerationError without calling `sink`."""
+    def start(
+        self, request: GenerationRequest, sink: GenerationSink, wait_seconds: float = 0.0
+    ) -> Generation:
+        """Pin `request` and begin generating, or raise a GenerationError without calling `sink`.
+
+        `wait_seconds` is how long a gateway has found no worker for it.
+        """
         self._check_not_draining()
-        if (active_count := self.active_count) >= self._capacity:
+        is_full = (active_count := self.active_count) >= self._capacity
+        if is_full and not self._queue.can_add(request, wait_seconds):
             message = f"the worker is at its limit: {active_count=}, capacity={self._capacity}"
             raise RequestRefusedError(message, ErrorCode.OVERLOADED)
         if request.version is None:
@@ -162,7 +170,11 @@ class Executor:
         if max_pin_seconds is not None and request.pin_age_seconds >= max_pin_seconds:
             message = f"pin_age_seconds={request.pin_age_seconds:.1f} exceeds {max_pin_seconds=}"
             raise RequestAbortedError(message, ErrorCode.PIN_TIMEOUT)
-        generation = served.start_generation(request, sink, self._counters, self._revocations)
+        generation = served.start_generation(
+            request, sink, self._counters, self._revocations, is_queued=is_full
+        )
+        if is_full:
+            self._queue.add(generation, wait_seconds)
         if self._is_late_request(request, served):
             served.late_generations.add(generation)
         if max_pin_seconds is not None:
@@ -313,7 +325,9 @@ class Executor:
             raise RequestRefusedError(failure.message, ErrorCode.VERSION_UNAVAILABLE)
         pin = self._versions.pin_version(version, digest)
         try:
-            served = ServedVersion(self._engine, pin, self._failures, self._wakeup.set)
+            served = ServedVersion(
+                self._engine, pin, self._failures, self._wakeup.set, self._queue.handle_end
+            )
         except Exception as error:
             pin.release()
             cause = f"the engine cannot open {version=}: {error}"
@@ -371,14 +385,15 @@ class Executor:
 
     def _detect_stall(self) -> None:
         now, step_count = get_boot_seconds(), self._counters.step_count
-        running_count = sum(len(served.generations) for served in self._served if served.is_loaded)
-        if not running_count or step_count != self._progress_step_count:
+        loaded = [served for served in self._served if served.is_loaded]
+        is_running = any(not item.is_queued for served in loaded for item in served.generations)
+        if not is_running or step_count != self._progress_step_count:
             self._progress_step_count, self._progress_boot_seconds = step_count, now
             self._stall_message = ""
         elif now - self._progress_boot_seconds > STALL_TIMEOUT_SECONDS:
             self._stall_message = (
                 f"the engine has produced no token for {STALL_TIMEOUT_SECONDS:g} s: "
-                f"{running_count=}"
+                f"running_count={sum(len(served.generations) for served in loaded)}"
             )
 
     def _retire_evicted_versions(self) -> None:

@@ -23,6 +23,7 @@ class Start(_Message):
     request: GenerationRequest
     is_streamed: bool
     stream_interval_seconds: float  # For every streamed attempt of this link, from now on.
+    wait_seconds: float = 0.0  # Since its last token; 0 until every holder has refused it once.
 
 
 class SetInterval(_Message):

@@ -12,7 +12,7 @@ from weightcast.engines.interface import (
     PromptDetails,
     TopLogprobs,
 )
-from weightcast.errors import ErrorCode
+from weightcast.errors import ErrorCode, GenerationError
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.pin import VersionPin
 from weightcast.worker.revocation_check import RevocationCheck
@@ -53,6 +53,8 @@ class Generation:
         self.version = pin.version
         self.digest = pin.digest
         self.engine_parameters = model.parameters
+        self.is_queued = False  # It waits for the worker's capacity.
+        self._is_model_loaded = False
         self._sink: GenerationSink | None = sink  # None once ended.
         self._pin = pin
         self._model = model
@@ -70,7 +72,30 @@ class Generation:
         return self.request.max_tokens - len(self.request.token_ids) - self._step_count
 
     def start_engine(self) -> None:
-        self._cancel_engine = self._model.start(self.request, self)
+        """Call it once the model is loaded. A queued request starts when it leaves the queue."""
+        self._is_model_loaded = True
+        if not self.is_queued:
+            self._cancel_engine = self._model.start(self.request, self)
+
+    def start_engine_or_abort(self) -> None:
+        try:
+            self.start_engine()
+        except GenerationError as error:
+            self.abort(error.code, str(error))
+
+    def leave_queue(self) -> None:
+        self.is_queued = False
+        if timer := self._timers.pop("queue", None):
+            timer.cancel()
+        if self._is_model_loaded:
+            self.start_engine_or_abort()
+
+    def set_queue_timeout(self, timeout_seconds: float) -> None:
+        def return_to_gateway() -> None:
+            if sink := self._end():
+                sink.abort(ErrorCode.OVERLOADED, f"the worker stayed full for {timeout_seconds=}")
+
+        self._set_timer("queue", get_boot_seconds() + timeout_seconds, return_to_gateway)
 
     def cancel(self) -> None:
         """Stop without calling the sink again. Does nothing after the end."""

@@ -164,7 +164,9 @@ class _LinkSession:
         self._cancel_attempt(message.attempt_id)
         if isinstance(message, link.Start):
             self._set_interval(message.stream_interval_seconds)
-            self._start_attempt(message.attempt_id, message.request, message.is_streamed)
+            self._start_attempt(
+                message.attempt_id, message.request, message.is_streamed, message.wait_seconds
+            )
         elif isinstance(message, link.Probe):
             self._start_attempt(message.attempt_id, _PROBE_REQUEST, is_streamed=False)
             self._cancel_attempt(message.attempt_id)
@@ -174,11 +176,15 @@ class _LinkSession:
         self.checkpoint_batch.interval_seconds = max(seconds, MIN_CHECKPOINT_INTERVAL_SECONDS)
 
     def _start_attempt(
-        self, attempt_id: int, request: GenerationRequest, is_streamed: bool
+        self,
+        attempt_id: int,
+        request: GenerationRequest,
+        is_streamed: bool,
+        wait_seconds: float = 0.0,
     ) -> None:
         attempt = _Attempt(self, attempt_id, is_streamed)
         try:
-            generation = attempt.generation = self._executor.start(request, attempt)
+            generation = attempt.generation = self._executor.start(request, attempt, wait_seconds)
         except GenerationError as error:
             is_invalid = isinstance(error, InvalidRequestError)
             self.send(link.Failed(attempt_id, error.code, str(error), is_invalid))

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
 from weightcast.engines.replica import open_model
-from weightcast.errors import ErrorCode, GenerationError, OperationTimeoutError, WeightcastError
+from weightcast.errors import ErrorCode, OperationTimeoutError, WeightcastError
 from weightcast.system.runtime import get_boot_seconds, run_until_stopped
 from weightcast.system.tasks import create_logged_task
 from weightcast.versions.pin import VersionPin
@@ -24,7 +24,12 @@ class ServedVersion:
     """Owns `pin`. Calls `on_change` when it has loaded, failed or closed."""
 
     def __init__(
-        self, engine: Engine, pin: VersionPin, failures: LoadFailures, on_change: Callable[[], None]
+        self,
+        engine: Engine,
+        pin: VersionPin,
+        failures: LoadFailures,
+        on_change: Callable[[], None],
+        on_generation_end: Callable[[Generation], None],
     ) -> None:
         self.pin = pin
         self.version = pin.version
@@ -39,6 +44,7 @@ class ServedVersion:
         self._model = open_model(engine, pin)
         self.is_loaded = not engine.has_slow_load
         self._on_change = on_change
+        self._on_generation_end = on_generation_end
         self._handoff_deadline = self._abort_deadline = math.inf
         self._abort_timer: asyncio.TimerHandle | None = None
         self._load_timeout: asyncio.Timeout | None = None  # While the model loads.
@@ -66,11 +72,13 @@ class ServedVersion:
         sink: GenerationSink,
         counters: GenerationCounters,
         revocations: RevocationCheck,
+        is_queued: bool,
     ) -> Generation:
         """If the model is still loading, the request waits for it."""
         generation = Generation(
             request, sink, self.pin, self._model, counters, revocations, self._remove
         )
+        generation.is_queued = is_queued
         if self.is_loaded:
             generation.start_engine()
         self.generations.add(generation)
@@ -105,7 +113,8 @@ class ServedVersion:
             movable = [
                 item
                 for item in self.generations
-                if item.request.can_hand_off and self._model.can_resume(item.request)
+                if item.request.can_hand_off
+                and (item.is_queued or self._model.can_resume(item.request))
             ]
             # The longest go first: they have to move anyway, and the others may finish here.
             movable.sort(key=lambda item: item.remaining_token_count, reverse=True)
@@ -128,6 +137,7 @@ class ServedVersion:
         self.generations.discard(generation)
         self.late_generations.discard(generation)
         self.pin.request_count = len(self.generations)
+        self._on_generation_end(generation)
         if self.is_retiring and not self.generations:
             self._is_drained.set()
 
@@ -185,8 +195,5 @@ class ServedVersion:
         self.is_loaded = True
         logger.info("loaded version=%d seconds=%.3f", self.version, self.load_seconds)
         for generation in list(self.generations):
-            try:
-                generation.start_engine()
-            except GenerationError as error:
-                generation.abort(error.code, str(error))
+            generation.start_engine_or_abort()
         self._on_change()
