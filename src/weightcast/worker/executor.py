@@ -26,6 +26,7 @@ from weightcast.replica.group_versions import GroupVersions
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.link import REPORT_INTERVAL_SECONDS
+from weightcast.versions.pin import VersionPin
 from weightcast.versions.state import WorkerState, truncate_cause
 from weightcast.worker.fallback_file import Fallback, FallbackFile
 from weightcast.worker.generation import Generation, GenerationCounters
@@ -34,6 +35,7 @@ from weightcast.worker.reload_schedule import ReloadSchedule
 from weightcast.worker.request_queue import RequestQueue
 from weightcast.worker.revocation_check import RevocationCheck
 from weightcast.worker.served_version import ServedVersion
+from weightcast.worker.version_rotation import VersionRotation, rank_victim
 
 logger = logging.getLogger(__name__)
 
@@ -73,6 +75,7 @@ class Executor:
         self._served: list[ServedVersion] = []  # Includes those that are retiring.
         self._revocations = RevocationCheck(agent_directory)
         self._failures = LoadFailures()
+        self._rotation = VersionRotation()
         # The last that new requests got. No other old version can return to service (P3).
         self._admitted_version, self._admitted_digest = 0, ""
         self._fallback_file = FallbackFile(agent_directory, address)
@@ -165,7 +168,7 @@ class Executor:
         elif error := self._revocations.find_error(request.version):
             raise error
         else:
-            served = self._select_pinned_version(request.version, request.digest)
+            served = self._select_pinned_version(request.version, request, wait_seconds)
         max_pin_seconds = self.max_pin_seconds
         if max_pin_seconds is not None and request.pin_age_seconds >= max_pin_seconds:
             message = f"pin_age_seconds={request.pin_age_seconds:.1f} exceeds {max_pin_seconds=}"
@@ -303,13 +306,21 @@ class Executor:
             message, ErrorCode.VERSION_LAG_EXCEEDED if is_behind else ErrorCode.NOT_READY
         )
 
-    def _select_pinned_version(self, version: int, digest: str | None) -> ServedVersion:
+    def _select_pinned_version(
+        self, version: int, request: GenerationRequest, wait_seconds: float
+    ) -> ServedVersion:
         self._retire_evicted_versions()
-        served = self._find_version(version)
+        served, digest = self._find_version(version), request.digest
         if served is None:
             if not self._has_engine_capacity():
                 message = f"the engine does not have {version=} loaded and cannot load another"
-                raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
+                if self._is_single_version:  # The planner assigns its version.
+                    raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
+                self._pin_unless_failed(version, digest).release()
+                if wait_seconds or not request.can_hand_off:  # No other worker has accepted it.
+                    self._rotation.record_demand(version, request.is_evaluation, wait_seconds)
+                    self._wakeup.set()
+                raise RequestRefusedError(message, ErrorCode.OVERLOADED)
             served = self._open_version(version, digest)
         served.pin.check_digest(digest)
         served.pin.check_available()
@@ -319,11 +330,14 @@ class Executor:
         limit = self._engine.max_loaded_versions
         return limit is None or len(self._served) < limit
 
-    def _open_version(self, version: int, digest: str | None = None) -> ServedVersion:
+    def _pin_unless_failed(self, version: int, digest: str | None) -> VersionPin:
         failure = self._failures.get_failure(version)
         if failure and not self._failures.is_retry_due(version):
             raise RequestRefusedError(failure.message, ErrorCode.VERSION_UNAVAILABLE)
-        pin = self._versions.pin_version(version, digest)
+        return self._versions.pin_version(version, digest)
+
+    def _open_version(self, version: int, digest: str | None = None) -> ServedVersion:
+        pin = self._pin_unless_failed(version, digest)
         try:
             served = ServedVersion(
                 self._engine, pin, self._failures, self._wakeup.set, self._queue.handle_end
@@ -365,6 +379,8 @@ class Executor:
         if record.current_version and not (self._is_draining or self._load_assigned_version()):
             self._restore_admitted_version(record)
             victim = self._load_current_version(record)
+        if victim is None and not self._is_draining:
+            self._rotate_versions()
         if victim is None or self._unload_if_due(victim, record):
             self._schedule.end_wait()
         if (serving := self._get_serving_version()) is not None:
@@ -438,9 +454,30 @@ class Executor:
         elif self._failures.is_retry_due(version):
             if not self._has_engine_capacity():
                 serving = self._get_serving_version()  # It is unloaded last.
-                return min(self._served, key=lambda s: (s is serving, not s.is_retiring, s.version))
+                return min(
+                    self._served, key=lambda s: (s is serving, not s.is_retiring, rank_victim(s))
+                )
             self._open_for_new_requests(version)
         return None
+
+    def _rotate_versions(self) -> None:
+        """Load the next old version that was refused at `max_loaded_versions`, or unload for it."""
+        if not (version := self._rotation.get_next_version()):
+            return
+        if self._find_version(version):
+            self._rotation.remove_demand(version)
+        elif self._has_engine_capacity():
+            self._rotation.remove_demand(version)
+            with suppress(RequestRefusedError):
+                self._open_version(version)
+        elif victim := self._rotation.select_victim(
+            version, self._served, self._get_serving_version()
+        ):
+            now = get_boot_seconds()
+            window_seconds = self._engine.handoff_window_seconds
+            abort_deadline = math.inf if victim.has_training_requests else now + window_seconds
+            message = f"the engine is replacing version={victim.version}"
+            victim.retire(ErrorCode.VERSION_EVICTED, message, now, abort_deadline)
 
     def _restore_admitted_version(self, record: AdmissionRecord) -> None:
         """Load the previous version again if the current one has failed and the lease covers it."""

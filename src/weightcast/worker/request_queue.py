@@ -1,4 +1,4 @@
-"""Pinned requests that wait for a worker's capacity. They count as active, so new work is refused."""
+"""Pinned requests that wait for a worker's capacity. As active ones, they exclude new work."""
 
 import asyncio
 from collections.abc import Callable

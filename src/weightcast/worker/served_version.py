@@ -36,7 +36,7 @@ class ServedVersion:
         self.generations: set[Generation] = set()
         self.late_generations: set[Generation] = set()  # See `WorkerState.late_request_count`.
         self.was_current = False  # Only such a version admits new requests.
-        self.open_boot_seconds = get_boot_seconds()
+        self.open_boot_seconds = self.last_use_boot_seconds = get_boot_seconds()
         self.load_seconds = 0.0  # Set when the load ends, also by a failure.
         self._failures = failures
         self._engine = engine
@@ -65,6 +65,10 @@ class ServedVersion:
     @property
     def evaluation_count(self) -> int:
         return sum(generation.request.is_evaluation for generation in self.generations)
+
+    @property
+    def has_training_requests(self) -> bool:
+        return not all(generation.request.is_evaluation for generation in self.generations)
 
     def start_generation(
         self,
@@ -137,6 +141,7 @@ class ServedVersion:
         self.generations.discard(generation)
         self.late_generations.discard(generation)
         self.pin.request_count = len(self.generations)
+        self.last_use_boot_seconds = get_boot_seconds()
         self._on_generation_end(generation)
         if self.is_retiring and not self.generations:
             self._is_drained.set()

@@ -1,0 +1,80 @@
+"""Shares an engine's `max_loaded_versions` among the old versions that requests need. No I/O.
+
+The planner counts a host's slots, which may exceed that limit. So the versions take turns: an idle
+one is unloaded at once, and a busy one after a time slice, when its requests wait in turn.
+"""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+from weightcast.system.runtime import get_boot_seconds
+from weightcast.worker.served_version import ServedVersion
+
+DEMAND_LIFETIME_SECONDS = 1.5  # A gateway repeats a waiting request within 0.5 s.
+MIN_BUSY_WAIT_SECONDS = 2.0  # A busy version is not unloaded for a shorter wait.
+MIN_TIME_SLICE_SECONDS = 5.0
+TIME_SLICE_LOAD_RATIO = 5
+MIN_IDLE_SECONDS_FOR_EVALUATION = 10.0  # A training session may be between two turns.
+
+
+class _Demand(NamedTuple):
+    is_evaluation: bool
+    start_boot_seconds: float
+    last_boot_seconds: float  # Of the last refusal.
+
+
+class VersionRotation:
+    def __init__(self) -> None:
+        self._demands: dict[int, _Demand] = {}  # By resident version.
+
+    def record_demand(self, version: int, is_evaluation: bool, wait_seconds: float) -> None:
+        now = get_boot_seconds()
+        previous = self._demands.get(
+            version, demand := _Demand(is_evaluation, now - wait_seconds, now)
+        )
+        if is_evaluation == previous.is_evaluation:
+            start_seconds = min(demand.start_boot_seconds, previous.start_boot_seconds)
+            self._demands[version] = _Demand(is_evaluation, start_seconds, now)
+        elif not is_evaluation:
+            self._demands[version] = demand
+
+    def remove_demand(self, version: int) -> None:
+        del self._demands[version]
+
+    def get_next_version(self) -> int:
+        """Return the version with the longest wait, training's first, or 0."""
+        min_seconds = get_boot_seconds() - DEMAND_LIFETIME_SECONDS
+        demands = self._demands
+        self._demands = {v: d for v, d in demands.items() if d.last_boot_seconds >= min_seconds}
+        return min(self._demands, key=self._demands.__getitem__, default=0)
+
+    def select_victim(
+        self, version: int, versions: Collection[ServedVersion], serving: ServedVersion | None
+    ) -> ServedVersion | None:
+        """Return the loaded version to unload now for `version`, if any."""
+        candidates = [s for s in versions if s.is_loaded and not (s.is_retiring or s is serving)]
+        if retiring := [served for served in versions if served.is_retiring]:
+            if not all(served.generations for served in retiring):
+                return None  # One is closing.
+            candidates = [served for served in candidates if not served.generations]
+        victims = (served for served in candidates if _can_unload(served, self._demands[version]))
+        return min(victims, key=rank_victim, default=None)
+
+
+def rank_victim(served: ServedVersion) -> tuple[bool, bool, float]:
+    """Idle versions come first, then those of evaluations."""
+    is_busy = bool(served.generations)
+    return served.has_training_requests, is_busy, served.last_use_boot_seconds
+
+
+def _can_unload(served: ServedVersion, demand: _Demand) -> bool:
+    now = get_boot_seconds()
+    if demand.is_evaluation:
+        idle_seconds = now - served.last_use_boot_seconds
+        return not served.generations and idle_seconds >= MIN_IDLE_SECONDS_FOR_EVALUATION
+    service_seconds = now - served.open_boot_seconds - served.load_seconds
+    if not served.has_training_requests:  # The requests for which it was loaded may be in transit.
+        return service_seconds >= DEMAND_LIFETIME_SECONDS
+    slice_seconds = max(MIN_TIME_SLICE_SECONDS, TIME_SLICE_LOAD_RATIO * served.load_seconds)
+    has_waited = now - demand.start_boot_seconds >= MIN_BUSY_WAIT_SECONDS
+    return has_waited and service_seconds >= slice_seconds

@@ -1,0 +1,71 @@
+"""An engine with `max_loaded_versions=2` on a host that holds three versions."""
+
+import asyncio
+
+import pytest
+
+from tests.support.cluster import wait_until_async
+from tests.support.host import (
+    RecordingSink,
+    install_version,
+    open_host,
+    run_executor,
+    wait_for_serving_version,
+)
+from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.standin import StandinEngine
+from weightcast.errors import RequestRefusedError
+from weightcast.worker import version_rotation
+
+
+@pytest.fixture
+async def executor(tmp_path, monkeypatch):
+    """It has versions 2 and 3 loaded."""
+    monkeypatch.setattr(version_rotation, "MIN_TIME_SLICE_SECONDS", 0.0)
+    monkeypatch.setattr(version_rotation, "MIN_IDLE_SECONDS_FOR_EVALUATION", 0.0)
+    engine = StandinEngine(0.005, max_loaded_versions=2)
+    async with open_host(tmp_path, 5) as host, run_executor(tmp_path, engine) as executor:
+        for version in (1, 2, 3):
+            await install_version(host, version)
+            await wait_for_serving_version(executor, version)
+        yield executor
+
+
+def try_request(executor, version, wait_seconds=100.0, **fields):
+    """Return the generation and its sink, or None if the worker asks the caller to wait."""
+    request = GenerationRequest("a", 1 << 20, version=version, **{"can_hand_off": True} | fields)
+    try:
+        return executor.start(request, sink := RecordingSink(), wait_seconds), sink
+    except RequestRefusedError as error:
+        if error.code != "overloaded":
+            raise
+        return None
+
+
+@pytest.mark.parametrize("is_evaluation", [False, True])
+async def test_idle_version_is_unloaded_for_a_pinned_request(executor, is_evaluation):
+    _, sink = await wait_until_async(lambda: try_request(executor, 1, is_evaluation=is_evaluation))
+    await wait_until_async(lambda: sink.token_ids)
+    assert (executor.get_refusal(), executor.get_state().loaded_version) == (None, 3)
+    with pytest.raises(RequestRefusedError, match="not resident"):
+        try_request(executor, 9)
+
+
+async def test_busy_versions_take_turns(executor):
+    _, sink = try_request(executor, 2)
+    for version in (1, 2):
+        _, next_sink = await wait_until_async(lambda v=version: try_request(executor, v))
+        assert sink.outcome == "version_evicted"
+        sink = next_sink
+
+
+async def test_evaluation_displaces_no_training_and_a_direct_request_is_not_aborted(executor):
+    generation, sink = try_request(executor, 2, can_hand_off=False)
+    for is_evaluation in (True, False):
+        assert try_request(executor, 2)  # It is not retiring.
+        for _ in range(10):
+            assert try_request(executor, 1, is_evaluation=is_evaluation) is None
+            await asyncio.sleep(0.03)
+    assert sink.outcome is None
+    generation.cancel()
+    await wait_until_async(lambda: try_request(executor, 1))
