@@ -27,13 +27,13 @@ from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.link import REPORT_INTERVAL_SECONDS
 from weightcast.versions.pin import VersionPin
+from weightcast.versions.revocation_check import RevocationCheck
 from weightcast.versions.state import WorkerState, truncate_cause
 from weightcast.worker.fallback_file import Fallback, FallbackFile
 from weightcast.worker.generation import Generation, GenerationCounters
 from weightcast.worker.load_failures import LoadFailure, LoadFailures
 from weightcast.worker.reload_schedule import ReloadSchedule
 from weightcast.worker.request_queue import RequestQueue
-from weightcast.worker.revocation_check import RevocationCheck
 from weightcast.worker.served_version import ServedVersion
 from weightcast.worker.version_rotation import VersionRotation, rank_victim
 

@@ -15,7 +15,7 @@ from weightcast.engines.interface import (
 from weightcast.errors import ErrorCode, GenerationError
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.pin import VersionPin
-from weightcast.worker.revocation_check import RevocationCheck
+from weightcast.versions.revocation_check import RevocationCheck
 
 _MAX_FIRST_STEP_COUNT = 256
 

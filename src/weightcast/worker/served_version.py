@@ -12,10 +12,10 @@ from weightcast.errors import ErrorCode, OperationTimeoutError, WeightcastError
 from weightcast.system.runtime import get_boot_seconds, run_until_stopped
 from weightcast.system.tasks import create_logged_task
 from weightcast.versions.pin import VersionPin
+from weightcast.versions.revocation_check import RevocationCheck
 from weightcast.versions.state import truncate_cause
 from weightcast.worker.generation import Generation, GenerationCounters
 from weightcast.worker.load_failures import LoadFailures
-from weightcast.worker.revocation_check import RevocationCheck
 
 logger = logging.getLogger(__name__)
 

@@ -1,1 +1,0 @@
-from weightcast.versions.revocation_check import RevocationCheck as RevocationCheck
