@@ -38,6 +38,5 @@ For 768 MiB with 1% changed, on 32 cores with a load average of 45 and 0.3% stea
 
 ## Limits
 
-- The faulty version itself stays unreadable.
-- The learner's own decoder makes the proof. One that errs in the same way every time would pass it.
-- The proof runs on four threads of the learner's process, and a publish that follows at once waits for it.
+The faulty version itself stayed unreadable, and the learner's kernels made both proofs. So the proof now runs before the commit:
+see [bugs/undecodable-delta-acknowledged.md](bugs/undecodable-delta-acknowledged.md). The archive rebuilds only the uploads of other publishers.

@@ -1,13 +1,12 @@
-"""A payload that the learner damages after encoding it costs no later version."""
+"""A payload that the learner damages after encoding it costs no version."""
 
 from unittest.mock import patch
 
 import pytest
 
 from tests.support.archive import ELEMENT_COUNT
-from tests.support.cluster import wait_until
-from tests.support.operations import send_request
-from tests.support.weights import generate_bf16_words
+from tests.support.weights import generate_bf16_words, perturb_words
+from weightcast import Publisher
 from weightcast.archive.reader import ArchiveReader
 from weightcast.config import MIB
 from weightcast.errors import VersionUnavailableError
@@ -15,6 +14,7 @@ from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.publisher import upload_buffer
 from weightcast.publisher.encoder_pool import EncoderPool
+from weightcast.publisher.payload_proof import PayloadProof
 from weightcast.publisher.upload_buffer import UploadBuffer
 
 
@@ -40,8 +40,8 @@ def corrupt_payloads(encoding):
 
 
 @pytest.mark.parametrize("encoding", [Encoding.DELTA, Encoding.COMPRESSED], ids=lambda e: e.name)
-def test_versions_that_follow_an_invalid_payload_at_once_are_intact(
-    start_archive, payload_retention, encoding
+def test_version_with_a_damaged_payload_is_intact(
+    start_archive, payload_retention, caplog, encoding
 ):
     archive = start_archive()
     archive.publish_dense()
@@ -56,25 +56,29 @@ def test_versions_that_follow_an_invalid_payload_at_once_are_intact(
 
     archive.publish_sparse(3)
 
+    archive.assert_fetchable()
+    assert "sending chunks raw" in caplog.text
+
+
+def test_no_delta_refers_to_an_invalid_version_of_an_earlier_release(start_archive):
+    archive = start_archive()
+    archive.publish_dense()
+    weights = {"w": perturb_words(archive.weights[1]["w"], 0.01)}
+    with (
+        corrupt_payloads(Encoding.DELTA),
+        patch.object(PayloadProof, "prove_result", lambda self, index, result: result),
+    ):
+        archive.publish(weights, request_id="invalid")
+
+    with Publisher() as archive.publisher:
+        archive.publish(weights, request_id="invalid")  # They become its base without a download.
+        archive.publish_sparse(3)
+
     archive.assert_fetchable(1, 3, 4, 5)
     with pytest.raises(VersionUnavailableError, match="does not rebuild"):
         archive.fetch(2)
     archive.wait_for_packs(3, 4, 5)
     assert archive.read_chain_length(archive.origins[0], 5) == 3
-
-
-def test_invalid_delta_is_reported_without_a_host_or_a_reader(start_archive):
-    archive = start_archive()
-    archive.publish_dense()
-
-    with corrupt_payloads(Encoding.DELTA):
-        archive.publish_sparse()
-
-    def count_reports() -> int:
-        replies = [send_request(archive.cluster, origin, "/health") for origin in archive.origins]
-        return sum("does not rebuild" in text for _, text in replies)
-
-    wait_until(lambda: count_reports() >= 2)
 
 
 def test_no_origin_rebuilds_a_chunk_to_prove_a_sparse_update(start_archive, payload_retention):

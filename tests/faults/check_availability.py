@@ -31,7 +31,6 @@ def check_availability(
     for fetch in history.get_records(Fetch):
         if (
             fetch.weights_sha256 is None
-            and not log.has_invalid_deltas(fetch.version)
             and log.published.find_first_time(fetch.version) <= fetch.start
             and fetch.end < log.find_protection_end(fetch.version, history.setup.max_pin_seconds)
             and not overlaps(timeline.quorum_outages, fetch.start, fetch.end)

@@ -97,12 +97,7 @@ class ObservedLog:
 
     def is_unloadable(self, version: int) -> bool:
         content = self.get_content(version)
-        return (content is not None and content.is_unloadable) or self.has_invalid_deltas(version)
-
-    def has_invalid_deltas(self, version: int) -> bool:
-        entry = self.entries.get(version)
-        attempts = self.attempts.get(entry.request_id, ()) if entry else ()
-        return any(attempt.has_invalid_deltas for attempt in attempts)
+        return content is not None and content.is_unloadable
 
 
 def check_log(log: ObservedLog) -> Iterator[Violation]:

@@ -80,10 +80,6 @@ class ConvergenceCampaign(abc.ABC):
     def limit_resource(self, server: Any, resource: str) -> AbstractContextManager[None]:
         """From its next start, its "link", "disk" or "processor" needs `full_copy_seconds`."""
 
-    def count_invalid_packs(self) -> int:
-        """Return how often an origin has found a payload that does not rebuild, if known."""
-        return 0
-
     def run_origin_recovery(self, resource: str, disk: str) -> None:
         """A rolling restart: once the origin has caught up, publishing depends on it."""
         origin, *peers = self._generator.sample(origins := self._cluster.origins, len(origins))
@@ -132,28 +128,22 @@ class ConvergenceCampaign(abc.ABC):
             self._publish_version(is_dense)
 
     def run_damaged_payload(self, is_compressed: bool) -> None:
-        """Every version after the damaged one can be fetched, however soon it follows."""
+        """A version whose payloads were damaged can be fetched, and so can those that follow."""
         training, generator = self._training, self._generator
         if is_compressed:
             training.prepare_compressible_update()
         stage = "compressed_before_digest" if is_compressed else "before_digest"
-        previous_count = self.count_invalid_packs()
         with self._injector.corrupt_deltas(training.learner, stage):
-            damaged = training.attempt_publish(False, PUBLISH_TIMEOUT_SECONDS)
-        # If a host's read reveals the damage before the commit, the origins take the content.
-        may_be_repaired = self.count_invalid_packs() > previous_count
+            versions = [self._publish_version(is_dense=False)]
         if generator.random() < 0.3:  # Its successor takes the base from the origins.
             training.replace_learner()
-        versions, delay_seconds = [], generator.choice([0.0, 0.0, 0.05, 1.0])
+        delay_seconds = generator.choice([0.0, 0.0, 0.05, 1.0])
         for _ in range(3):
             time.sleep(delay_seconds)
             versions.append(self._publish_version(is_dense=False))
         for version in versions:
             if (fetch := self.fetch_version(version)).weights_sha256 is None:
-                self.fail("P2", f"{version=} is lost after {damaged.version=}: {fetch.detail}")
-        is_intact = damaged.version and self.fetch_version(damaged.version).weights_sha256
-        if is_intact and not may_be_repaired:
-            self.fail("coverage", f"{damaged.version=} is intact")
+                self.fail("P2", f"{version=} is lost: {fetch.detail}")
 
     def _publish_version(self, is_dense: bool) -> int:
         publish = self._training.attempt_publish(is_dense, PUBLISH_TIMEOUT_SECONDS)

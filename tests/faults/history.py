@@ -143,13 +143,12 @@ class SessionDeletion(msgspec.Struct, tag=True, kw_only=True):
     was_expired: bool = False  # The answer was `session_expired`.
 
 
-# When a learner's deltas are damaged: before it has proved that they rebuild; after that but before
-# it has hashed them, so that only receivers can tell; or after both. The last stage damages
-# compressed payloads instead.
+# When a learner's deltas are damaged: before the encoder has checked that they rebuild; after that,
+# together with their digests, so that no receiver can tell; or after that, without their digests.
+# The last stage damages compressed payloads and their digests instead.
 CorruptionStage = Literal[
     "before_proof", "before_digest", "after_digest", "compressed_before_digest"
 ]
-COMMITTED_CORRUPTION_STAGES = ("before_digest", "compressed_before_digest")
 
 
 class Publish(msgspec.Struct, tag=True, kw_only=True):
@@ -165,7 +164,6 @@ class Publish(msgspec.Struct, tag=True, kw_only=True):
     error: str | None = None  # The exception's class name, LEARNER_DIED or LEARNER_HUNG.
     detail: str = ""
     rank: int = 0  # The records of one distributed call have the same `publisher` and `start`.
-    has_invalid_deltas: bool = False  # They were damaged at the stage `before_digest`.
 
     @property
     def may_commit(self) -> bool:

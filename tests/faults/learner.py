@@ -21,7 +21,7 @@ import msgspec
 import numpy as np
 
 import weightcast
-from tests.faults.history import COMMITTED_CORRUPTION_STAGES, CorruptionStage, Setup
+from tests.faults.history import CorruptionStage, Setup
 from tests.faults.models import create_model
 from tests.faults.reference import Content, create_partition_options
 
@@ -92,7 +92,7 @@ def corrupt_deltas(stage: CorruptionStage) -> Iterator[None]:
         if result.encoding is not encoding or not result.payload:
             return result
         payload, row = corrupt_payload(result.payload), result.row
-        if stage in COMMITTED_CORRUPTION_STAGES:
+        if stage != "after_digest":
             row = row._replace(payload_digest=hash_chunk(payload))
         return result._replace(payload=payload, row=row)
 

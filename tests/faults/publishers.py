@@ -16,7 +16,6 @@ from typing import Any
 import msgspec
 
 from tests.faults.history import (
-    COMMITTED_CORRUPTION_STAGES,
     LEARNER_DIED,
     LEARNER_HUNG,
     CorruptionStage,
@@ -117,7 +116,6 @@ class Learner:
                 content=content,
                 start=start,
                 end=get_time(),
-                has_invalid_deltas=request["corruption_stage"] in COMMITTED_CORRUPTION_STAGES,
                 **(json.loads(line) if line.endswith("\n") else failure),
             )
 

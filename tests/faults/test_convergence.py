@@ -41,9 +41,6 @@ class ProcessCampaign(ConvergenceCampaign):
     def fetch_version(self, version: int) -> Fetch:
         return self._harness.recorder.fetch_version(version)
 
-    def count_invalid_packs(self) -> int:
-        return self._harness.count_origin_messages("invalid pack")
-
     @contextmanager
     def limit_resource(self, server: ServerProcess, resource: str) -> Iterator[None]:
         limits = {

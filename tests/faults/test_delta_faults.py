@@ -5,9 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.faults.check_progress import ACTIVATION_LIMIT_SECONDS
 from tests.faults.harness import StartScenario
-from tests.faults.history import Completion, CorruptionStage
+from tests.faults.history import CorruptionStage
 from tests.faults.recorder import wait_until
 from tests.faults.test_safety_mechanisms import assert_result, corrupt_file
 from tests.faults.workload import LoadProfile
@@ -17,7 +16,11 @@ SHORT_REQUESTS = LoadProfile(max_token_count=30)
 
 @pytest.mark.parametrize(
     ("stage", "message"),
-    [("before_proof", "sending chunks raw"), ("after_digest", "rejected chunk")],
+    [
+        ("before_proof", "sending chunks raw"),
+        ("before_digest", "sending chunks raw"),
+        ("after_digest", "rejected chunk"),
+    ],
 )
 def test_corrupt_deltas_reach_no_worker_and_no_archive(
     start_scenario: StartScenario, stage: CorruptionStage, message: str
@@ -31,31 +34,6 @@ def test_corrupt_deltas_reach_no_worker_and_no_archive(
     for version in (2, 3):
         assert recorder.fetch_version(version).weights_sha256 is not None
     harness.assert_promises_kept()
-
-
-def test_delta_that_is_corrupted_after_its_proof_is_reported_and_replaced(
-    start_scenario: StartScenario,
-):
-    harness = start_scenario(seed=84, agent_count=10, gateway_count=1, profile=SHORT_REQUESTS)
-    cluster, recorder = harness.cluster, harness.recorder
-    with harness.injector.corrupt_deltas(recorder.training.learner, "before_digest"):
-        invalid_version = recorder.publish_versions(1, is_dense=False)
-
-    def has_cause() -> bool:
-        text = "".join((recorder.run_command("status")[0] or "").split())
-        return "invalid_head" in text and "doesnotrebuild" in text
-
-    wait_until(has_cause, "status gave the cause", ACTIVATION_LIMIT_SECONDS)
-    for worker in cluster.workers:
-        assert harness.run_request(worker).version == invalid_version - 1
-    assert "does not rebuild" in recorder.fetch_version(invalid_version).detail
-    for version in (invalid_version + 1, invalid_version + 2):
-        assert recorder.publish_versions(1, is_dense=False) == version
-        recorder.wait_until_served(version)
-        assert recorder.fetch_version(version).weights_sha256 is not None
-    assert not has_cause()
-    harness.assert_promises_kept()
-    assert invalid_version not in {c.version for c in harness.history.get_records(Completion)}
 
 
 @pytest.mark.parametrize(("defect", "violated_promise"), [(None, None), ("verification", "P1")])

@@ -11,7 +11,7 @@ import safetensors.numpy
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast import Publisher, RequestConflictError
 from weightcast.config import MIB
-from weightcast.publisher import base_keeper, base_proof, snapshot
+from weightcast.publisher import base_proof, snapshot
 from weightcast.publisher.comparison import Comparison
 from weightcast.publisher.log_writer import LogWriter
 from weightcast.publisher.upload_buffer import UploadBuffer
@@ -21,8 +21,7 @@ MAX_DELTA_SIZE = 0.03 * BASE_WORDS.nbytes
 
 
 @pytest.fixture
-def publisher(cluster, each_implementation, monkeypatch):
-    monkeypatch.setattr(base_keeper, "MIN_BASE_WAIT_SECONDS", 30)
+def publisher(cluster, each_implementation):
     with Publisher() as publisher:
         publisher.publish({"w": BASE_WORDS}, request_id="first")
         yield publisher
@@ -114,21 +113,6 @@ def test_deltas_are_dropped_if_the_base_is_not_proved(publish_words, monkeypatch
         words = perturb_words(BASE_WORDS, 0.01)
         assert publish_words(words) > 0.6 * words.nbytes
     assert publish_words(perturb_words(words, 0.01)) < MAX_DELTA_SIZE
-
-
-def test_base_is_not_overwritten_while_its_proof_reads_it(publish_words, monkeypatch):
-    def prove_after_return(*arguments):
-        assert has_returned.wait(60)
-        outcomes.append(is_payload_valid(*arguments))
-        return outcomes[-1]
-
-    has_returned, outcomes, is_payload_valid = threading.Event(), [], base_proof.is_payload_valid
-    publish_words(BASE_WORDS)
-    monkeypatch.setattr(base_keeper, "MIN_BASE_WAIT_SECONDS", 0.1)
-    monkeypatch.setattr(base_proof, "is_payload_valid", prove_after_return)
-    publish_words(words := perturb_words(BASE_WORDS, 0.01))
-    assert publish_words(perturb_words(words, 0.01), has_returned.set) < MAX_DELTA_SIZE
-    assert set(outcomes) == {True}
 
 
 def test_retry_leaves_the_base_usable(publisher, publish_words):

@@ -48,7 +48,7 @@ def run_job(kind, *, compress=False, base_chunk_size=MIB, held_base=BASE):
     with contextlib.closing(EncoderPool()) as pool:
         results = pool.run_job(job)
     assert bytes(base) == (CONTENT if kind == "in place" else held_base)
-    for start, (row, encoding, payload, _) in zip(range(0, len(BASE), MIB), results, strict=True):
+    for start, (row, encoding, payload, *_) in zip(range(0, len(BASE), MIB), results, strict=True):
         expected, output = CONTENT[start : start + MIB], bytearray(BASE[start : start + MIB])
         payload = expected if encoding is Encoding.RAW else payload
         decode_payload(EncodedChunk(encoding, payload), memoryview(output))

@@ -246,7 +246,6 @@ class Learner:
 
     def __init__(self, name: str, cluster: Cluster) -> None:
         self.name = name
-        self.has_invalid_deltas = False
         self.process = Process(name, cluster.learner_machine)
         self._cluster = cluster
         self._requests: queue.SimpleQueue[tuple[Publish, float]] = queue.SimpleQueue()
@@ -262,7 +261,6 @@ class Learner:
             request_id=request_id,
             content=content,
             start=get_time(),
-            has_invalid_deltas=self.has_invalid_deltas,
         )
         self._cluster.history.add_record(publish)
         if self.process.is_alive:

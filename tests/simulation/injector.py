@@ -10,7 +10,7 @@ from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any, Literal
 
-from tests.faults.history import COMMITTED_CORRUPTION_STAGES, CorruptionStage, Fault, get_time
+from tests.faults.history import CorruptionStage, Fault, get_time
 from tests.faults.learner import corrupt_deltas
 from tests.simulation.cluster import Cluster, Learner, Server
 from tests.simulation.invariants import Invariants, wrap_function
@@ -182,9 +182,7 @@ class Injector:
     def corrupt_deltas(self, learner: Learner, stage: CorruptionStage) -> Iterator[None]:
         """No other learner may publish meanwhile."""
         with self.record_fault("corrupt_deltas"), corrupt_deltas(stage):
-            learner.has_invalid_deltas = stage in COMMITTED_CORRUPTION_STAGES
             yield
-            learner.has_invalid_deltas = False
 
     def flip_resident_bit(self, agent: Server) -> Callable[[], bool]:
         """Damage the current version in memory. Return a test of whether the host still has it."""

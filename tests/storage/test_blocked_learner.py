@@ -5,7 +5,7 @@ import threading
 import pytest
 
 from tests.support.weights import perturb_words
-from weightcast.publisher import base_keeper, segment_writer
+from weightcast.publisher import segment_writer
 
 
 @pytest.mark.parametrize(
@@ -21,7 +21,6 @@ def test_call_does_not_wait_for_the_storage(
     archive, has_returned, timely_returns = start_archive(), threading.Event(), []
     archive.publish_dense()
     archive.publish_sparse()
-    monkeypatch.setattr(base_keeper, "MIN_BASE_WAIT_SECONDS", 60)
     monkeypatch.setattr(segment_writer, "DENSE_SEGMENT_SIZE", 1)
     proxy.fault, session = stall_request, archive.publisher._session
     if has_full_copy_in_progress:

@@ -1,6 +1,5 @@
 """Decides what the next deltas refer to, and keeps that base from one publish to the next."""
 
-import dataclasses
 from collections.abc import Mapping
 
 import msgspec
@@ -11,20 +10,16 @@ from weightcast.format.manifest import Manifest
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.base import Base
 from weightcast.publisher.base_download import BaseDownload
-from weightcast.publisher.base_proof import BaseProof, SentUpload
+from weightcast.publisher.base_proof import BaseProof
 from weightcast.publisher.object_storage import ObjectStorage
 from weightcast.publisher.planning import add_base, has_useful_dense_delta, plan_delta_upload
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.system.loop_thread import LoopThread
 
-# `publish_async` waits about as long for the base's proof as a second copy would take.
-MIN_BASE_WAIT_SECONDS = 0.5
-ALLOCATED_BYTES_PER_SECOND = 2e9
-
 
 class BaseKeeper:
-    """After a commit, the base's proof and its full copy in `storage` read it in the background."""
+    """After a commit, the full copy in `storage` may read the base in the background."""
 
     def __init__(
         self, archive: VersionReader, loop: LoopThread, storage: ObjectStorage | None
@@ -34,20 +29,13 @@ class BaseKeeper:
         self._loop = loop
         self._storage = storage
         self._proof = BaseProof(archive)
-        self._sent = SentUpload(None)
 
-    def plan_overwrite(
-        self, snapshot: Snapshot, request: PublishRequest, is_link_slow: bool
-    ) -> Manifest | None:
+    def plan_overwrite(self, snapshot: Snapshot, is_link_slow: bool) -> Manifest | None:
         """Assume that the base is the head. Return None unless `snapshot` may overwrite it now."""
         base = self.base
         if snapshot.data.files or not base or base.pool is not snapshot.pool:
             return None
-        copy_seconds = snapshot.local_manifest.total_size / ALLOCATED_BYTES_PER_SECOND
-        timeout_seconds = min(MIN_BASE_WAIT_SECONDS + copy_seconds, request.remaining_seconds / 2)
         if not snapshot.has_layout_of(base) or not self._wait_for_full_copy(0):
-            return None
-        if not self._loop.run(self._proof.wait_until_content_is_unused(timeout_seconds)):
             return None
         base.revert_uncommitted_deltas()
         manifest = add_base(snapshot, base.data.manifest, base.headers)
@@ -95,11 +83,6 @@ class BaseKeeper:
             return snapshot.data.manifest
         return plan_delta_upload(snapshot, manifest, base.read_range)
 
-    def start_upload(self) -> SentUpload:
-        base = self.base
-        self._sent = SentUpload((base.data.layout, base.data.table) if base else None)
-        return self._sent
-
     def record_failed_upload(
         self, snapshot: Snapshot, payloads: Mapping[int, EncodedChunk]
     ) -> None:
@@ -111,23 +94,18 @@ class BaseKeeper:
                 if chunk.encoding is Encoding.DELTA
             ]
 
-    def adopt_committed_upload(
-        self, snapshot: Snapshot, payloads: Mapping[int, EncodedChunk], entry: LogEntry
-    ) -> Base:
+    def adopt_committed_upload(self, snapshot: Snapshot, entry: LogEntry) -> Base:
+        """`entry` names another upload if an earlier attempt of the request has committed."""
+        self._proof.proved_update_id = snapshot.data.update_id
         self.replace_base(base := snapshot.convert_to_base(entry.digest))
-        sent = dataclasses.replace(self._sent, payloads=payloads)
-        self._loop.call_soon(self._proof.start_proof, base, entry, sent)
         return base
 
     def transfer_files_to(self, snapshot: Snapshot) -> None:
         """Drop the base, which `snapshot` has overwritten."""
-        self._loop.run(self._proof.cancel_proof())
         self.base = None
         snapshot.keep_borrowed_files()
 
     def replace_base(self, base: Base | None) -> None:
-        if base is None and self.base is not None:  # A successor has awaited its proof.
-            self._loop.run(self._proof.cancel_proof())
         self._wait_for_full_copy(None)
         previous, self.base = self.base, base
         if previous is not None and not (base and base.data.files is previous.data.files):

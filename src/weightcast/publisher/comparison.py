@@ -1,6 +1,6 @@
 """The step of `publish_async` that blocks the learner: the base becomes the new version.
 
-It never waits for the network. The upload runs beside it, and takes each window's deltas.
+It never waits for the network. The upload begins beside it, and takes its deltas afterward.
 """
 
 import threading
@@ -36,7 +36,7 @@ class Comparison:
         self._encoders = encoders
         self._allows_dense_deltas = allows_dense_deltas
         self._results: dict[ChunkRange, list[ChunkResult]] = {}
-        self._window_events = {window: threading.Event() for window in windows}
+        self._windows = windows
         self._has_ended = threading.Event()
         self._error: WeightcastError | None = None
         self._is_stopped = False
@@ -46,12 +46,10 @@ class Comparison:
         """Afterward the caller may change its weights. If it raises, call `fail_upload`."""
         thread_count = MAX_ENCODER_COUNT if self.manifest.is_sparse else MAX_THREAD_COUNT
         with self._run_lock:
-            self._encoders.run_in_parallel(
-                self._compare_window, list(self._window_events), thread_count
-            )
+            self._encoders.run_in_parallel(self._compare_window, self._windows, thread_count)
             if not self._is_stopped:
                 self._snapshot.detach_source()
-        self._end_waits()
+        self._has_ended.set()
 
     def fail_upload(self, error: BaseException) -> bool:
         """Return False if `run` has completed, so that the upload continues."""
@@ -59,15 +57,18 @@ class Comparison:
             return False
         error_class = type(error) if isinstance(error, WeightcastError) else WeightcastError
         self._error = error_class(f"nothing was published: reading the weights raised {error!r}")
-        self._end_waits()
+        self._has_ended.set()
         return True
 
-    def take_results(self, window: ChunkRange, request: PublishRequest) -> list[ChunkResult]:
-        self._wait_for_event(self._window_events[window], request)
+    def take_results(self, window: ChunkRange) -> list[ChunkResult]:
+        """Call it after `wait_until_complete`."""
         return self._results.pop(window)
 
     def wait_until_complete(self, request: PublishRequest) -> None:
-        self._wait_for_event(self._has_ended, request)
+        if not self._has_ended.wait(request.remaining_seconds):
+            raise request.create_timeout_error("the weights are still being compared")
+        if self._error is not None:
+            raise self._error
 
     def stop(self) -> None:
         """Return once nothing writes to the base."""
@@ -86,14 +87,3 @@ class Comparison:
         results = self._encoders.run_job(job)
         self._base.add_uncommitted_deltas(window, manifest.chunk_size, results)
         self._results[window] = results
-        self._window_events[window].set()
-
-    def _end_waits(self) -> None:
-        for event in (*self._window_events.values(), self._has_ended):
-            event.set()
-
-    def _wait_for_event(self, event: threading.Event, request: PublishRequest) -> None:
-        if not event.wait(request.remaining_seconds):
-            raise request.create_timeout_error("the weights are still being compared")
-        if self._error is not None:
-            raise self._error

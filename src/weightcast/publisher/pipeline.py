@@ -7,8 +7,8 @@ from weightcast.format.manifest import ChunkRange
 from weightcast.publisher.base import Base
 from weightcast.publisher.comparison import Comparison
 from weightcast.publisher.encoder_pool import MAX_ENCODER_COUNT, EncoderPool
-from weightcast.publisher.object_upload import ObjectUpload
 from weightcast.publisher.origin_upload import OriginUpload
+from weightcast.publisher.payload_proof import PayloadProof
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.window_encoder import ChunkResult, WindowJob
@@ -33,6 +33,7 @@ class UploadPipeline:
         request: PublishRequest,
     ) -> None:
         self.was_limited_by_link = False
+        self.proof = PayloadProof(snapshot.data, base)
         self._snapshot = snapshot
         self._comparison = comparison
         self._base = base
@@ -47,15 +48,12 @@ class UploadPipeline:
         """Afterward the snapshot's files and its rows of the chunk table are complete."""
         manifest = self._snapshot.data.manifest
         windows = self._upload.order_windows(self._snapshot.list_windows(manifest, self._base))
-        # Hashing, and the threads for the storage and the hosts, would prolong the learner's wait.
-        if self._comparison and (not self._is_sparse or isinstance(self._upload, ObjectUpload)):
+        if self._comparison:  # Hashes, proofs and uploads would prolong the learner's wait.
             self._comparison.wait_until_complete(self._request)
         try:
             self._encoders.run_in_parallel(self._add_window, windows, self._count_threads())
         finally:
             self._is_stopped = True
-        if self._comparison:
-            self._comparison.wait_until_complete(self._request)
         if self._rejected_indexes:
             logger.warning(
                 "sending chunks raw, because their base or payload failed its checksum: "
@@ -71,7 +69,7 @@ class UploadPipeline:
             return min(max(2, thread_count), MAX_CODING_THREAD_COUNT)
         if not self._is_sparse:  # They outpace any link, and each keeps its arrays in the heap.
             return MAX_THREAD_COUNT
-        return MAX_CODING_THREAD_COUNT if self._comparison else MAX_ENCODER_COUNT
+        return MAX_THREAD_COUNT if self._comparison else MAX_ENCODER_COUNT
 
     def _add_window(self, window: ChunkRange) -> None:
         upload, reserved_length = self._upload, 0 if self._is_sparse else window.length
@@ -95,11 +93,13 @@ class UploadPipeline:
 
     def _encode_window(self, window: ChunkRange, *, compress: bool) -> list[ChunkResult]:
         snapshot, base, manifest = self._snapshot, self._base, self._snapshot.data.manifest
+        indexes = snapshot.data.layout.find_chunks(window)
         if self._comparison:
-            deltas = self._comparison.take_results(window, self._request)
-            chunks = zip(snapshot.data.layout.find_chunks(window), deltas, strict=True)
-            return [self._complete_chunk(*chunk, compress=compress) for chunk in chunks]
-        results = self._encoders.run_job(snapshot.create_job(window, manifest, base, compress))
+            chunks = zip(indexes, self._comparison.take_results(window), strict=True)
+            results = [self._complete_chunk(*chunk, compress=compress) for chunk in chunks]
+        else:
+            results = self._encoders.run_job(snapshot.create_job(window, manifest, base, compress))
+        results = [self.proof.prove_result(*chunk) for chunk in zip(indexes, results, strict=True)]
         snapshot.unmap_range(window)
         if base is not None:
             base.unmap_range(window)

@@ -13,7 +13,7 @@ from weightcast.archive.pack import ChunkRecord
 from weightcast.archive.reader import ArchiveReader
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
-from weightcast.errors import PublishOutcomeUnknownError, RankFailedError
+from weightcast.errors import ChecksumMismatchError, PublishOutcomeUnknownError, RankFailedError
 from weightcast.format.chunk_table import UploadDigests
 from weightcast.format.encoding import EncodedChunk
 from weightcast.format.manifest import Manifest
@@ -28,6 +28,7 @@ from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_dig
 from weightcast.publisher.object_storage import ObjectStorage
 from weightcast.publisher.object_upload import ObjectUpload
 from weightcast.publisher.origin_upload import OriginUpload
+from weightcast.publisher.payload_proof import PayloadProof
 from weightcast.publisher.pipeline import UploadPipeline
 from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
@@ -91,9 +92,7 @@ class PublishSession:
 
         It does not ask the log, so the deltas are lost if the base turns out not to be the head.
         """
-        plan_locally = partial(
-            self._bases.plan_overwrite, snapshot, request, self._was_limited_by_link
-        )
+        plan_locally = partial(self._bases.plan_overwrite, snapshot, self._was_limited_by_link)
         manifests = self._group.run_on_all(plan_locally, Manifest | None, request)
         base_ids = {item.base_update_id if item else None for item in manifests}
         manifest, base = manifests[0], self._bases.base
@@ -139,7 +138,7 @@ class PublishSession:
                 entry, full_copy_need = self._commit_snapshot(snapshot, request, state, digests)
             self._log_phases(entry, request)
             self._headers_and_schema = snapshot.headers, snapshot.schema
-            base = self._bases.adopt_committed_upload(snapshot, self._copy_payloads(), entry)
+            base = self._bases.adopt_committed_upload(snapshot, entry)
             if self._storage and full_copy_need is FullCopyNeed.AFTER_COMMIT:
                 self._storage.start_full_copy(base)
             return entry
@@ -266,6 +265,7 @@ class PublishSession:
                 snapshot, base, self._comparison, upload, self._encoders, request
             )
             digests = self._compute_digests(snapshot, pipeline.add_all_chunks, request)
+            self._verify_digests(pipeline.proof, digests, request)
             self._was_limited_by_link = pipeline.was_limited_by_link
             self.encoded_bytes += upload.buffer.encoded_bytes
 
@@ -345,6 +345,18 @@ class PublishSession:
         request.end_phase("gather")
         return snapshot.data.table.compute_digests()
 
+    def _verify_digests(
+        self, proof: PayloadProof, digests: UploadDigests, request: PublishRequest
+    ) -> None:
+        """Raise unless `digests` are those of the rows that each rank has proved."""
+
+        def verify_own_rows() -> UploadDigests:
+            proof.verify_table()
+            return digests
+
+        if len(set(self._group.run_on_all(verify_own_rows, UploadDigests, request))) > 1:
+            raise ChecksumMismatchError("nothing was published: the ranks' chunk tables differ")
+
     def _log_phases(self, entry: LogEntry, request: PublishRequest) -> None:
         request.end_phase("result")
         fields = request.describe_phases()
@@ -360,8 +372,7 @@ class PublishSession:
     ) -> OriginUpload:
         self._link_speed.start_upload()
         buffer = UploadBuffer(snapshot.data, self._link_speed, is_spooled=snapshot.is_spooled)
-        manifest, sent = snapshot.data.manifest, self._bases.start_upload()
-        buffer.on_eviction = partial(sent.prove_evicted_payload, snapshot.data)
+        manifest = snapshot.data.manifest
         if (storage := self._storage) is None:
             self._upload = OriginUpload(self._origins, self._node, buffer)
         else:

@@ -2,7 +2,6 @@
 
 import threading
 from collections import deque
-from collections.abc import Callable
 
 from weightcast.config import MIB
 from weightcast.format.digest import hash_chunk
@@ -12,7 +11,6 @@ from weightcast.publisher.link_speed import LinkSpeed
 from weightcast.publisher.window_encoder import ChunkResult
 from weightcast.store.content import ContentStore
 from weightcast.store.interface import FileRange, PayloadHeader
-from weightcast.tensors.spool import unmap_pages
 
 # The backlog may grow with the bytes sent, so that few chunks are encoded before the link's speed
 # is known. Its maximum also bounds the payloads that are unsent, and those kept after sending.
@@ -34,7 +32,6 @@ class UploadBuffer:
         self.encoded_bytes = 0
         self.sent_count = 0
         self.payloads: dict[int, EncodedChunk] = {}
-        self.on_eviction: Callable[[int, EncodedChunk], None] = lambda index, chunk: None
         self._data = data
         self._link_speed = link_speed
         self._spooled_chunks = ContentStore(data) if is_spooled else None
@@ -63,7 +60,7 @@ class UploadBuffer:
     def add_chunks(self, indexes: range, results: list[ChunkResult], reserved_length: int) -> None:
         """Replace a reservation with its chunks, whose content must be in place."""
         with self._condition:
-            for index, (row, encoding, payload, _) in zip(indexes, results, strict=True):
+            for index, (row, encoding, payload, *_) in zip(indexes, results, strict=True):
                 self._data.table.set_row(index, row)
                 if encoding is not Encoding.RAW:
                     self.payloads[index] = EncodedChunk(encoding, payload)
@@ -80,10 +77,7 @@ class UploadBuffer:
     ) -> tuple[PayloadHeader, bytes | memoryview | FileRange]:
         row, chunk = self._data.table.get_row(index), self.payloads.get(index)
         self._link_speed.take_sample()
-        for evicted_index, evicted_chunk in self._record_sending(index).items():
-            self.on_eviction(evicted_index, evicted_chunk)
-            if self._spooled_chunks is not None:
-                unmap_pages(self._data, self._data.layout.locate_chunk(evicted_index))
+        self._record_sending(index)
         if chunk and (
             chunk.encoding is not Encoding.DELTA or base_update_id == self.base_update_id
         ):
@@ -102,12 +96,10 @@ class UploadBuffer:
         if chunk and hash_chunk(chunk.payload) != self._data.table.get_row(index).payload_digest:
             self.payloads.pop(index, None)
 
-    def _record_sending(self, index: int) -> dict[int, EncodedChunk]:
-        """Return the payloads that this evicts."""
-        evicted_payloads: dict[int, EncodedChunk] = {}
+    def _record_sending(self, index: int) -> None:
         with self._condition:
             if index not in self._unsent_lengths:
-                return evicted_payloads
+                return
             for passed_index in range(self._highest_sent_index + 1, index + 1):
                 self._backlog_size -= self._unsent_lengths.get(passed_index, 0)
                 self._highest_sent_index = passed_index
@@ -121,10 +113,8 @@ class UploadBuffer:
             self._wake_waiter()
             while self._kept_bytes > self._max_backlog_size:
                 oldest_index, oldest_length = self._sent_payloads.popleft()
-                if chunk := self.payloads.pop(oldest_index, None):
-                    evicted_payloads[oldest_index] = chunk
+                self.payloads.pop(oldest_index, None)
                 self._kept_bytes -= oldest_length
-        return evicted_payloads
 
     def _has_room(self) -> bool:
         limit = min(max(INITIAL_BACKLOG_SIZE, self._sent_bytes // 4), self._max_backlog_size)

@@ -2,12 +2,13 @@
 
 The origins store a payload without decoding it, so each is decoded here first. A delta is applied
 to a base that matches the previous version's checksums, and must give the content's checksum.
+A kernel's check does not count as a proof, so `PayloadProof` repeats it with the archive's decoder.
 """
 
 import contextlib
 import mmap
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import msgspec
 from xxhash import xxh3_128_digest
@@ -16,11 +17,11 @@ from weightcast.codec import delta_encoder
 from weightcast.codec.base_ranges import copy_bytes
 from weightcast.codec.chunk_decoder import decode_payload
 from weightcast.codec.chunk_encoder import encode_content, find_delta
-from weightcast.codec.delta_decoder import read_planes, rebuild_content
+from weightcast.codec.delta_decoder import read_planes
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.digest import compute_root, hash_chunk
-from weightcast.format.encoding import Encoding
+from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import MAX_CHUNK_SIZE
 from weightcast.kernels.loader import get_kernels
 from weightcast.system.heap import allocate_buffer
@@ -51,6 +52,11 @@ class ChunkResult(NamedTuple):
     encoding: Encoding
     payload: bytes  # Empty for a raw chunk.
     is_rejected: bool  # Its base or its first payload failed a check.
+    proved_row: bytes = b""  # A copy of `row` as it was proved, if it was.
+
+    @classmethod
+    def from_raw_row(cls, row: ChunkRow, *, is_rejected: bool = False) -> Self:
+        return cls(row, Encoding.RAW, b"", is_rejected, row.encode())
 
     @property
     def is_deferred(self) -> bool:
@@ -107,7 +113,8 @@ class WindowEncoder:
 
     def _encode_batch(self, job: WindowJob, chunks: list[_Chunk]) -> list[ChunkResult]:
         """Only the last chunk may have parts in the staging buffer, so it is completed first."""
-        results = self._scan_chunks(chunks)
+        # A kernel's delta is proved later, from the checksums of the base chunks that it covers.
+        results = self._scan_chunks(chunks) if 0 < job.base_chunk_size <= job.chunk_size else {}
         for chunk in reversed(chunks):
             try:
                 result = results.get(chunk.start) or self._compare_chunk(chunk, job.compress)
@@ -171,11 +178,11 @@ class WindowEncoder:
         if base_checksum is not None and base_checksum != xxh3_128_digest(base):
             return _REJECTED_DELTA
         checksum, payload_digest = xxh3_128_digest(content), hash_chunk(payload)
-        output = base if is_in_place else staging
-        if rebuild_content(payload, base, output, MAX_CHUNK_SIZE) != checksum:
-            return _REJECTED_DELTA
+        output = base if is_in_place else _join_parts([base], staging)
+        decode_payload(EncodedChunk(Encoding.DELTA, payload), output)
         row = ChunkRow(hash_chunk(output), checksum, payload_digest)
-        return ChunkResult(row, Encoding.DELTA, payload, False)
+        result = ChunkResult(row, Encoding.DELTA, payload, False, row.encode())
+        return result if row.matches_content(output) else _REJECTED_DELTA
 
 
 def _is_base_intact(job: WindowJob) -> bool:
@@ -208,10 +215,12 @@ def _join_parts(parts: list[memoryview], output: memoryview) -> memoryview:
 def _encode_full_chunk(content: memoryview, staging: memoryview, *, compress: bool) -> ChunkResult:
     row, chunk = ChunkRow.from_content(content), encode_content(content, None, compress=compress)
     if chunk.encoding is Encoding.RAW:
-        return ChunkResult(row, Encoding.RAW, b"", False)
-    encoded_row = row._replace(payload_digest=hash_chunk(chunk.payload))
+        return ChunkResult.from_raw_row(row)
+    payload = bytes(chunk.payload)
+    encoded_row = row._replace(payload_digest=hash_chunk(payload))
+    result = ChunkResult(encoded_row, chunk.encoding, payload, False, encoded_row.encode())
     with contextlib.suppress(ChecksumMismatchError):
-        decode_payload(chunk, staging)
+        decode_payload(EncodedChunk(chunk.encoding, payload), staging)
         if row.matches_content(staging):
-            return ChunkResult(encoded_row, chunk.encoding, bytes(chunk.payload), False)
-    return ChunkResult(row, Encoding.RAW, b"", True)
+            return result
+    return ChunkResult.from_raw_row(row, is_rejected=True)
