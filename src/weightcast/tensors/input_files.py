@@ -11,8 +11,10 @@ from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, BASE_MODEL
 from weightcast.format.safetensors import (
     SAFETENSORS_SUFFIX,
 )
+from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.system.runtime import raise_descriptor_limit
 from weightcast.tensors.base_model import create_base_model_file
+from weightcast.tensors.file_checks import check_file_content
 from weightcast.tensors.file_selection import (
     FilePatterns,
     FileSelection,
@@ -36,6 +38,7 @@ class InputFiles:
         self._patterns = patterns or FilePatterns()
         self.omissions: dict[str, OmissionReason] = {}
         self._opened: dict[int, tuple[Path, os.stat_result]] = {}
+        self._contents: list[FileSegment] = []
 
     def open_files(
         self, weights_path: PathLike | None, extra_files: PathLike | None = None
@@ -87,7 +90,19 @@ class InputFiles:
         return max(status.st_mtime_ns for _, status in self._opened.values())
 
     def verify_unchanged(self) -> None:
-        """Raise if a file was written since it was opened: the copy may mix two checkpoints."""
+        """Raise if a file was written since it was opened: the copy may mix two checkpoints.
+
+        Every read is repeated, because a write may keep the size and the modification time: through
+        a mapping, on a network file system, or within one tick of the clock.
+        """
+
+        def verify_read(item: tuple[FileSegment, int, int, bytes]) -> None:
+            content, offset, length, checksum = item
+            if content.repeat_read(offset, length) != checksum:
+                raise InvalidWeightsError(f"{content.path} was modified while it was being read")
+
+        reads = [(content, *read) for content in self._contents for read in content.reads or ()]
+        run_in_parallel(verify_read, reads, MAX_THREAD_COUNT)
         for descriptor, (path, opened_status) in self._opened.items():
             status = os.fstat(descriptor)
             if (status.st_size, status.st_mtime_ns) != (
@@ -97,6 +112,7 @@ class InputFiles:
                 raise InvalidWeightsError(f"{path} was modified while it was being read")
 
     def close(self) -> None:
+        self._contents = []
         while self._opened:
             os.close(self._opened.popitem()[0])
 
@@ -109,12 +125,15 @@ class InputFiles:
         status = os.fstat(descriptor)
         self._opened[descriptor] = (path, status)
         size = status.st_size
-        content = FileSegment(str(path), descriptor, 0, size)
+        content = FileSegment(str(path), descriptor, 0, size, reads=[])
+        self._contents.append(content)
         if not name.endswith(SAFETENSORS_SUFFIX):
+            with open(descriptor, "rb", closefd=False) as file:
+                check_file_content(file, name)
             return SourceFile(name, [content])
         prefix, header = read_header(content)
-        # The header is not read again, so the published one is the validated one.
-        tensors = FileSegment(str(path), descriptor, len(prefix), size - len(prefix))
+        # The header is not copied again, so the published one is the validated one.
+        tensors = FileSegment(str(path), descriptor, len(prefix), size - len(prefix), content.reads)
         return SourceFile(name, [MemorySegment.from_buffer(prefix), tensors], header)
 
 

@@ -12,6 +12,7 @@ from typing import Any, Protocol
 import msgspec
 import numpy
 from numpy.typing import NDArray
+from xxhash import xxh3_128_digest
 
 from weightcast.codec.base_ranges import copy_bytes
 from weightcast.errors import InvalidWeightsError
@@ -22,6 +23,7 @@ from weightcast.format.safetensors import (
     decode_header,
     parse_data_offset,
 )
+from weightcast.system.heap import allocate_buffer
 
 
 class Segment(Protocol):
@@ -60,9 +62,19 @@ class FileSegment(msgspec.Struct, gc=False):
     descriptor: int
     offset: int
     length: int
+    reads: list[tuple[int, int, bytes]] | None = None  # Gets each offset, length and XXH3-128.
 
     def copy_to(self, start: int, destination: memoryview) -> None:
-        offset = self.offset + start
+        self._read_bytes(self.offset + start, destination)
+        if self.reads is not None:
+            self.reads.append((self.offset + start, len(destination), xxh3_128_digest(destination)))
+
+    def repeat_read(self, offset: int, length: int) -> bytes:
+        """Return the present XXH3-128 of an item of `reads`."""
+        self._read_bytes(offset, content := allocate_buffer(length))
+        return xxh3_128_digest(content)
+
+    def _read_bytes(self, offset: int, destination: memoryview) -> None:
         while destination:
             try:
                 read_length = os.preadv(self.descriptor, [destination], offset)

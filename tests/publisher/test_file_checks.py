@@ -1,0 +1,82 @@
+"""Files that are written during a publish, are truncated, or hold an access token."""
+
+import json
+import os
+import struct
+
+import numpy
+import pytest
+import safetensors.numpy
+import torch
+
+import weightcast
+from weightcast.config import MIB
+from weightcast.publisher.snapshot import Snapshot
+from weightcast.tensors.input_files import InputFiles
+
+
+@pytest.mark.parametrize("dtype", [None, "float16"])
+@pytest.mark.parametrize("method_name", ["publish", "publish_async"])
+def test_write_that_keeps_the_size_and_the_time_fails_the_publish(
+    cluster, tmp_path, monkeypatch, method_name, dtype
+):
+    def write_then_detach(snapshot):
+        status = path.stat()
+        with path.open("r+b") as file:
+            file.seek(MIB)
+            file.write(b"next")
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+        detach_source(snapshot)
+
+    path, detach_source = tmp_path / "model.safetensors", Snapshot.detach_source
+    safetensors.numpy.save_file({"weight": numpy.zeros(MIB, numpy.float32)}, path)
+    monkeypatch.setattr(Snapshot, "detach_source", write_then_detach)
+    with (
+        weightcast.Publisher() as publisher,
+        pytest.raises(weightcast.InvalidWeightsError, match="was modified"),
+    ):
+        getattr(publisher, method_name)(path, dtype=dtype)
+    assert weightcast.find_versions() == []
+
+
+def write_gguf(path):
+    """It has an alignment of 64, an array of strings, and one Q8_0 tensor of 2 by 32 elements."""
+
+    def encode_string(text):
+        return struct.pack("<Q", len(text)) + text
+
+    header = b"GGUF" + struct.pack("<IQQ", 3, 1, 2)
+    header += encode_string(b"general.alignment") + struct.pack("<II", 4, 64)
+    header += encode_string(b"tokens") + struct.pack("<IIQ", 9, 8, 2) + 2 * encode_string(b"a")
+    header += encode_string(b"weight") + struct.pack("<IQQIQ", 2, 32, 2, 8, 0)
+    path.write_bytes(header + bytes(-len(header) % 64 + 2 * 34))
+
+
+def open_directory(directory):
+    input_files = InputFiles()
+    try:
+        input_files.open_files(directory)
+    finally:
+        input_files.close()
+
+
+@pytest.mark.parametrize("name", ["model.gguf", "pytorch_model.bin"])
+def test_truncated_weights_are_refused(tmp_path, name):
+    path = tmp_path / name
+    write_gguf(path) if name == "model.gguf" else torch.save({"weight": torch.ones(10)}, path)
+    open_directory(tmp_path)
+    for size in reversed(range(8, path.stat().st_size)):
+        os.truncate(path, size)
+        with pytest.raises(weightcast.InvalidWeightsError, match=f"{name} is truncated"):
+            open_directory(tmp_path)
+
+
+def test_settings_with_an_access_token_are_refused_without_quoting_it(tmp_path):
+    safetensors.numpy.save_file({"weight": numpy.zeros(1)}, tmp_path / "model.safetensors")
+    path, token = tmp_path / "tokenizer_config.json", "hf_" + 34 * "x"
+    path.write_text(json.dumps({"token": None, "hf_device_map": "auto"}))
+    open_directory(tmp_path)
+    path.write_text(json.dumps({"token": token}))
+    with pytest.raises(weightcast.InvalidWeightsError, match="access token") as raised:
+        open_directory(tmp_path)
+    assert token not in str(raised.value)
