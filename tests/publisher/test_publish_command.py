@@ -122,3 +122,13 @@ def test_watch_skips_a_bad_checkpoint_and_survives_a_restart(start_watcher, tmp_
     assert "is a copy of checkpoint='step_3'" in watcher.stderr.readline()
     write_checkpoint(tmp_path / "step_5", 5)
     assert read_published(watcher) == (4, "step_5")
+
+
+def test_watcher_recognizes_a_copy_of_a_deleted_checkpoint_by_its_digest(start_watcher, tmp_path):
+    watcher = start_watcher()
+    for step in (1, 2):
+        directory = write_checkpoint(tmp_path / f"step_{step}", step)
+        assert watcher.stdout.readline()
+        shutil.rmtree(directory)
+    write_checkpoint(tmp_path / "best", 1)
+    assert any("is a copy of checkpoint='step_1'" in line for line in watcher.stderr)

@@ -1,5 +1,6 @@
 """Which checkpoints a watcher publishes. The log is simulated by a list."""
 
+import hashlib
 import os
 import shutil
 import time
@@ -15,6 +16,10 @@ from weightcast.watcher.checkpoint_queue import CheckpointQueue
 from weightcast.watcher.watch import CheckpointWatcher
 
 
+def compute_digest(directory):
+    return hashlib.sha256((directory / "model.safetensors").read_bytes()).hexdigest()
+
+
 class Trainer:
     def __init__(self, directory):
         self.directory = directory
@@ -25,10 +30,11 @@ class Trainer:
     def restart_watcher(self):
         queue = CheckpointQueue(self.directory, "STABLE")
         queue.restore_history(self.entries)
-        self.watcher = CheckpointWatcher(queue, self.append_entry)
+        self.watcher = CheckpointWatcher(queue, self.append_entry, compute_digest)
 
     def append_entry(self, checkpoint, request_id):
         entry = SimpleNamespace(request_id=request_id, metadata={"checkpoint": checkpoint.name})
+        entry.digest = compute_digest(checkpoint.directory)
         if all(request_id != other.request_id for other in self.entries):
             self.entries.append(entry)
         return entry
@@ -106,6 +112,31 @@ def test_change_outside_the_fingerprints_samples_is_published(trainer):
         directory = trainer.save_steps(step)
         safetensors.numpy.save_file({"weight": weights}, directory / "model.safetensors")
     assert trainer.publish_pending() == ["step_5", "step_6", "step_7"]
+
+
+def test_copy_of_a_deleted_checkpoint_that_was_skipped_is_not_published(trainer):
+    copy_with_new_times(trainer.directory / "step_1", trainer.directory / "best")
+    shutil.rmtree(trainer.directory / "step_1")
+    assert trainer.publish_pending() == []
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_samples_do_not_decide_about_a_deleted_checkpoint_that_was_published(trainer, restarts):
+    def publish_step(step, sampled_value, other_value):
+        weights = numpy.zeros(4 << 20, numpy.uint8)
+        weights[[0, 30_000]] = sampled_value, other_value
+        directory = trainer.save_steps(step)
+        safetensors.numpy.save_file({"weight": weights}, directory / "model.safetensors")
+        if restarts:
+            trainer.restart_watcher()
+        names = trainer.publish_pending()
+        shutil.rmtree(directory)
+        return names
+
+    assert publish_step(5, 0, 5) == ["step_5"]
+    assert publish_step(6, 1, 6) == ["step_6"]
+    assert publish_step(7, 0, 7) == ["step_7"]
+    assert publish_step(8, 0, 5) == []  # A copy of step_5.
 
 
 def test_marker_from_the_future_neither_blocks_nor_reorders(trainer):

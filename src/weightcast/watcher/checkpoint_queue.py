@@ -6,7 +6,7 @@ import logging
 import os
 import re
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -44,6 +44,11 @@ class _Weights(NamedTuple):
     fingerprint: str  # Of the files' names and sizes, and samples of their content.
 
 
+class _Published(NamedTuple):
+    name: str
+    digest: str
+
+
 class CheckpointQueue:
     """The subdirectories of `directory` that have a marker file, in order of its time.
 
@@ -64,7 +69,9 @@ class CheckpointQueue:
         self._request_prefix = f"watch-{blake3(os.fsencode(self._directory)).hexdigest(8)}-"
         self._weights: dict[Checkpoint, _Weights | None] = {}  # Of those in the directory.
         self._names_by_fingerprint: dict[str, set[str]] = {}  # Of the published checkpoints.
-        self._last_published = ("", "")  # Name and fingerprint.
+        self._superseded_names_by_fingerprint: dict[str, set[str]] = {}
+        self._names_by_digest: dict[str, str] = {}
+        self._last_published = _Published("", "")
         self._min_sort_key: tuple[int, list[int]] | None = None
         self._superseded: set[Checkpoint] = set()
         self._is_starting = True
@@ -74,7 +81,8 @@ class CheckpointQueue:
         """Return whether a watcher of this directory has published before."""
         for entry in entries:
             if entry.request_id.startswith(self._request_prefix):
-                self._record_request(entry.request_id, str(entry.metadata.get("checkpoint")))
+                name = str(entry.metadata.get("checkpoint"))
+                self._record_request(entry.request_id, name, entry.digest)
         return self._min_sort_key is not None
 
     def list_pending(self) -> list[Checkpoint]:
@@ -93,7 +101,7 @@ class CheckpointQueue:
                 logger.warning(
                     "ignored: directory=%s has an older marker than checkpoint=%r",
                     checkpoint.directory,
-                    self._last_published[0],
+                    self._last_published.name,
                 )
         if checkpoints:
             self._weights = {item: self._weights.get(item) for item in checkpoints}
@@ -105,8 +113,13 @@ class CheckpointQueue:
         weights = self._weights[checkpoint] = self._read_weights(checkpoint, QUIET_SECONDS)
         return f"{self._request_prefix}{weights.fingerprint}-{checkpoint.marker_time_ns}"
 
-    def find_original(self, checkpoint: Checkpoint) -> str | None:
-        """Return the name of an older checkpoint to which this one would roll the fleet back."""
+    def find_original(
+        self, checkpoint: Checkpoint, compute_digest: Callable[[Path], str]
+    ) -> str | None:
+        """Return the name of an older checkpoint to which this one would roll the fleet back.
+
+        `compute_digest` returns the digest that a directory would have as a version.
+        """
         weights = self._weights[checkpoint]
         assert weights is not None, f"{checkpoint=} has no request ID"
         published_names = self._names_by_fingerprint.get(weights.fingerprint, set())
@@ -118,26 +131,35 @@ class CheckpointQueue:
             if _get_sort_key(other) < _get_sort_key(checkpoint)
             and self._get_weights(other) == weights
         ]
-        if not similar:  # The original may have been deleted.
-            is_last = weights.fingerprint == self._last_published[1]
-            return None if is_last else min(published_names, default=None)
         for other in reversed(similar):
             paths = (checkpoint.directory, other.directory)
             if filecmp.cmpfiles(*paths, weights.file_names, shallow=False)[0] == weights.file_names:
-                return None if other.name == self._last_published[0] else other.name
-        return None
+                return None if other.name == self._last_published.name else other.name
+        if published_names:  # The original may have been deleted.
+            digest = compute_digest(checkpoint.directory)
+            is_last = digest == self._last_published.digest
+            return None if is_last else self._names_by_digest.get(digest)
+        # Only samples remain of a skipped one. They prove nothing if different weights share them.
+        skipped_names = self._superseded_names_by_fingerprint.get(weights.fingerprint, set())
+        is_new = similar or checkpoint.name in skipped_names
+        return None if is_new else min(skipped_names, default=None)
 
-    def mark_published(self, checkpoint: Checkpoint, request_id: str) -> None:
+    def mark_published(self, checkpoint: Checkpoint, request_id: str, digest: str) -> None:
         sort_key = _get_sort_key(checkpoint)
         self._superseded &= self._weights.keys()
         self._superseded |= {other for other in self._weights if _get_sort_key(other) < sort_key}
+        for other in self._superseded:
+            if weights := self._get_weights(other):
+                names = self._superseded_names_by_fingerprint.setdefault(weights.fingerprint, set())
+                names.add(other.name)
         self._is_starting = False
-        self._record_request(request_id, checkpoint.name)
+        self._record_request(request_id, checkpoint.name, digest)
 
-    def _record_request(self, request_id: str, name: str) -> None:
+    def _record_request(self, request_id: str, name: str, digest: str) -> None:
         fingerprint, _, marker_time = request_id.removeprefix(self._request_prefix).partition("-")
         self._names_by_fingerprint.setdefault(fingerprint, set()).add(name)
-        self._last_published = (name, fingerprint)
+        self._names_by_digest[digest] = name
+        self._last_published = _Published(name, digest)
         # A marker from the future must not block those that follow it.
         marker_time_ns = min(int(marker_time), time.time_ns())
         self._min_sort_key = _get_sort_key(Checkpoint(Path(name), marker_time_ns))
