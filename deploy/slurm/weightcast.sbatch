@@ -72,6 +72,7 @@ run_server() {
     done
     [[ ! $(jobs -r) ]] || kill $!
     until wait; do :; done
+    [[ $role != origin ]] || rm -f /dev/shm/weightcast-leases-* 2>/dev/null || true # Never reused.
 }
 
 # usage: start_servers NODE_LIST ROLE PORT [ARGUMENT...]

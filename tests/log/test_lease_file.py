@@ -1,9 +1,11 @@
 """Saved leases count only once, and only beside the log file that they were saved with."""
 
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
+from weightcast.log import lease_file
 from weightcast.log.lease_file import LEASE_FILE_NAME, consume_leases, save_leases
 from weightcast.log.messages import LeaseRecord
 from weightcast.log.storage import LogStorage
@@ -12,7 +14,15 @@ RECORDS = (LeaseRecord("holder", 3, 5, 7.5),)
 
 
 @pytest.fixture
-def directory(tmp_path):
+def clock(monkeypatch):
+    clock = SimpleNamespace(seconds=100.0)
+    monkeypatch.setattr(lease_file, "get_boot_seconds", lambda: clock.seconds)
+    return clock
+
+
+@pytest.fixture
+def directory(tmp_path, monkeypatch, clock):
+    monkeypatch.setattr(lease_file, "MARKER_DIRECTORY", tmp_path)
     (directory := tmp_path / "origin").mkdir()
     LogStorage(directory).close()
     save_leases(directory, RECORDS)
@@ -21,6 +31,21 @@ def directory(tmp_path):
 
 def test_leases_are_returned_once(directory):
     assert [consume_leases(directory), consume_leases(directory)] == [RECORDS, None]
+
+
+@pytest.mark.parametrize(
+    ("elapsed_seconds", "expected"), [(5, (LeaseRecord("holder", 3, 5, 2.5),)), (8, ())]
+)
+def test_leases_expire_while_the_origin_is_stopped(directory, clock, elapsed_seconds, expected):
+    clock.seconds += elapsed_seconds
+    assert consume_leases(directory) == expected
+
+
+def test_rolled_back_disk_has_no_leases(directory):
+    content = (directory / LEASE_FILE_NAME).read_bytes()
+    consume_leases(directory)
+    (directory / LEASE_FILE_NAME).write_bytes(content)  # The log's inode and times are as before.
+    assert consume_leases(directory) is None
 
 
 def test_restored_backup_has_no_leases(directory, tmp_path):

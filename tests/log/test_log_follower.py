@@ -134,6 +134,23 @@ async def test_clean_cluster_restart_keeps_leases_and_delays_no_other_publish(tm
                 await appender.append("blocked", timeout_seconds=3)
 
 
+async def test_lease_that_was_released_while_an_origin_was_stopped_does_not_return(tmp_path):
+    async with run_log_origins(tmp_path) as origins:
+        appender = await Appender(origins).take_over()
+        await appender.append_until(1)
+        async with run_host(origins) as host:
+            await host.serve_version(1)
+            await wait_until_async(lambda: origins.services[0].lease_count)
+            await origins.stop_origin(0)
+        await appender.append_until(5)
+
+        service = await origins.start_origin(0)
+        await wait_until_async(lambda: service.is_active)
+        await origins.stop_origin(1)
+
+        await appender.append("next", timeout_seconds=20)
+
+
 async def test_cluster_restart_after_a_crash_defers_publishes_but_not_reads_or_leases(tmp_path):
     async with run_log_origins(tmp_path) as origins:
         appender = await Appender(origins).take_over()

@@ -244,6 +244,7 @@ def _import_weightcast() -> None:
         return f"{kernel.process.machine.ip_address} {kernel.process.machine.boot_count}"
 
     runtime.read_boot_id = get_boot_id
+    importlib.import_module("weightcast.log.lease_file").MARKER_DIRECTORY = Path()  # Of the run.
     reaper.create_temporary_directory = _create_temporary_directory
     WriteWatcher.add_files = lambda *arguments: None  # Other programs use up inotify's limits.
     available_memory.read_available_memory_bytes = lambda: DISK_BYTES

@@ -12,6 +12,7 @@ from weightcast.log.bootstrap import initialize_cluster
 from weightcast.log.client import LogClient
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.log.lease_file import consume_leases
 from weightcast.origin.log_service import LogService
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
@@ -83,6 +84,8 @@ async def run_log_origins(
         yield origins
     finally:
         await origins.close()
+        for origin_directory in origins.directories:
+            consume_leases(origin_directory)  # Removes its marker.
 
 
 class Appender:

@@ -3,10 +3,18 @@
 import contextlib
 from pathlib import Path
 
+from blake3 import blake3
+
 from weightcast.system.runtime import read_boot_id
 from weightcast.versions.layout import ADMISSION_FILE
 
 HOLDER_FILE = "lease_holder"
+
+
+def compute_host_id(directory: Path, address: str) -> str:
+    """Return an ID that is equal for the agents whose workers read the same admission path."""
+    identity = (read_boot_id(), directory.stat().st_dev, str(directory.absolute()), address)
+    return blake3(repr(identity).encode()).hexdigest(length=5)
 
 
 def exchange_holder_id(directory: Path, address: str, holder_id: str) -> str:

@@ -42,6 +42,8 @@ class LogFollower:
     can no longer admit a request, or an empty string. `on_revocations(versions, is_complete)`
     must take effect before it returns; the set is complete once a majority has granted a lease.
 
+    Followers with equal `host_id` write the same admission record.
+
     Entries form a hash chain, so a log that has `head` has every earlier entry too. An origin's log
     can lose entries only while it is stopped, and its notice precedes its votes on each connection.
     So each connection is confirmed once, by its notice or else by a read from a majority.
@@ -56,6 +58,7 @@ class LogFollower:
         address: str = "",
         exchange_holder_id: Callable[[str], str] = lambda holder_id: "",
         on_revocations: Callable[[set[int], bool], None] = lambda versions, is_complete: None,
+        host_id: str = "",
     ) -> None:
         self.settings: ClusterSettings | None = None
         self.head: LogEntry | None = None
@@ -66,7 +69,9 @@ class LogFollower:
         self._on_version = on_version
         self._on_revocations = on_revocations
         self._revoked_versions: set[int] = set()
-        self._holder_id = f"{secrets.token_hex(8)}@{address}"[:MAX_HOLDER_ID_LENGTH]
+        self._holder_id = f"{secrets.token_hex(5)}.{host_id or secrets.token_hex(5)}@{address}"[
+            :MAX_HOLDER_ID_LENGTH
+        ]
         self._exchange_holder_id = exchange_holder_id
         self._previous_holder_id = ""
         self._durations: LeaseDurationPolicy | None = None

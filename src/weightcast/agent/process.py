@@ -9,7 +9,7 @@ from pathlib import Path
 from weightcast.agent.cpu_load import monitor_cpu_load
 from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.health import report_health
-from weightcast.agent.holder_file import exchange_holder_id
+from weightcast.agent.holder_file import compute_host_id, exchange_holder_id
 from weightcast.agent.host import Host, StoredVersions
 from weightcast.agent.log_follower import LogDivergedError, LogFollower
 from weightcast.agent.metrics import report_metrics
@@ -96,6 +96,7 @@ async def serve_agent(
             advertised_address,
             functools.partial(exchange_holder_id, data_directory, advertised_address),
             host.apply_revocations,
+            compute_host_id(data_directory, advertised_address),
         )
         host.add_lease_callback(follower.set_serving_version)
         reporter = FleetReporter(

@@ -48,7 +48,11 @@ def _initialize_replica(index: int, settings: ClusterSettings) -> Operation[Clus
 def _read_all_states(origin_count: int) -> Operation[dict[int, ReplicaState]]:
     while True:
         states = yield from run_round(
-            ReadReplicaState(None), ReplicaState, range(origin_count), lambda _: False
+            ReadReplicaState(None),
+            ReplicaState,
+            range(origin_count),
+            lambda _: False,
+            needs_more_than_majority=True,
         )
         for state in states.values():
             if state.origin_count != origin_count:

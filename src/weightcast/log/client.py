@@ -177,7 +177,12 @@ class LogClient:
         try:
             description = f"commit version {entry.version}"
             return await run_operation(self._origins, operation, description, remaining_seconds)
-        except (HeadChangedError, PublisherFencedError, PublishOutcomeUnknownError):
+        except (
+            HeadChangedError,
+            PublisherFencedError,
+            PublishOutcomeUnknownError,
+            VersionUnavailableError,
+        ):
             raise
         except WeightcastError as error:
             if attempt.chosen is not None:  # Only the commit notice failed.

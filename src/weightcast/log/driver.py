@@ -24,7 +24,10 @@ from weightcast.transport.persistent import OriginConnections
 # The timeout of a round doubles each time that it expires, so slow disks and links still progress.
 MIN_ROUND_TIMEOUT_SECONDS = 0.5
 MAX_ROUND_TIMEOUT_SECONDS = 16.0
+# So does the wait for a connected origin after a majority's replies, so a distant one is heard.
 MIN_STRAGGLER_WAIT_SECONDS = 0.02
+MAX_STRAGGLER_WAIT_SECONDS = 0.32  # A paused origin delays each retry by this much.
+MAX_REQUIRED_STRAGGLER_WAIT_SECONDS = 4.0  # If a majority's replies are not enough.
 MIN_BACKOFF_SECONDS = 0.002
 MAX_BACKOFF_SECONDS = 0.2
 CALL_RETRY_SECONDS = 0.1
@@ -81,6 +84,7 @@ class _Execution:
         self._origins = origins
         self._description = description
         self._round_timeout_seconds = max(round_timeout_seconds, MIN_ROUND_TIMEOUT_SECONDS)
+        self._straggler_wait_seconds = MIN_STRAGGLER_WAIT_SECONDS
         self._backoff_seconds = MIN_BACKOFF_SECONDS
         self._slowest_reply_seconds = 0.0  # Since the last backoff.
         self._errors: dict[int, WeightcastError] = {}  # Since each origin's last reply.
@@ -90,9 +94,11 @@ class _Execution:
 
     async def run_round(self, action: Round) -> dict[int, msgspec.Struct]:
         replies: dict[int, msgspec.Struct] = {}
+        failed_indexes: set[int] = set()
         changed = asyncio.Event()
         start_time = time.monotonic()
         deadline = start_time + self._round_timeout_seconds
+        had_majority = False
 
         async def call_until_answered(index: int) -> None:
             while index not in replies:
@@ -104,6 +110,7 @@ class _Execution:
                     )
                 except WeightcastError as error:
                     self._errors[index] = error
+                    failed_indexes.add(index)
                     changed.set()
                     await asyncio.sleep(CALL_RETRY_SECONDS)
             self._errors.pop(index, None)
@@ -118,13 +125,16 @@ class _Execution:
             while len(replies) < len(action.targets) and not action.is_complete(replies):
                 self._raise_if_majority_failed()
                 now = time.monotonic()
-                has_majority = len(replies) >= self._origins.config.majority_count
-                if has_majority:  # The rest may be down, so wait only about as long again.
-                    deadline = min(deadline, 2 * now - start_time + MIN_STRAGGLER_WAIT_SECONDS)
+                if not had_majority and len(replies) >= self._origins.config.majority_count:
+                    had_majority = True  # The rest may be down, so wait only about as long again.
+                    deadline = min(deadline, 2 * now - start_time) + self._straggler_wait_seconds
                 changed.clear()
                 if not await wait_for_event(changed, deadline - now):
-                    self._answered_indexes -= set(action.targets) - replies.keys()
-                    if not has_majority:
+                    silent_indexes = set(action.targets) - replies.keys()
+                    self._answered_indexes -= silent_indexes
+                    if had_majority:
+                        self._extend_straggler_wait(action, silent_indexes - failed_indexes)
+                    else:
                         self._round_timeout_seconds = min(
                             2 * self._round_timeout_seconds, MAX_ROUND_TIMEOUT_SECONDS
                         )
@@ -133,6 +143,15 @@ class _Execution:
             for task in tasks:
                 task.cancel()
         return dict(replies)
+
+    def _extend_straggler_wait(self, action: Round, silent_indexes: set[int]) -> None:
+        if any(self._origins[index].connection for index in silent_indexes):
+            max_seconds = (
+                MAX_REQUIRED_STRAGGLER_WAIT_SECONDS
+                if action.needs_more_than_majority
+                else MAX_STRAGGLER_WAIT_SECONDS
+            )
+            self._straggler_wait_seconds = min(2 * self._straggler_wait_seconds, max_seconds)
 
     def compute_backoff_seconds(self, backoff: Backoff) -> float:
         delay_seconds = self._backoff_seconds * random.uniform(0.5, 1.5)

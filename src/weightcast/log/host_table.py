@@ -24,7 +24,11 @@ class _Host(NamedTuple):
 
 
 class HostTable:
-    """By address, so that a restarted agent answers for its predecessor."""
+    """A holder ID is RANDOM.HOST_ID@ADDRESS. The part after the dot names the host.
+
+    So a restarted agent answers for its predecessor, whose workers read the same admission record.
+    A replacement at the same address does not: the predecessor may be cut off and still generate.
+    """
 
     def __init__(self, clock: Callable[[], float]) -> None:
         self._clock = clock
@@ -33,9 +37,7 @@ class HostTable:
     def record_host(
         self, holder_id: str, duration_seconds: float, applied_versions: tuple[int, ...] = ()
     ) -> None:
-        key = (holder_id.partition("@")[2] or holder_id)[:MAX_HOLDER_ID_LENGTH]
-        if len(holder_id) >= MAX_HOLDER_ID_LENGTH:  # Truncated addresses may be equal.
-            key = holder_id[:MAX_HOLDER_ID_LENGTH]
+        key = (holder_id.partition(".")[2] or holder_id)[:MAX_HOLDER_ID_LENGTH]
         if key and key not in self._hosts and len(self._hosts) >= MAX_LEASE_COUNT:
             raise LimitExceededError(f"the origin already knows {MAX_LEASE_COUNT} hosts")
         self._extend_deadline(key, duration_seconds, applied_versions)
@@ -62,7 +64,9 @@ class HostTable:
         ]
         if not records:
             return ""
-        addresses = [record.holder_id for record in records[:MAX_LISTED_HOLDER_COUNT]]
+        addresses = [
+            record.holder_id.rpartition("@")[2] for record in records[:MAX_LISTED_HOLDER_COUNT]
+        ]
         cause = f"silent hosts (host_count={len(records)}, {addresses=})"
         if any(record.holder_id == UNKNOWN_HOLDER_ID for record in records):
             cause = "hosts that were cut off before the origins restarted"

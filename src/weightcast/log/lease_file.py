@@ -1,7 +1,13 @@
-"""Carries an origin's lease table from a clean stop to its next start. Every function blocks."""
+"""Carries an origin's lease table from a clean stop to its next start. Every function blocks.
+
+A rollback of the disk brings back a table that a start has already consumed, and nothing on that
+disk can show this. So a table counts only with its marker, an empty file in the machine's memory.
+"""
 
 import contextlib
 import logging
+import os
+import secrets
 from pathlib import Path
 
 import msgspec
@@ -11,11 +17,24 @@ from weightcast.errors import ConfigurationError
 from weightcast.log.messages import LeaseRecord
 from weightcast.log.storage import LOG_FILE_NAME
 from weightcast.system.directories import sync_directory
+from weightcast.system.runtime import get_boot_seconds, read_boot_id
 
 logger = logging.getLogger(__name__)
 
 LEASE_FILE_NAME = "leases"
-_FORMAT_NAME = "weightcast leases 1"
+MARKER_DIRECTORY = Path("/dev/shm")
+_FORMAT_NAME = "weightcast leases 2"  # Format 1 has no marker, so its table counts as unknown.
+
+
+class _SavedLeases(msgspec.Struct, frozen=True):
+    marker_id: bytes
+    boot_id: str
+    boot_seconds: float
+    records: tuple[LeaseRecord, ...]
+
+    @property
+    def marker_path(self) -> Path:
+        return MARKER_DIRECTORY / f"weightcast-leases-{self.marker_id.hex()}"
 
 
 def _compute_checksum(directory: Path, body: bytes) -> bytes:
@@ -26,10 +45,12 @@ def _compute_checksum(directory: Path, body: bytes) -> bytes:
 
 def save_leases(directory: Path, records: tuple[LeaseRecord, ...]) -> None:
     """Call it after the last grant, with the log file closed. A lost file costs only time."""
-    body = msgspec.msgpack.encode(records)
+    saved = _SavedLeases(secrets.token_bytes(16), read_boot_id(), get_boot_seconds(), records)
+    body = msgspec.msgpack.encode(saved)
     try:
         (path := directory / LEASE_FILE_NAME).touch(mode=0o600)
         path.write_bytes(_compute_checksum(directory, body) + body)
+        saved.marker_path.touch(mode=0o600, exist_ok=False)
     except OSError as error:
         logger.warning("cannot save the leases: directory=%s error=%r", directory, str(error))
 
@@ -49,7 +70,16 @@ def consume_leases(directory: Path) -> tuple[LeaseRecord, ...] | None:
     except OSError as error:
         raise ConfigurationError(f"cannot read and remove {path}: {error.strerror}") from error
     checksum, body = content[: blake3.digest_size], content[blake3.digest_size :]
-    with contextlib.suppress(OSError):
-        if checksum == _compute_checksum(directory, body):
-            return msgspec.msgpack.decode(body, type=tuple[LeaseRecord, ...])
+    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+        saved = msgspec.msgpack.decode(body, type=_SavedLeases)
+        is_own_marker = saved.marker_path.lstat().st_uid == os.geteuid()
+        saved.marker_path.unlink()
+        is_current = is_own_marker and saved.boot_id == read_boot_id()
+        if is_current and checksum == _compute_checksum(directory, body):
+            elapsed_seconds = max(0.0, get_boot_seconds() - saved.boot_seconds)
+            return tuple(
+                msgspec.structs.replace(record, remaining_seconds=remaining_seconds)
+                for record in saved.records
+                if (remaining_seconds := record.remaining_seconds - elapsed_seconds) > 0
+            )
     return None

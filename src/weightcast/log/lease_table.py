@@ -85,7 +85,7 @@ class LeaseTable:
             return ""
         if UNKNOWN_HOLDER_ID in holder_ids:
             cause = "the leases granted before the origins restarted"
-        else:  # An agent's holder ID is RANDOM@ADDRESS.
+        else:  # An agent's holder ID ends with @ADDRESS.
             addresses = [item.rpartition("@")[2] for item in holder_ids[:MAX_LISTED_HOLDER_COUNT]]
             cause = f"the leases of silent hosts (host_count={len(holder_ids)}, {addresses=})"
         return f"version {version} waits at most {self._lease_seconds:g} s for {cause} to expire"

@@ -11,7 +11,7 @@ from weightcast.log.entry import MAX_ENTRY_BYTES, ClusterSettings, LogEntry
 
 MAX_PAGE_BYTES = 8 * MIB  # A quarter of a frame.
 MAX_PAGE_ENTRY_COUNT = MAX_PAGE_BYTES // MAX_ENTRY_BYTES
-MAX_REVOKED_VERSION_COUNT = 256  # A host's admission record has space for twice as many.
+MAX_REVOKED_VERSION_COUNT = 4096  # A host's admission record has space for twice as many.
 
 
 def check_revocation_count(revoked_versions: Collection[int], version: int) -> None:
@@ -53,6 +53,7 @@ class Outcome(Enum):
     GRANTED = "granted"
     CHOSEN = "chosen"  # `Vote.chosen` already has the version number or the request_id.
     PREEMPTED = "preempted"  # By `Vote.epoch` or `Vote.promised`.
+    REVOKED = "revoked"  # The entry is a rollback to a revoked version.
     DEFERRED = "deferred"  # For `Vote.reason`; the same request may succeed later.
 
 
@@ -86,6 +87,7 @@ class Prepare(ClusterRequest, frozen=True):
 class Accept(ClusterRequest, frozen=True):
     proposal: Proposal
     parent: LogEntry | None
+    is_completion: bool = False  # An origin has accepted the entry before, so it may be chosen.
 
 
 class Commit(ClusterRequest, frozen=True):

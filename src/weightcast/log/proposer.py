@@ -3,7 +3,12 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from weightcast.errors import HeadChangedError, PublisherFencedError, PublishOutcomeUnknownError
+from weightcast.errors import (
+    HeadChangedError,
+    PublisherFencedError,
+    PublishOutcomeUnknownError,
+    VersionUnavailableError,
+)
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.log.messages import (
     Accept,
@@ -27,6 +32,8 @@ from weightcast.log.rounds import (
 
 # How often a publisher that is fenced in mid-append asks whether its entry won: about 10 s.
 MAX_FENCED_POLL_COUNT = 50
+# How often a rollback to a revoked version asks for every origin's refusal, which makes it certain.
+MAX_REVOKED_ROUND_COUNT = 5
 
 
 @dataclass
@@ -67,14 +74,16 @@ class Proposer:
         self._highest_round = 0
         self._highest_epoch = epoch
         self._is_parent_lost = False  # Only origins restored from a backup lack a chosen entry.
+        self._is_completion = False  # The prepared proposal is one that an origin had accepted.
+        self._revoked_round_count = 0
         self.has_proposed = False  # Whether some origin may have accepted the candidate.
         self.chosen: LogEntry | None = None
 
     def append_entry(self, entry: LogEntry, may_skip_prepare: bool) -> Operation[LogEntry]:
         """Return the chosen entry with the request_id of `entry`.
 
-        PublisherFencedError and HeadChangedError mean that `entry` is never chosen, or that a
-        restore of the origins has lost it.
+        PublisherFencedError, HeadChangedError and VersionUnavailableError mean that `entry` is
+        never chosen, or that a restore of the origins has lost it.
         """
         # One round trip without a disk write, after which fencing is a certain failure.
         tails = yield from read_majority_tails(self._quorum)
@@ -117,7 +126,7 @@ class Proposer:
 
         The ballot must be prepared, by `run_ballot` or as the first round of an epoch.
         """
-        request = Accept(self._quorum.cluster_id, proposal, self._parent)
+        request = Accept(self._quorum.cluster_id, proposal, self._parent, self._is_completion)
         self.has_proposed = True
         while True:
             votes = yield from self._quorum.request_votes(request)
@@ -131,7 +140,22 @@ class Proposer:
                 return
             if self._is_parent_lost or any(v.outcome is Outcome.PREEMPTED for v in votes.values()):
                 return
+            if any(vote.outcome is Outcome.REVOKED for vote in votes.values()):
+                self._handle_revocation(proposal.entry, votes)
             yield Backoff(describe_refusals(votes))
+
+    def _handle_revocation(self, entry: LogEntry, votes: dict[int, Vote]) -> None:
+        """An origin that missed the revocation may accept the entry, which a repair completes."""
+        cause = f"version {entry.rollback_version} has been revoked"
+        refusals = [v for v in votes.values() if v.outcome is Outcome.REVOKED]
+        if sum(v.accepted_version < entry.version for v in refusals) == len(self._quorum.indexes):
+            raise VersionUnavailableError(cause)
+        self._revoked_round_count += 1
+        if self._revoked_round_count >= MAX_REVOKED_ROUND_COUNT:
+            raise PublishOutcomeUnknownError(
+                f"{cause}, but not every origin has refused the rollback; "
+                f"request_id={entry.request_id} may still be published"
+            )
 
     @property
     def _is_open(self) -> bool:
@@ -151,6 +175,7 @@ class Proposer:
             return None
         proposals = [vote.accepted for vote in votes.values() if vote.accepted]
         entry = max(proposals, key=lambda p: p.ballot).entry if proposals else candidate
+        self._is_completion = bool(proposals)
         return Proposal(ballot, entry) if entry else None
 
     def _wait_for_decision(self, entry: LogEntry) -> Operation[None]:

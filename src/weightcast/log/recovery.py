@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from weightcast.log.entry import ClusterSettings, get_version
 from weightcast.log.messages import LogTail, ReadReplicaState, ReadTail, ReplicaState
 from weightcast.log.proposer import Proposer
@@ -42,7 +44,11 @@ class Recovery:
                 for entry in peer.page.entries:
                     replica.learn_entry(entry)
             if all(peer.page.head_version <= replica.head_version for peer in peers):
-                replica.merge_states(settings, peers, self._has_every_lease(peers))
+                has_every_lease = self._has_every_lease(peers)
+                if self._has_active_quorum(peers):  # Saved tables lack the later releases.
+                    replica.discard_saved_leases()
+                    peers = [peer if peer.is_active else replace(peer, leases=()) for peer in peers]
+                replica.merge_states(settings, peers, has_every_lease)
                 return
 
     def _wait_for_peers(self) -> Operation[dict[int, str]]:
@@ -67,6 +73,7 @@ class Recovery:
             ReplicaState,
             sorted(indexes),
             lambda states: self._select_peers(states) is not None,
+            needs_more_than_majority=True,
         )
 
     def _select_peers(self, states: States) -> tuple[ClusterSettings, list[ReplicaState]] | None:

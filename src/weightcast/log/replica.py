@@ -170,6 +170,11 @@ class Replica:
         self.is_active, self.inactive_reason = False, "the origin is stopping"
         return self.leases.get_records() + self.hosts.get_records() if has_whole_table else None
 
+    def discard_saved_leases(self) -> None:
+        """`merge_states` must follow at once, with the states of a quorum of active peers."""
+        self.leases = LeaseTable(0.0, self._clock)
+        self.hosts = HostTable(self._clock)
+
     def merge_states(
         self, settings: ClusterSettings, states: Sequence[ReplicaState], has_every_lease: bool
     ) -> None:
@@ -234,9 +239,10 @@ class Replica:
                 return self._grant_epoch(epoch)
             case messages.Prepare(_, ballot, parent):
                 return self._check_ballot(ballot, parent) or self._promise_ballot(ballot)
-            case messages.Accept(_, proposal, parent):
+            case messages.Accept(_, proposal, parent, is_completion):
                 return (
                     self._check_ballot(proposal.ballot, parent)
+                    or (None if is_completion else self._check_revocation(proposal.entry))
                     or self._check_entry(proposal.entry)
                     or self._accept_proposal(proposal)
                 )
@@ -292,6 +298,12 @@ class Replica:
         if self.head_version < version:
             return self._create_vote(Outcome.DEFERRED, reason="an origin is catching up")
         return None
+
+    def _check_revocation(self, entry: LogEntry) -> Vote | None:
+        if entry.rollback_version not in self.acceptor.revoked_versions:
+            return None
+        reason = f"version {entry.rollback_version} has been revoked"
+        return self._create_vote(Outcome.REVOKED, reason=reason)
 
     def _check_entry(self, entry: LogEntry) -> Vote | None:
         """Return the refusal of `entry`, if there is one. It applies to every ballot."""

@@ -24,6 +24,7 @@ class Round:
     reply_type: type[msgspec.Struct]
     targets: tuple[int, ...]
     is_complete: Callable[[dict[int, Any]], bool]
+    needs_more_than_majority: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,8 +41,12 @@ def run_round(
     reply_type: type[ReplyT],
     targets: Iterable[int],
     is_complete: Callable[[dict[int, ReplyT]], bool],
+    *,
+    needs_more_than_majority: bool = False,
 ) -> Operation[dict[int, ReplyT]]:
-    replies: dict[int, ReplyT] = yield Round(request, reply_type, tuple(targets), is_complete)
+    replies: dict[int, ReplyT] = yield Round(
+        request, reply_type, tuple(targets), is_complete, needs_more_than_majority
+    )
     return replies
 
 

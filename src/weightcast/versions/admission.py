@@ -18,7 +18,7 @@ from weightcast.versions.layout import ADMISSION_FILE, LAYOUT_FORMAT_VERSION, ch
 
 REVOCATION_CACHE_SECONDS = 0.1  # How long a worker relies on the `revoked_versions` that it read.
 _HEADER = struct.Struct("<HHI")  # Format version, payload length, CRC-32 of the payload.
-_MAX_RECORD_SIZE = 4096
+_MAX_RECORD_SIZE = _HEADER.size + 0xFFFF
 _READ_ATTEMPT_COUNT = 8  # A read that overlaps a write fails its checksum.
 
 _REFUSAL_MESSAGES: dict[str, str] = {

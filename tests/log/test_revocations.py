@@ -1,0 +1,123 @@
+"""Revocations against rollbacks, replaced hosts and their own limit."""
+
+import asyncio
+import os
+
+import pytest
+from msgspec.structs import replace
+
+import weightcast
+from tests.log.test_log_follower import run_host
+from tests.support.cluster import wait_until_async
+from tests.support.http_api import open_http_api, publish_version
+from tests.support.log_origins import Appender, run_log_origins
+from tests.support.log_scenarios import create_entry
+from weightcast.errors import (
+    OperationTimeoutError,
+    PublishOutcomeUnknownError,
+    VersionUnavailableError,
+)
+from weightcast.log.client import LogClient
+from weightcast.log.messages import (
+    MAX_REVOKED_VERSION_COUNT,
+    Accept,
+    Ballot,
+    Outcome,
+    Proposal,
+    RevokeVersion,
+    Vote,
+)
+from weightcast.versions.admission import (
+    AdmissionRecord,
+    read_admission_record,
+    write_admission_record,
+)
+from weightcast.versions.layout import ADMISSION_FILE
+
+
+@pytest.mark.parametrize(
+    ("stopped_count", "error_type"),
+    [(0, VersionUnavailableError), (1, PublishOutcomeUnknownError)],
+)
+async def test_rollback_that_waits_for_a_lease_is_refused_after_a_revocation(
+    tmp_path, stopped_count, error_type
+):
+    async with run_log_origins(tmp_path) as origins:
+        appender = await Appender(origins).take_over()
+        target = await appender.append("target")
+        async with run_host(origins) as host:
+            await host.serve_version(1)
+            host.connections.close()
+            await appender.append_until(4)
+            for index in range(stopped_count):
+                await origins.stop_origin(index)
+            rollback = asyncio.create_task(
+                LogClient(origins.connect()).append_rollback(
+                    appender.head, target, "rollback", timeout_seconds=20
+                )
+            )
+            await wait_until_async(origins.services[2].describe_lease_wait)
+
+            await appender.client.store_revocation(1, 60, awaits_hosts=False)
+
+            with pytest.raises(error_type, match="version 1 has been revoked"):
+                await rollback
+        assert await appender.client.read_head() == appender.head
+
+
+async def test_rollback_that_may_be_chosen_before_the_revocation_is_completed(tmp_path):
+    async with run_log_origins(tmp_path) as origins:
+        appender = await Appender(origins).take_over()
+        await appender.append_until(2)
+        entry = replace(create_entry(appender.head, "rollback"), rollback_version=1)
+        accept = Accept("cluster", Proposal(Ballot(1, 1, "proposer"), entry), appender.head)
+        await wait_until_async(
+            lambda: all(s.head == appender.head for s in origins.services.values())
+        )
+        connections = origins.connect()
+        for origin in connections:
+            await origin.wait_connected(60)
+
+        calls = [(0, accept), *((i, RevokeVersion("cluster", 1, False)) for i in range(3))]
+        votes = await asyncio.gather(
+            *(connections[i].call(request, Vote, timeout_seconds=60) for i, request in calls)
+        )
+
+        assert votes[0].outcome is Outcome.GRANTED
+        await origins.stop_origin(2)  # Every majority now includes the origin that accepted it.
+        assert await appender.client.read_head() == entry
+
+
+async def test_replacement_host_does_not_confirm_for_its_predecessor(start_cluster, tmp_path):
+    cluster = start_cluster(agent_count=1, origin_count=1)
+    (agent,) = cluster.agents
+    async with open_http_api(cluster) as api:
+        await api.publish(1)
+    agent.kill()  # Its worker can still generate, as on a host that is cut off.
+    await asyncio.to_thread(publish_version, 2)
+    directory = agent.data_directory.with_name("replacement")
+    agent.command[agent.command.index("--data-directory") + 1] = str(directory)
+    agent.start()
+    await wait_until_async(lambda: cluster.is_healthy(agent))
+
+    with pytest.raises(OperationTimeoutError, match=f"silent hosts.*{agent.address}"):
+        weightcast.revoke_version(1, timeout_seconds=3)
+
+
+async def test_more_than_256_versions_can_be_revoked(tmp_path):
+    async with run_log_origins(tmp_path, origin_count=1) as origins:
+        appender = await Appender(origins).take_over()
+        await appender.append_until(258)
+        for version in range(1, 258):
+            await appender.client.store_revocation(version, 10, awaits_hosts=False)
+        assert await appender.client.read_revoked_versions() == set(range(1, 258))
+
+
+def test_admission_record_holds_the_revocations_of_two_logs(tmp_path):
+    versions = tuple(range(1 << 20, (1 << 20) + 2 * MAX_REVOKED_VERSION_COUNT))
+    record = AdmissionRecord(refusal_cause="\U0001f600" * 500, revoked_versions=versions)
+    descriptor = os.open(tmp_path / ADMISSION_FILE, os.O_WRONLY | os.O_CREAT)
+    write_admission_record(descriptor, record)
+    os.close(descriptor)
+
+    assert read_admission_record(tmp_path) == record
