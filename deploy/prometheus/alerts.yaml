@@ -15,6 +15,11 @@ groups:
         expr: weightcast_origin_out_of_space == 1
         annotations:
           summary: "{{ $labels.instance }} could not store a version; its /health names the cause"
+      - alert: WeightcastOriginStorageFails
+        expr: weightcast_origin_storage_error == 1
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive's storage; its /health names the cause"
       - alert: WeightcastGatewayRosterStale
         expr: weightcast_gateway_roster_age_seconds > 30
         annotations:

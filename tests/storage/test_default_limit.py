@@ -6,6 +6,7 @@ import weightcast
 from tests.support.storage import StoredArchive
 from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.archive.objects.log import ArchivedLog
+from weightcast.archive.retention import PinHorizon
 from weightcast.origin.object_retention import ObjectRetention
 
 VERSION_COUNT = 12
@@ -21,7 +22,8 @@ async def test_files_of_other_programs_do_not_shrink_the_archive(start_cluster, 
     entries = ArchivedLog(archive.bucket).read_entries(range(1, VERSION_COUNT + 1))
     log = Mock(head=entries[-1], find_version={e.update_id: e.version for e in entries}.get)
     archive.bucket.measure_free_bytes = lambda: 0
-    retention = ObjectRetention(log, ObjectCatalog(archive.bucket), 0.0, None, "token")
+    (horizon := PinHorizon()).raise_to(VERSION_COUNT - 3)
+    retention = ObjectRetention(log, ObjectCatalog(archive.bucket), horizon, None, "token")
 
     for _ in range(5):
         await retention.apply_removals(await retention.plan_removals())

@@ -19,6 +19,7 @@ from weightcast.config import MIB
 from weightcast.errors import PublisherFencedError, VersionUnavailableError
 
 VERSION_SIZE = 2 * MIB
+NO_SCRUB_SECONDS = 3600  # For the tests that count the origins' other reads.
 
 
 @pytest.fixture
@@ -94,6 +95,7 @@ def test_no_origin_reads_a_payload_while_a_learner_seeds_the_hosts(start_archive
 
 def test_late_hosts_share_one_read_of_the_storage(start_archive, origin_proxy):
     archive = start_archive()
+    archive.restart_with_scrub_interval(NO_SCRUB_SECONDS)
     archive.publish_dense()
     archive.publish_sparse(3)
     archive.publisher.close()
@@ -161,6 +163,7 @@ def test_retention_drops_old_chains_after_a_full_copy_and_nothing_foreign(
 ):
     limit_arguments = [f"--archive-limit-bytes={3 * VERSION_SIZE}"]
     archive = start_archive("--max-pin-seconds=0.5", origin_arguments=limit_arguments)
+    archive.restart_with_scrub_interval(NO_SCRUB_SECONDS)
     archive.publish_dense()
     segment_prefix = next(iter(archive.list_objects("segments"))).rpartition("/")[0]
     foreign_names = [

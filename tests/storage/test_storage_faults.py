@@ -191,23 +191,20 @@ def test_wrong_credentials_or_storage_are_named_and_change_nothing(
     assert "there is no archive at" in result.stderr
 
 
-def test_a_damaged_object_is_reported_and_loses_no_later_version(start_archive):
+def test_a_damaged_object_is_reported_and_loses_no_version(start_archive):
     archive = start_archive()
-    damages = [
-        ("segments", "corrupt"),
-        *itertools.product(("segments", "indexes"), ("missing", "truncated")),
-    ]
-    for prefix, damage in damages:
+    for damage in ("corrupt", "missing", "truncated"):
         archive.publish_dense()
         archive.publish_sparse()
         version = len(archive.weights)
-        archive.damage_object(next(iter(archive.list_objects(prefix, version - 1))), damage)
-        # Only a read reveals a changed byte. The origins notice the other damages by themselves.
+        archive.damage_object(next(iter(archive.list_objects("segments", version - 1))), damage)
+        # The read through the origins tells them of a changed byte before their scrub does.
         for archive.is_fetch_direct in (True, False) if damage == "corrupt" else (True,):
             with pytest.raises(VersionUnavailableError, match=r"no longer archived"):
                 archive.fetch(version)
         archive.publish_sparse(2)
         archive.assert_fetchable(version + 1, version + 2)
+        archive.wait_until_fetchable(version - 1, version)
         assert archive.count_stored_bytes(version + 2) < 0.2 * MIB
 
 
@@ -246,7 +243,7 @@ def test_a_superseded_upload_is_removed_and_cannot_complete(start_archive, proxy
         future = stalled_publisher.publish_async({"w": np.zeros(MIB, np.uint16)})
         (name,) = packs.parse_pack_names([wait_until(lambda: stalled_paths)[0].rpartition("/")[2]])
         archive.publish_dense()
-        wait_until(lambda: not packs.list_segments(archive.bucket, name))
+        wait_until(lambda: not packs.list_pack_objects(archive.bucket, name).names)
         is_resumed.set()
         assert isinstance(future.exception(), PublisherFencedError)
     archive.publish_sparse()

@@ -1,5 +1,6 @@
 """Publishing recovers from a full storage, a power loss, damaged log records and bad settings."""
 
+import json
 import os
 import threading
 from pathlib import Path
@@ -10,6 +11,7 @@ import pytest
 import weightcast
 from tests.support import s3
 from tests.support.cluster import wait_until
+from tests.support.operations import read_metrics
 from tests.support.weights import perturb_words
 from weightcast.archive.objects import holds
 from weightcast.archive.objects.bucket import Bucket
@@ -146,6 +148,20 @@ def test_a_malformed_variable_is_a_configuration_error(
     for call in (bucket.read_object, bucket.list_objects, lambda n: bucket.write_object(n, [b""])):
         with pytest.raises(ConfigurationError, match="credentials"):
             call("log")
+
+
+def test_only_a_full_storage_is_reported_as_out_of_space(start_archive, origin_proxy):
+    def read_report():
+        metrics = read_metrics(archive.cluster, archive.origins[0])
+        (origin,) = json.loads(archive.cluster.run_command("status", "--json").stdout)["origins"]
+        names = ("out_of_space", "storage_error")
+        return origin["state"], [name for name in names if metrics[f"weightcast_origin_{name}"]]
+
+    archive = start_archive(origin_count=1)
+    origin_proxy.fault = lambda request, forward: s3.SLOW_DOWN
+    wait_until(lambda: read_report() == ("storage_error", ["storage_error"]))
+    origin_proxy.fault = refuse_every_write
+    wait_until(lambda: read_report() == ("out_of_space", ["out_of_space"]))
 
 
 def test_an_expired_token_is_a_configuration_error(proxy, archive_url):

@@ -1,13 +1,18 @@
 """Inspects and damages the objects of a cluster that has an archive URL."""
 
 import asyncio
+import contextlib
+import sys
 from pathlib import Path
 
 from obstore.store import from_url
 
 from tests.support.archive import Archive
+from tests.support.cluster import wait_until
 from weightcast.archive.fetch import fetch_version
 from weightcast.archive.objects.bucket import ROOT_PREFIX, Bucket
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
+from weightcast.errors import VersionUnavailableError
 
 
 class StoredArchive(Archive):
@@ -33,6 +38,18 @@ class StoredArchive(Archive):
         for self.is_fetch_direct in (True, False):
             super().assert_fetchable(*versions)
 
+    def wait_until_fetchable(self, *versions: int) -> None:
+        """It reads without the origins, so that it tells them of no damage."""
+
+        def is_fetchable(version: int) -> bool:
+            self.is_fetch_direct = True
+            with contextlib.suppress(VersionUnavailableError):
+                return bool(self.fetch(version))
+            return False
+
+        wait_until(lambda: all(map(is_fetchable, versions or self.weights)))
+        self.assert_fetchable(*versions)
+
     def list_objects(self, prefix: str, version: int | None = None) -> dict[str, int]:
         update_id = self.read_update_id(version) if version else ""
         sizes = self.bucket.list_objects(prefix)
@@ -48,6 +65,20 @@ class StoredArchive(Archive):
             self.open_store().delete(ROOT_PREFIX + name)
         else:
             self.bucket.write_object(name, [content[: 10 if damage == "truncated" else None]])
+
+    def restart_with_scrub_interval(self, interval_seconds: float) -> None:
+        program = (
+            "from weightcast.origin import object_scrubber as scrubber\n"
+            f"scrubber.CHAIN_INTERVAL_SECONDS = {interval_seconds}\n"
+            f"scrubber.HISTORY_INTERVAL_SECONDS = {interval_seconds}\n"
+            "from weightcast.cli.main import main; main()"
+        )
+        for origin in self.origins:
+            origin.terminate()
+        for origin in self.origins:
+            origin.command[: len(WEIGHTCAST_COMMAND)] = [sys.executable, "-c", program]
+            origin.start()
+        self.wait_for_origins()
 
     def kill_cluster(self) -> None:
         for process in self.cluster.processes:

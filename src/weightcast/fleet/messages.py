@@ -94,6 +94,7 @@ class OriginHealth(msgspec.Struct, frozen=True):
     storage_error: str = ""  # Why the origin could not store the last version.
     lease_wait: str = ""  # Whose leases a publish waits for.
     rebuild_error: str = ""  # Why the latest version cannot be rebuilt from its publisher's deltas.
+    is_out_of_space: bool = False  # Whether that is the cause of `storage_error`.
 
 
 class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):

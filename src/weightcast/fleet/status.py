@@ -27,7 +27,8 @@ SNAPSHOT_TIMEOUT_SECONDS = 10.0
 
 class OriginStatus(msgspec.Struct):
     address: str
-    state: str  # "ready", "starting", "out_of_space", "invalid_head" or "unreachable".
+    # "ready", "starting", "out_of_space", "storage_error", "invalid_head" or "unreachable".
+    state: str
     error: str | None = None
     lease_wait: str = ""  # Whose leases a publish waits for.
 
@@ -243,7 +244,8 @@ def _summarize_origin(address: str, health: OriginHealth | WeightcastError) -> O
     if isinstance(health, WeightcastError):
         return OriginStatus(address, "unreachable", str(health))
     if health.storage_error:
-        return OriginStatus(address, "out_of_space", health.storage_error, health.lease_wait)
+        state = "out_of_space" if health.is_out_of_space else "storage_error"
+        return OriginStatus(address, state, health.storage_error, health.lease_wait)
     if health.rebuild_error:
         return OriginStatus(address, "invalid_head", health.rebuild_error, health.lease_wait)
     state = "ready" if health.summary.is_settled and not health.recovery_cause else "starting"

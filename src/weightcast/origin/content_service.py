@@ -109,6 +109,8 @@ class ContentService:
             self.node,
             log_service,
             self._announcer,
+            peers,
+            self._retention.horizon,
             config.origins.index(address),
             archive_limit_bytes,
         )

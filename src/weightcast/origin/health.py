@@ -25,6 +25,7 @@ def get_health(log: LogService, content: ContentService, fleet: FleetService) ->
         content.storage_error,
         log.describe_lease_wait(),
         content.rebuild_error,
+        content.is_out_of_space,
     )
 
 

@@ -14,13 +14,15 @@ def report_metrics(log: LogService, content: ContentService, fleet: FleetService
     totals = summarize_totals(list(fleet.roster.reports.values()), head_version)
     link_error_count = sum(bool(report.link_error) for report in fleet.roster.reports.values())
     is_publish_waiting = bool(log.describe_lease_wait())
+    has_storage_error = bool(content.storage_error) and not content.is_out_of_space
     metrics = [
         Metric("active", "1 once the log replica has recovered.", int(log.is_active)),
         Metric("head_version", "Newest committed version.", head_version),
         Metric("publisher_epoch", "Epoch of the newest publisher.", log.highest_epoch),
         Metric("leases", "Lag leases granted to hosts.", log.lease_count),
         Metric("publish_waiting", "1 while leases delay a publish.", int(is_publish_waiting)),
-        Metric("out_of_space", "1 if a version did not fit.", int(bool(content.storage_error))),
+        Metric("out_of_space", "1 if a version did not fit.", int(content.is_out_of_space)),
+        Metric("storage_error", "1 while the storage fails otherwise.", int(has_storage_error)),
         Metric("archive_bytes", "Size of the archive.", archive.used_bytes),
         Metric("archive_limit_bytes", "Limit on the archive.", archive.limit_bytes),
         Metric("archive_first_version", "Oldest archived version.", archive.first_kept_version),

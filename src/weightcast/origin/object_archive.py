@@ -6,6 +6,8 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from weightcast.archive import messages
 from weightcast.archive.messages import FullCopyNeed
 from weightcast.archive.objects.bucket import Bucket
@@ -14,26 +16,31 @@ from weightcast.archive.objects.holds import list_active_removers, write_hold
 from weightcast.archive.objects.ownership import HEARTBEAT_INTERVAL_SECONDS, write_heartbeat
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.rebuild import PackSource
-from weightcast.archive.retention import is_full_copy_due
+from weightcast.archive.retention import PinHorizon, is_full_copy_due
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.config import MAX_VERSION_LAG
 from weightcast.errors import (
     ChecksumMismatchError,
     ConfigurationError,
+    InsufficientSpaceError,
     NotReadyError,
     VersionUnavailableError,
     WeightcastError,
 )
 from weightcast.format.manifest import validate_manifest
 from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest, get_version
+from weightcast.origin.host_reader import HostReader
 from weightcast.origin.log_archiver import LogArchiver
 from weightcast.origin.log_service import LogService
+from weightcast.origin.object_repair import ObjectRepair
 from weightcast.origin.object_retention import ObjectRetention
+from weightcast.origin.object_scrubber import ObjectScrubber
 from weightcast.origin.upload_announcer import UploadAnnouncer
 from weightcast.origin.upload_receiver import STALL_TIMEOUT_SECONDS
 from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import create_logged_task, run_all
 from weightcast.transport.connection import Connection
+from weightcast.transport.persistent import OriginConnections
 
 logger = logging.getLogger(__name__)
 
@@ -49,10 +56,12 @@ class ObjectArchive:
         node: BroadcastNode,
         log: LogService,
         announcer: UploadAnnouncer,
+        peers: OriginConnections,
+        horizon: PinHorizon,
         origin_index: int,
         limit_bytes: int | None,
     ) -> None:
-        self.catalog = ObjectCatalog(Bucket(settings.archive_url))
+        self.catalog = ObjectCatalog(Bucket(settings.archive_url), restores_indexes=True)
         self._node = node
         self._log = log
         self._announcer = announcer
@@ -61,10 +70,12 @@ class ObjectArchive:
         self._retention = ObjectRetention(
             log,
             self.catalog,
-            settings.max_pin_seconds,
+            horizon,
             limit_bytes,
             removal_token=f"{settings.cluster_id}.{origin_index}",
         )
+        self._scrubber = ObjectScrubber(log, self.catalog, origin_index / settings.origin_count)
+        self._repair = ObjectRepair(log, self.catalog, HostReader(peers, origin_index, log))
         self._scan_interval_seconds = min(SCAN_INTERVAL_SECONDS, settings.max_pin_seconds)
         self._scan_requested = asyncio.Event()
         self.catalog.is_loading = True
@@ -74,6 +85,12 @@ class ObjectArchive:
 
     async def run(self) -> None:
         steps = [self._write_heartbeat, self._archive_chosen_entry, self._scan_storage]
+        owner_steps = [
+            self._scrubber.verify_head_chain,
+            self._scrubber.verify_history,
+            self._repair.repair_packs,
+        ]
+        steps += (partial(self._run_as_owner, step) for step in owner_steps)
         await run_all(map(self._repeat, steps))
 
     async def import_archive(self) -> None:
@@ -81,7 +98,7 @@ class ObjectArchive:
             await self._archiver.import_log()
             await self._archiver.import_revocations()
         except WeightcastError as error:
-            self.catalog.storage_error = str(error)
+            self._record_error(error)
             raise
 
     def describe_recovery(self) -> str:
@@ -91,7 +108,8 @@ class ObjectArchive:
         return self.catalog.storage_error or LOADING_CAUSE
 
     def get_state(self) -> messages.ArchiveState:
-        return self._retention.get_state()
+        pending_count = len(self._repair.list_pending_packs())
+        return replace(self._retention.get_state(), missing_version_count=pending_count)
 
     def can_accept(self, entry: LogEntry) -> bool:
         """A refusal starts a scan, so that a retry succeeds."""
@@ -198,7 +216,7 @@ class ObjectArchive:
         if not catalog.is_usable_base(update_id):
             await catalog.load_chain(update_id, (await catalog.list_indexes())[0])
         chain = catalog.get_chain(update_id) or ()
-        await run_all(catalog.check_objects(pack.summary.update_id) for pack in chain)
+        await run_all([catalog.check_objects(catalog.names[p.summary.update_id]) for p in chain])
 
     async def _try_checking_chain(self, update_id: str) -> bool:
         try:
@@ -212,10 +230,18 @@ class ObjectArchive:
             try:
                 await (step() if self._log.is_active else asyncio.sleep(RETRY_SECONDS))
             except WeightcastError as error:
-                if not self.catalog.storage_error:
-                    logger.error("cannot use the archive's storage: error=%r", str(error))
-                self.catalog.storage_error = str(error)
+                self._record_error(error)
                 await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+
+    def _record_error(self, error: WeightcastError) -> None:
+        if not self.catalog.storage_error:
+            logger.error("cannot use the archive's storage: error=%r", str(error))
+        self.catalog.storage_error = str(error)
+        self.catalog.is_space_error = isinstance(error, InsufficientSpaceError)
+
+    async def _run_as_owner(self, step: Callable[[], Awaitable[None]]) -> None:
+        self._archiver.raise_if_superseded()
+        await step()
 
     async def _write_heartbeat(self) -> None:
         await self._archiver.import_log()

@@ -17,7 +17,6 @@ from weightcast.config import GIB
 from weightcast.errors import InsufficientSpaceError
 from weightcast.log.entry import get_version
 from weightcast.origin.log_service import LogService
-from weightcast.system.runtime import get_boot_seconds
 
 logger = logging.getLogger(__name__)
 
@@ -36,7 +35,7 @@ class ObjectRetention:
         self,
         log: LogService,
         catalog: ObjectCatalog,
-        max_pin_seconds: float,
+        horizon: PinHorizon,
         limit_bytes: int | None,
         removal_token: str,
     ) -> None:
@@ -44,11 +43,10 @@ class ObjectRetention:
         self.latest_order = (0, 0)  # Of the uploads that have begun.
         self._log = log
         self._catalog = catalog
-        self._max_pin_seconds = max_pin_seconds
         self._has_default_limit = limit_bytes is None
         self._limit_bytes = limit_bytes or MIN_DEFAULT_LIMIT_BYTES
         self._peak_bytes = 0
-        self._horizon = PinHorizon()
+        self._horizon = horizon  # The caller advances it.
         self._versions: dict[str, int] = {}  # Of the committed uploads that have objects.
         self._first_kept_version = 1
         self._held_versions: dict[str, int] = {}  # By update ID, as of the last removal.
@@ -147,8 +145,6 @@ class ObjectRetention:
         }
         kept_versions = filter(None, map(self._versions.get, self._catalog.packs))
         self._first_kept_version = min(kept_versions, default=1)
-        self._horizon.observe_head(get_version(self._log.head), get_boot_seconds())
-        self._horizon.advance(get_boot_seconds(), self._max_pin_seconds)
 
     def _is_unused(self, name: PackName) -> bool:
         """A version without a readable index stays as long as it would otherwise, for a repair."""
@@ -195,12 +191,15 @@ class ObjectRetention:
         committed_ids = {key for key, version in self._versions.items() if version >= first_version}
         if find_required_packs(bases, committed_ids) - bases.keys():
             return []  # An index that cannot be read may name any pack as its base.
+        head_version = get_version(self._log.head)
+        pinned_versions = (v for v in self._horizon.pinned_versions if v <= head_version)
         return select_packs_to_drop(
             bases=bases,
             sizes=sizes,
             candidates=sorted(catalog.packs, key=lambda key: self._versions.get(key, 0)),
             protected_update_ids=committed_ids.union(
-                key for key, name in catalog.names.items() if name.order >= head_order
+                (key for key, name in catalog.names.items() if name.order >= head_order),
+                map(self._log.get_update_id, pinned_versions),
             ),
             excess_bytes=used_bytes + version_size - self._limit_bytes,
         )

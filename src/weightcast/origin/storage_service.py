@@ -5,12 +5,14 @@ import asyncio
 from weightcast.archive import messages
 from weightcast.archive.objects import ownership
 from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.retention import PinHorizon
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.errors import ConfigurationError, NotReadyError
 from weightcast.origin.log_service import LogService
 from weightcast.origin.object_archive import ObjectArchive
 from weightcast.origin.upload_announcer import UploadAnnouncer
 from weightcast.transport.connection import Connection
+from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
 
 
@@ -21,12 +23,16 @@ class StorageService:
         node: BroadcastNode,
         log: LogService,
         announcer: UploadAnnouncer,
+        peers: OriginConnections,
+        horizon: PinHorizon,
         origin_index: int,
         limit_bytes: int | None,
     ) -> None:
         self._node = node
         self._log = log
         self._announcer = announcer
+        self._peers = peers
+        self._horizon = horizon
         self._origin_index = origin_index
         self._limit_bytes = limit_bytes
         self._archive: ObjectArchive | None = None
@@ -46,6 +52,8 @@ class StorageService:
                 self._node,
                 self._log,
                 self._announcer,
+                self._peers,
+                self._horizon,
                 self._origin_index,
                 self._limit_bytes,
             )

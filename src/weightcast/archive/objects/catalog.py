@@ -1,25 +1,35 @@
 """The packs under an archive URL, as one process knows them. Other processes change them too."""
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Callable, Collection, Iterable
+import threading
+from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import lru_cache
 from typing import ParamSpec, TypeVar
 
 from weightcast.archive.catalog import PackCatalog, StoredPack, UnreadPayload
 from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.holds import list_removals
 from weightcast.archive.objects.packs import (
     INDEX_PREFIX,
     SEGMENT_STRIDE,
     PackName,
-    find_missing_segment,
-    list_segments,
+    PackObjects,
+    list_pack_objects,
     parse_pack_names,
 )
-from weightcast.archive.pack import PackIndex
-from weightcast.errors import ChecksumMismatchError, NotReadyError
+from weightcast.archive.pack import ChunkRecord, PackIndex
+from weightcast.errors import (
+    ChecksumMismatchError,
+    InsufficientSpaceError,
+    NotReadyError,
+    VersionUnavailableError,
+)
 from weightcast.format.chunk_table import ChunkTable
-from weightcast.format.manifest import validate_manifest
+from weightcast.format.digest import hash_chunk
+from weightcast.format.encoding import Encoding
+from weightcast.format.manifest import ChunkLayout, validate_manifest
 from weightcast.store.interface import PayloadHeader
 from weightcast.system.tasks import run_all
 
@@ -34,15 +44,30 @@ LOADING_CAUSE = "the origin is reading the archive's indexes"
 CACHED_INDEX_COUNT = 96  # More than two chains.
 
 
+class _StoredIndex(PackIndex):
+    def __init__(self, name: str, content: bytes) -> None:
+        super().__init__(name, len(content), lambda length, start: content[start : start + length])
+        self.content = content
+
+    def read_records(self) -> list[ChunkRecord]:
+        chunk_count = ChunkLayout(self.read_summary().manifest).chunk_count
+        return [self.read_record(index) for index in range(chunk_count)]
+
+
 class ObjectCatalog(PackCatalog):
     """Call the coroutines on one event loop. The other methods block, and are thread-safe."""
 
-    def __init__(self, bucket: Bucket) -> None:
+    def __init__(self, bucket: Bucket, *, restores_indexes: bool = False) -> None:
         super().__init__(REQUEST_THREAD_COUNT, MAX_REBUILD_COUNT, on_corruption=lambda: None)
         self.bucket = bucket
         self.is_loading = False  # While the owner sets it, an unknown pack may yet be stored.
         self.names: dict[str, PackName] = {}  # Of `packs`. A full copy replaces its upload.
         self.stored_packs: dict[PackName, StoredPack] = {}  # With the replaced ones.
+        # Of the corrupt packs. Any thread adds to it. A pack with a damaged index has no chunks.
+        self.damaged_indexes: dict[PackName, frozenset[int]] = {}
+        self._damage_lock = threading.Lock()
+        self._repaired_indexes: dict[PackName, frozenset[int]] = {}
+        self._restores_indexes = restores_indexes
         self._unreadable_names: set[PackName] = set()
         self._read_index = lru_cache(CACHED_INDEX_COUNT)(self._download_index)
 
@@ -60,9 +85,13 @@ class ObjectCatalog(PackCatalog):
         known_names = set(self.stored_packs)
         sizes = await self.call_storage(self.bucket.list_objects, INDEX_PREFIX)
         names = parse_pack_names(sizes)
-        for name in known_names.difference(names):
-            self.forget_pack(name)
-        return [n for n in names if sizes[str(n)]], [n for n in names if not sizes[str(n)]]
+        complete_names = {name for name in names if sizes[str(name)]}
+        for name in known_names - complete_names:
+            if self._restores_indexes and await self.call_storage(self._restore_index, name):
+                complete_names.add(name)
+            else:
+                self.forget_pack(name)
+        return sorted(complete_names), [name for name in names if name not in complete_names]
 
     async def load_packs(self, names: Iterable[PackName]) -> None:
         await run_all(self._load_pack(name) for name in names if name not in self.stored_packs)
@@ -83,19 +112,41 @@ class ObjectCatalog(PackCatalog):
             pack = self.packs.get(next_update_id or "")
             next_update_id = pack.summary.base_update_id if pack else None
 
-    async def check_objects(self, update_id: str) -> None:
+    async def check_objects(self, name: PackName) -> None:
         """Mark the pack as corrupt if one of its objects has been removed or truncated."""
 
-        def check_objects(name: PackName, pack: StoredPack) -> None:
-            if not self.bucket.read_range(name.index_name, self._read_index(name).size - 1, 1):
-                raise ChecksumMismatchError(f"{name.index_name} is missing or truncated")
-            self._check_segments(name, pack, list_segments(self.bucket, name))
+        def check_objects(pack: StoredPack) -> None:
+            with self._detect_damage(name, pack):
+                last_offset = self._read_index(name).size - 1
+                if not self.bucket.read_range(name.index_name, last_offset, 1):
+                    self._replace_damaged_index(name)
+            self._check_segments(name, pack, list_pack_objects(self.bucket, name))
 
-        if (pack := self.packs.get(update_id)) is not None:
-            try:
-                await self.call_storage(check_objects, self.names[update_id], pack)
-            except ChecksumMismatchError as error:
-                self.mark_corrupt(pack, str(error))
+        if (pack := self.stored_packs.get(name)) is not None:
+            with contextlib.suppress(ChecksumMismatchError, VersionUnavailableError):
+                await self.call_storage(check_objects, pack)
+
+    def verify_index(self, name: PackName) -> int:
+        """Read the stored index, and return its size."""
+        with self._detect_damage(name, self._get_stored_pack(name)):
+            content = self._read_index(name).content
+            if self.bucket.read_object(name.index_name) != content:
+                self._replace_damaged_index(name)
+        return len(content)
+
+    def store_repaired_chunk(self, name: PackName, index: int, content: memoryview) -> None:
+        self.bucket.write_object(name.get_repaired_chunk_name(index), [content])
+        self._repaired_indexes[name] = self._repaired_indexes.get(name, frozenset()) | {index}
+
+    def mark_repaired(self, name: PackName, indexes: Iterable[int]) -> None:
+        """The pack counts as intact again once it has no other damaged chunk."""
+        with self._damage_lock:
+            remaining_indexes = self.damaged_indexes.pop(name, frozenset()).difference(indexes)
+            if remaining_indexes:
+                self.damaged_indexes[name] = remaining_indexes
+            elif (pack := self.stored_packs.get(name)) is not None:
+                pack.is_corrupt = False
+                self._select_pack(name)
 
     def get_pack(self, update_id: str) -> StoredPack:
         if self.is_loading and update_id not in self.packs:
@@ -103,34 +154,107 @@ class ObjectCatalog(PackCatalog):
         return super().get_pack(update_id)
 
     def forget_pack(self, name: PackName) -> None:
-        self.stored_packs.pop(name, None)
+        for mapping in (self.stored_packs, self.damaged_indexes, self._repaired_indexes):
+            mapping.pop(name, None)
         self._select_pack(name)
+
+    @contextlib.contextmanager
+    def detect_corruption(self, update_id: str) -> Iterator[None]:
+        """Each read verifies its payload, and marks the upload or the full copy that it read."""
+        yield
 
     def read_table(self, update_id: str, *, verify: bool = True) -> ChunkTable:
         name = self._get_name(update_id)
-        with self.detect_corruption(update_id):
+        with self._detect_damage(name, self._get_stored_pack(name)):
             return self._read_index(name).read_table(verify=verify)
 
     def open_payload(
         self, update_id: str, index: int, *, reads_replaced_pack: bool = False
     ) -> tuple[PayloadHeader, UnreadPayload]:
-        chunk_count, name = self.get_pack(update_id).chunk_count, self._get_name(update_id)
+        name = self._get_name(update_id)
         if reads_replaced_pack:
             name = name._replace(is_full_copy=False)
-        with self.detect_corruption(update_id):
+        return self.open_stored_payload(name, index)
+
+    def open_stored_payload(
+        self, name: PackName, index: int
+    ) -> tuple[PayloadHeader, Callable[[], memoryview]]:
+        """The function returns a verified payload."""
+        pack = self._get_stored_pack(name)
+        with self._detect_damage(name, pack):
             pack_index = self._read_index(name)
-            record, row = pack_index.read_record(index), pack_index.read_row(index, chunk_count)
+        record, row = pack_index.read_record(index), pack_index.read_row(index, pack.chunk_count)
+        if index in self._repaired_indexes.get(name, ()):
+            header = PayloadHeader(Encoding.RAW, row.digest, row)
+            object_name, offset = name.get_repaired_chunk_name(index), 0
+            length = ChunkLayout(pack.summary.manifest).locate_chunk(index).length
+        else:
+            number, offset = divmod(record.offset, SEGMENT_STRIDE)
+            header, length = record.get_header(row), record.length
+            object_name = name.get_segment_name(number)
 
         def read_payload() -> memoryview:
-            number, offset = divmod(record.offset, SEGMENT_STRIDE)
-            segment_name = name.get_segment_name(number)
-            with self.detect_corruption(update_id):
-                payload = self.bucket.read_range(segment_name, offset, record.length)
-                if len(payload) != record.length:
-                    raise ChecksumMismatchError(f"{segment_name} is missing or truncated")
+            with self._detect_damage(name, pack, [index]):
+                payload = self.bucket.read_range(object_name, offset, length)
+                if len(payload) != length:
+                    raise ChecksumMismatchError(f"{object_name} is missing or truncated")
+                if hash_chunk(payload) != header.digest:
+                    raise ChecksumMismatchError(f"chunk {index=} differs from its digest")
             return payload
 
-        return record.get_header(row), read_payload
+        return header, read_payload
+
+    def _get_stored_pack(self, name: PackName) -> StoredPack:
+        if (pack := self.stored_packs.get(name)) is None:
+            raise VersionUnavailableError(f"update_id={name.update_id} is not in the archive")
+        return pack
+
+    @contextlib.contextmanager
+    def _detect_damage(
+        self, name: PackName, pack: StoredPack, indexes: Iterable[int] = ()
+    ) -> Iterator[None]:
+        """A pack that an origin is removing also lacks objects, but is not reported as corrupt."""
+        try:
+            yield
+        except ChecksumMismatchError as error:
+            update_id = name.update_id
+            if name not in self.damaged_indexes and self._is_being_removed(name):
+                pack.is_corrupt = True
+                raise VersionUnavailableError(f"{update_id=} has left the archive") from error
+            with self._damage_lock:
+                self.mark_corrupt(pack, str(error))
+                self.damaged_indexes[name] = frozenset(indexes).union(
+                    self.damaged_indexes.get(name, ())
+                )
+                if copy := self.stored_packs.get(name._replace(is_full_copy=True)):
+                    copy.has_deltas_file = False
+            raise ChecksumMismatchError(f"the pack of {update_id=} is corrupt: {error}") from error
+
+    def _is_being_removed(self, name: PackName) -> bool:
+        """A removal takes the segments, the index and its marker, in this order."""
+        return name.update_id in list_removals(self.bucket) or not (
+            self.bucket.read_range(name.index_name, 0, 1)
+            or list_pack_objects(self.bucket, name).names
+        )
+
+    def _replace_damaged_index(self, name: PackName) -> None:
+        if not (self._restores_indexes and self._restore_index(name)):
+            raise ChecksumMismatchError(f"{name.index_name} is missing, truncated or corrupt")
+
+    def _restore_index(self, name: PackName) -> bool:
+        """Write the cached index again, unless a removal has taken the segments."""
+        try:
+            index = self._read_index(name)
+        except ChecksumMismatchError:
+            return False
+        if list_pack_objects(self.bucket, name).find_missing_chunks(index.read_records()):
+            return False
+        try:
+            self.bucket.write_object(name.index_name, [index.content])
+        except InsufficientSpaceError:  # It must not keep a scan from freeing space.
+            return False
+        logger.warning("restored an index: name=%s", name.index_name)
+        return True
 
     def _get_name(self, update_id: str) -> PackName:
         while (name := self.names.get(update_id)) is None:
@@ -141,7 +265,9 @@ class ObjectCatalog(PackCatalog):
         try:
             pack = await self._read_pack(name)
         except ChecksumMismatchError as error:
-            if name not in self._unreadable_names:
+            if name not in self._unreadable_names and not await self.call_storage(
+                self._is_being_removed, name
+            ):
                 logger.error("corrupt pack: update_id=%s cause=%r", name.update_id, str(error))
             self._unreadable_names.add(name)
         else:
@@ -163,31 +289,34 @@ class ObjectCatalog(PackCatalog):
 
     async def _read_pack(self, name: PackName) -> StoredPack:
         """Both requests run at once, because a commit waits for them. The index must exist."""
-        index, sizes = await asyncio.gather(
+        index, objects = await asyncio.gather(
             self.call_storage(self._read_index, name),
-            self.call_storage(list_segments, self.bucket, name),
+            self.call_storage(list_pack_objects, self.bucket, name),
         )
         summary = index.read_summary()
         pack = StoredPack(summary, summary.payload_bytes + index.size)
-        try:
-            await self.call_storage(self._check_segments, name, pack, sizes)
-        except ChecksumMismatchError as error:
-            self.mark_corrupt(pack, str(error))
+        with contextlib.suppress(ChecksumMismatchError, VersionUnavailableError):
+            await self.call_storage(self._check_segments, name, pack, objects)
         return pack
 
-    def _check_segments(self, name: PackName, pack: StoredPack, sizes: dict[int, int]) -> None:
-        records = map(self._read_index(name).read_record, range(pack.chunk_count))
-        if segment_name := find_missing_segment(name, records, sizes):
-            raise ChecksumMismatchError(f"{segment_name} is missing or truncated")
+    def _check_segments(self, name: PackName, pack: StoredPack, objects: PackObjects) -> None:
+        self._repaired_indexes[name] = objects.repaired_indexes
+        index = self._read_index(name)
+        if indexes := objects.find_missing_chunks(index.read_records()):
+            segment_name = name.get_segment_name(
+                index.read_record(indexes[0]).offset // SEGMENT_STRIDE
+            )
+            with self._detect_damage(name, pack, indexes):
+                raise ChecksumMismatchError(f"{segment_name} is missing or truncated")
 
-    def _download_index(self, name: PackName) -> PackIndex:
+    def _download_index(self, name: PackName) -> _StoredIndex:
+        """Only an index that is intact in every part is cached."""
         if not (content := self.bucket.read_object(name.index_name)):
             raise ChecksumMismatchError(f"{name.index_name} is missing")
-        index = PackIndex(
-            name.index_name, len(content), lambda length, offset: content[offset : offset + length]
-        )
+        index = _StoredIndex(name.index_name, content)
         validate_manifest(manifest := index.read_summary().manifest)
         if manifest.update_id != name.update_id:
             raise ChecksumMismatchError(f"{name.index_name} holds update_id={manifest.update_id}")
         index.read_table()
+        index.read_records()
         return index

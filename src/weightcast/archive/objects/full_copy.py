@@ -14,8 +14,7 @@ from weightcast.archive.objects.packs import (
     SEGMENT_SIZE,
     SEGMENT_STRIDE,
     PackName,
-    find_missing_segment,
-    list_segments,
+    list_pack_objects,
     write_index,
 )
 from weightcast.archive.pack import ChunkRecord
@@ -63,7 +62,7 @@ def write_own_files(
         on_written(segment)
 
     def write_index_if_complete() -> None:
-        if find_missing_segment(name, records, list_segments(bucket, name)) is None:
+        if not list_pack_objects(bucket, name).find_missing_chunks(records):
             write_index(bucket, name, data.manifest, records, table)
 
     records = [record for segment in segments for record in _list_records(data, segment)]

@@ -2,6 +2,7 @@
 
     segments/NAME/NUMBER    payloads of one rank; NUMBER is the index of the first chunk
     indexes/NAME            a pack file without payloads, written last and only if absent
+    segments/NAME/INDEX.raw the content of a chunk, which replaces its damaged payload
 
 An empty index is a tombstone: it prevents a pack whose segments are being removed from completing.
 """
@@ -24,7 +25,7 @@ SEGMENT_STRIDE = 1 << 32  # A record's offset is this times its segment's number
 _PACK_NAME = re.compile(
     rf"([0-9]{{20}})-([0-9]{{10}})-([0-9a-f]{{{UPDATE_ID_LENGTH}}})\.(upload|full)"
 )
-_SEGMENT_NAME = re.compile(r"[0-9]{8}")
+_SEGMENT_NAME = re.compile(r"([0-9]{8})(\.raw)?")
 
 
 class PackName(NamedTuple):
@@ -54,6 +55,25 @@ class PackName(NamedTuple):
     def get_segment_name(self, number: int) -> str:
         return f"{self.segment_prefix}/{number:08d}"
 
+    def get_repaired_chunk_name(self, index: int) -> str:
+        return f"{self.get_segment_name(index)}.raw"
+
+
+class PackObjects(NamedTuple):
+    segment_sizes: dict[int, int]  # By segment number.
+    repaired_indexes: frozenset[int]
+    names: list[str]  # Of both kinds, under the pack's `segment_prefix`.
+
+    def find_missing_chunks(self, records: Iterable[ChunkRecord]) -> list[int]:
+        """Return the indexes of the chunks whose segment is absent or ends too early."""
+        return [
+            index
+            for index, record in enumerate(records)
+            if index not in self.repaired_indexes
+            and record.offset % SEGMENT_STRIDE + record.length
+            > self.segment_sizes.get(record.offset // SEGMENT_STRIDE, 0)
+        ]
+
 
 def parse_pack_names(texts: Iterable[str]) -> list[PackName]:
     """Skip the names that weightcast does not write. The result is in ascending order."""
@@ -61,26 +81,14 @@ def parse_pack_names(texts: Iterable[str]) -> list[PackName]:
     return sorted(PackName(int(m[1]), int(m[2]), m[3], m[4] == "full") for m in matches)
 
 
-def list_segments(bucket: Bucket, name: PackName) -> dict[int, int]:
-    """Return the size of each segment, by its number."""
+def list_pack_objects(bucket: Bucket, name: PackName) -> PackObjects:
     sizes = bucket.list_objects(name.segment_prefix)
-    return {int(text): size for text, size in sizes.items() if _SEGMENT_NAME.fullmatch(text)}
-
-
-def _compute_segment_sizes(records: Iterable[ChunkRecord]) -> dict[int, int]:
-    sizes: dict[int, int] = {}
-    for record in records:
-        number = record.offset // SEGMENT_STRIDE
-        sizes[number] = sizes.get(number, 0) + record.length
-    return sizes
-
-
-def find_missing_segment(
-    name: PackName, records: Iterable[ChunkRecord], listed_sizes: dict[int, int]
-) -> str | None:
-    """Return the name of a segment of `records` that is absent or has another size."""
-    missing = _compute_segment_sizes(records).items() - listed_sizes.items()
-    return name.get_segment_name(min(missing)[0]) if missing else None
+    matches = list(filter(None, map(_SEGMENT_NAME.fullmatch, sizes)))
+    return PackObjects(
+        {int(match[1]): sizes[match[0]] for match in matches if not match[2]},
+        frozenset(int(match[1]) for match in matches if match[2]),
+        [match[0] for match in matches],
+    )
 
 
 def write_index(
@@ -98,13 +106,13 @@ def write_index(
 
 def remove_pack(bucket: Bucket, name: PackName) -> None:
     """The index goes last, so that an interrupted removal is repeated."""
-    _remove_segments(bucket, name, list_segments(bucket, name))
+    _remove_segments(bucket, name, list_pack_objects(bucket, name).names)
     bucket.remove_objects(INDEX_PREFIX, [str(name)])
 
 
 def remove_unfinished_pack(bucket: Bucket, name: PackName) -> None:
     """Do nothing if its writer completes it first."""
-    if not (numbers := list_segments(bucket, name)):
+    if not (object_names := list_pack_objects(bucket, name).names):
         bucket.remove_directory(name.segment_prefix, _SEGMENT_NAME)  # It fails a write in progress.
         return
     try:
@@ -112,9 +120,9 @@ def remove_unfinished_pack(bucket: Bucket, name: PackName) -> None:
     except InsufficientSpaceError:  # Its writer cannot store the index either.
         index = bucket.read_range(name.index_name, 0, 1).tobytes()
     if not index:
-        _remove_segments(bucket, name, numbers)
+        _remove_segments(bucket, name, object_names)
 
 
-def _remove_segments(bucket: Bucket, name: PackName, numbers: Iterable[int]) -> None:
-    bucket.remove_objects(name.segment_prefix, [f"{number:08d}" for number in numbers])
+def _remove_segments(bucket: Bucket, name: PackName, object_names: Sequence[str]) -> None:
+    bucket.remove_objects(name.segment_prefix, object_names)
     bucket.remove_directory(name.segment_prefix, _SEGMENT_NAME)

@@ -22,7 +22,6 @@ from weightcast.errors import (
     VersionUnavailableError,
 )
 from weightcast.format.chunk_table import ChunkTable, UploadDigests
-from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
 from weightcast.format.safetensors import Schema
@@ -158,8 +157,7 @@ class ObjectReader:
             header, payload = source.read_payload(index, sink.base_update_id)
             assert not isinstance(payload, FileRange), f"chunk {index=} is in a file"
             header = header._replace(row=table.get_row(index))
-            digest = header.row.digest if header.encoding is Encoding.RAW else header.digest
-            if hash_chunk(payload) != digest:
+            if header.encoding is Encoding.RAW and header.digest != header.row.digest:
                 raise ChecksumMismatchError(f"chunk {index=} differs from its digest")
             return header, memoryview(payload)
 

@@ -1,0 +1,44 @@
+"""Open bugs of an archive on storage."""
+
+import contextlib
+
+import pytest
+
+import weightcast
+from tests.support.storage import StoredArchive
+from weightcast.config import MIB
+
+
+@pytest.fixture
+def start_archive(start_cluster, tmp_path):
+    with contextlib.ExitStack() as stack:
+
+        def start(**spec_fields) -> StoredArchive:
+            url = (tmp_path / "storage").as_uri()
+            cluster = start_cluster(
+                origin_count=1, agent_count=0, gateway_count=0, archive_url=url, **spec_fields
+            )
+            return StoredArchive(cluster, stack.enter_context(weightcast.Publisher()), tmp_path)
+
+        yield start
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the storage holds the only copy of a replaced chunk"
+)
+def test_a_dense_version_that_no_host_holds_outlasts_a_changed_byte(start_archive):
+    archive = start_archive()
+    archive.publish_dense(2)
+    archive.damage_object(min(archive.list_objects("segments", 1)), "corrupt")
+    result = archive.cluster.run_command("fetch", "1", str(archive.directory / "output"))
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="on storage, the limit refuses no publish"
+)
+def test_protected_versions_stay_within_the_limit(start_archive):
+    archive = start_archive(origin_arguments=[f"--archive-limit-bytes={10 * MIB}"])
+    with contextlib.suppress(weightcast.InsufficientSpaceError):
+        archive.publish_dense(8)
+    assert archive.count_stored_bytes() <= 10 * MIB + archive.count_stored_bytes(1)

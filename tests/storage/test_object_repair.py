@@ -1,0 +1,115 @@
+"""The origins find damaged objects, and repair them from a host or from a later full copy."""
+
+import numpy as np
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.weights import generate_bf16_words
+from weightcast.archive.objects import holds, packs
+from weightcast.archive.objects.catalog import ObjectCatalog
+from weightcast.config import MIB
+from weightcast.fleet.messages import ReadRoster, RosterUpdate
+
+
+def is_version_reported(archive, origin):
+    reports = archive.call_origin(origin, ReadRoster(), RosterUpdate).reports
+    return any(report.state.versions for report in reports)
+
+
+def damage_first_object(archive, prefix, version, damage):
+    archive.damage_object(min(archive.list_objects(prefix, version)), damage)
+
+
+@pytest.mark.parametrize(
+    ("version", "damage"), [(1, "corrupt"), (1, "missing"), (2, "corrupt"), (7, "truncated")]
+)
+def test_the_scrub_finds_damage_and_a_host_repairs_it(start_archive, version, damage):
+    archive = start_archive(origin_count=1)
+    archive.restart_with_scrub_interval(0.1)
+    archive.add_host()
+    archive.publish({"w": generate_bf16_words(2 * MIB)})
+    archive.publish_sparse(6)
+    archive.publisher.close()
+    archive.wait_for_hosts(7)
+    damage_first_object(archive, "segments", version, damage)
+    archive.wait_until_fetchable(1, 2, 7)
+
+
+def test_a_read_through_the_origins_waits_for_the_repair_of_a_dense_version(start_archive):
+    archive = start_archive(agent_count=1, workers_per_agent=0)
+    archive.publish_dense()
+    archive.wait_for_hosts(1)
+    for origin in archive.origins:
+        wait_until(lambda origin=origin: is_version_reported(archive, origin))
+    damage_first_object(archive, "segments", 1, "corrupt")
+    archive.fetch(1)
+    archive.assert_fetchable()
+
+
+def test_versions_that_were_published_after_the_damage_are_repaired_from_the_learner(start_archive):
+    archive = start_archive(origin_count=1)
+    archive.publish_dense()
+    archive.publish_sparse()
+    damage_first_object(archive, "segments", 1, "corrupt")
+    archive.publish_sparse(2)
+    archive.restart_with_scrub_interval(0.1)
+    wait_until(lambda: "corrupt pack" in archive.origins[0].read_log())
+    archive.publish_sparse()
+    archive.wait_until_fetchable()
+    archive.publish_sparse()
+    assert archive.count_stored_bytes(6) < 0.2 * MIB
+
+
+@pytest.mark.parametrize("damage", ["missing", "truncated", "corrupt", "empty"])
+def test_a_damaged_index_is_written_again(start_archive, damage):
+    archive = start_archive("--max-pin-seconds=0.5", origin_count=1)
+    archive.restart_with_scrub_interval(0.1)
+    archive.publish_dense()
+    archive.publish_sparse(2)
+    if damage == "empty":
+        archive.bucket.write_object(min(archive.list_objects("indexes")), [b""])
+    else:
+        damage_first_object(archive, "indexes", 1, damage)
+    archive.wait_until_fetchable()
+
+
+@pytest.mark.parametrize(("prefix", "damage"), [("segments", "corrupt"), ("indexes", "missing")])
+def test_a_full_copy_whose_bases_are_gone_is_repaired(start_archive, prefix, damage):
+    archive = start_archive(
+        "--max-pin-seconds=0.5", origin_count=1, origin_arguments=["--archive-limit-bytes=1"]
+    )
+    archive.restart_with_scrub_interval(0.1)
+    archive.publish_dense()
+    archive.publish_sparse(36)
+    wait_until(lambda: not archive.list_objects("indexes", 32))
+    archive.add_host()
+    archive.wait_for_hosts(37)
+    damage_first_object(archive, prefix, 33, damage)  # `.full` precedes `.upload`.
+    archive.wait_until_fetchable(33, 37)
+
+
+def test_a_repaired_pack_is_removed_whole(start_archive):
+    archive = start_archive(
+        "--max-pin-seconds=0.5", origin_count=1, origin_arguments=["--archive-limit-bytes=1"]
+    )
+    archive.publish_dense()
+    (name,) = packs.parse_pack_names(archive.bucket.list_objects("indexes"))
+    archive.bucket.write_object(name.get_repaired_chunk_name(0), [b"content"])
+    archive.publish_dense(4)
+    wait_until(lambda: not archive.bucket.list_objects(name.segment_prefix))
+
+
+async def test_a_pack_that_another_origin_is_removing_is_not_reported(start_archive, caplog):
+    archive = start_archive(origin_count=1)
+    archive.publish({"w": np.zeros(8)})
+    archive.kill_cluster()
+    catalog = ObjectCatalog(archive.bucket)
+    (name,), _ = await catalog.list_indexes()
+    holds.begin_removals(archive.bucket, [name.update_id], "token")
+    archive.damage_object(min(archive.list_objects("segments")), "missing")
+    await catalog.load_packs([name])
+    assert not catalog.is_rebuildable(name.update_id)
+    packs.remove_pack(archive.bucket, name)
+    holds.end_removals(archive.bucket, [name.update_id], "token")
+    await ObjectCatalog(archive.bucket).load_packs([name])
+    assert "corrupt pack" not in caplog.text

@@ -1,0 +1,49 @@
+"""On storage, retention counts the pins of evaluations, and continues across a restart."""
+
+from msgspec.structs import replace
+
+from tests.support.cluster import wait_until
+from tests.support.operations import send_request
+from weightcast.archive.retention_marks import read_marks, write_marks
+from weightcast.config import MIB
+from weightcast.origin.content_service import ARCHIVE_DIRECTORY_NAME
+
+
+def read_saved_marks(archive):
+    return read_marks(archive.origins[0].data_directory / ARCHIVE_DIRECTORY_NAME)
+
+
+def test_a_version_that_an_evaluation_pins_stays_archived(start_archive):
+    archive = start_archive(
+        "--max-pin-seconds=8",
+        origin_count=1,
+        agent_count=1,
+        gateway_count=1,
+        origin_arguments=[f"--archive-limit-bytes={15 * MIB}"],
+    )
+    archive.publish_dense(6)
+    archive.cluster.wait_until_serving()
+    wait_until(lambda: archive.read_state(archive.origins[0]).first_protected_version == 3)
+    gateway = archive.cluster.gateways[0]
+    status, text = send_request(archive.cluster, gateway, "/v1/sessions", {"weight_version": 1})
+    assert status == 200, text
+    wait_until(lambda: 1 in read_saved_marks(archive).pinned_versions)
+
+    archive.publish_dense()
+
+    wait_until(lambda: len(archive.list_objects("indexes")) == 6)
+    archive.assert_fetchable(1)
+
+
+def test_a_restart_does_not_protect_old_versions_again(start_archive):
+    archive = start_archive("--max-pin-seconds=600", origin_count=1)
+    archive.publish_dense(6)
+    wait_until(lambda: read_saved_marks(archive).head_version == 6)
+    (origin,) = archive.origins
+    origin.terminate()
+    marks = read_saved_marks(archive)
+    head_ages = [(age_seconds + 600, version) for age_seconds, version in marks.head_ages]
+    write_marks(origin.data_directory / ARCHIVE_DIRECTORY_NAME, replace(marks, head_ages=head_ages))
+    origin.command.append("--archive-limit-bytes=1")
+    origin.start()
+    wait_until(lambda: len(archive.list_objects("indexes")) == 4)
