@@ -3,6 +3,10 @@
 import asyncio
 import json
 import socket
+from contextlib import closing
+from functools import partial
+from http.client import HTTPResponse
+from types import SimpleNamespace
 
 import openai
 import pytest
@@ -16,15 +20,18 @@ from weightcast.errors import RequestRefusedError
 API_KEY = "k" * 16
 MESSAGES = [{"role": "user", "content": "a"}]
 
+# The `openai` client marks its completions method as deprecated.
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
+
 
 class ScriptedServer:
     """The test produces each request's output."""
 
-    def __init__(self):
+    def __init__(self, **options):
         with socket.create_server(("127.0.0.1", 0)) as listener:
             self.address = f"127.0.0.1:{listener.getsockname()[1]}"
         config = load_config(self.address, fleet_token="t" * 16, api_key=API_KEY)
-        self.api = ApiServer(config, self._start_generation)
+        self.api = ApiServer(config, self._start_generation, **options)
         self.trajectories = asyncio.Queue()
 
     async def _start_generation(self, trajectory, headers):
@@ -32,9 +39,13 @@ class ScriptedServer:
         self.trajectories.put_nowait(trajectory)
         return lambda: None
 
-    async def send_request(self, **fields):
+    async def send_request(self, receive_buffer_bytes=0, **fields):
         """Return a socket from which nothing is read, and the request's trajectory."""
-        client_socket = socket.create_connection(parse_address(self.address))
+        client_socket = socket.socket()
+        if receive_buffer_bytes:
+            client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, receive_buffer_bytes)
+        client_socket.settimeout(60)
+        client_socket.connect(parse_address(self.address))
         body = json.dumps({"prompt": "a"} | fields)
         client_socket.sendall(
             f"POST /v1/completions HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {API_KEY}\r\n"
@@ -94,3 +105,84 @@ async def test_refusal_tells_the_client_when_to_retry(server):
         with pytest.raises(openai.APIStatusError) as raised:
             await task
     assert (raised.value.status_code, raised.value.response.headers["Retry-After"]) == (503, "10")
+
+
+async def test_short_timeout_of_the_openai_client_ends_the_request_without_a_repetition():
+    server = ScriptedServer()
+    # The header has the timeout that the server must preempt; the client's own is out of reach.
+    headers = {connections.READ_TIMEOUT_HEADER: "0.1"}
+    async with server.api.listen(server.address), server.create_client(timeout=10) as client:
+        create = partial(client.completions.create, model="m", prompt="a", extra_headers=headers)
+        pinned_task = asyncio.create_task(create(extra_body={"weight_version": 1}))
+        pinned_trajectory = await server.trajectories.get()
+        with pytest.raises(openai.APIStatusError) as raised:
+            await create()
+        assert (raised.value.status_code, raised.value.code) == (410, "client_timeout")
+        assert server.trajectories.qsize() == 1
+        pinned_trajectory.finish("length", 1)
+        assert (await pinned_task).weight_version == 1
+
+
+async def test_reader_that_frees_only_the_kernels_buffer_is_not_reset(monkeypatch):
+    """The client reads between every two checks, but too little to wake the server's writer."""
+    check_queue = asyncio.Queue()
+
+    async def wait_for_check(delay_seconds):
+        await check_queue.get()
+        check_queue.task_done()
+
+    patched_asyncio = SimpleNamespace(**vars(asyncio) | {"sleep": wait_for_check})
+    monkeypatch.setattr(connections, "asyncio", patched_asyncio)
+    server = ScriptedServer()
+    async with server.api.listen(server.address):
+        client_socket, trajectory = await server.send_request(receive_buffer_bytes=16384)
+        trajectory.add_tokens([1], "x" * (16 << 20), None)
+        trajectory.finish("length", 1)
+        with client_socket, closing(HTTPResponse(client_socket)) as response:
+            await asyncio.to_thread(response.begin)
+            content = b""
+            for _ in range(12):
+                content += await asyncio.to_thread(response.read, 65536)
+                check_queue.put_nowait(None)
+                await check_queue.join()
+            content += await asyncio.to_thread(response.read)
+    assert len(json.loads(content)["choices"][0]["text"]) == 16 << 20
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("text_length", [100_000, 16 << 20])
+async def test_drain_waits_until_the_client_has_a_finished_response(is_streamed, text_length):
+    server = ScriptedServer()
+    async with server.api.listen(server.address):
+        client_socket, trajectory = await server.send_request(16384, stream=is_streamed)
+        trajectory.add_tokens([1], "x" * text_length, None)
+        trajectory.finish("length", 1)
+        with client_socket, closing(HTTPResponse(client_socket)) as response:
+            await asyncio.to_thread(response.begin)
+            drain_task = asyncio.create_task(server.api.drain(60, "gateway_lost"))
+            assert not (await asyncio.wait([drain_task], timeout=0.1))[0]
+            assert len(await asyncio.to_thread(response.read)) > text_length
+            await asyncio.wait_for(drain_task, 30)
+
+
+async def test_drain_timeout_ends_an_unread_stream_with_an_error_event():
+    server = ScriptedServer()
+    async with server.api.listen(server.address):
+        client_socket, trajectory = await server.send_request(stream=True, max_tokens=1 << 20)
+        for _ in range(64):
+            trajectory.add_tokens([1] * 512, "x" * (1 << 20), None)
+        trajectory.finish("length", 1)
+        with client_socket, closing(HTTPResponse(client_socket)) as response:
+            await asyncio.to_thread(response.begin)
+            await server.api.drain(0, "gateway_lost")
+            content = await asyncio.to_thread(response.read)
+    assert json.loads(content.rpartition(b"data: ")[2])["error"]["code"] == "gateway_lost"
+
+
+@pytest.mark.parametrize("path", [b"/v1/completions", b"/unknown", b"/%0A"])
+@pytest.mark.parametrize(("value", "status"), [(b"\xff", b" 417 "), (b"100-Continue", b" 100 ")])
+async def test_expect_header_is_answered(server, path, value, status):
+    reader, writer = await asyncio.open_connection(*parse_address(server.address))
+    writer.write(b"POST %b HTTP/1.1\r\nHost: h\r\nExpect: %b\r\n\r\n" % (path, value))
+    assert status in await reader.readline()
+    writer.close()

@@ -13,7 +13,10 @@ import trustme
 import weightcast
 from tests.support.cluster import wait_until_async
 from tests.support.http_api import compute_tokens, get_token_ids, open_http_api, publish_version
+from weightcast.api import resume_token
 from weightcast.api.responses import assemble_stream
+from weightcast.api.server import SHUTDOWN_TIMEOUT_SECONDS
+from weightcast.api.token_format import decode_token
 
 # The `openai` client marks its completions method as deprecated.
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
@@ -197,6 +200,44 @@ async def test_pins_and_sessions_expire(start_api):
     assert (status, response["error"]["code"]) == (410, "session_expired")
 
 
+async def test_pin_ages_between_gateways_on_different_machines(start_api, monkeypatch):
+    api = await start_api(agent_count=1, init_arguments=["--max-pin-seconds", "4"])
+
+    async def open_dated_stream():
+        stream = await api.open_stream(prompt="a", max_tokens=ENDLESS_TOKEN_COUNT)
+        token = (await stream.read(1))[0]["resume_token"]
+        return stream if decode_token(token)[0].origin_clocks else stream.response.close()
+
+    stream = await wait_until_async(open_dated_stream)
+    token_ids = get_token_ids(stream.events[:1])
+    resume = {"resume_token": stream.events[0]["resume_token"], "token_ids": token_ids}
+    assert (await stream.read())[-1]["error"]["code"] == "pin_timeout"
+    monkeypatch.setattr(resume_token, "_hash_boot_id", lambda: b"12345678")
+    async with weightcast.Client() as client:
+        with pytest.raises(weightcast.RequestAbortedError) as raised:
+            await client.generate("a", max_tokens=len(token_ids) + 1, resume=resume)
+    assert raised.value.code == "pin_timeout"
+
+
+async def test_worker_waits_for_a_finished_response_after_sigterm(start_api):
+    arguments = ["--step-interval-seconds=0", "--step-read-bytes=64", "--drain-timeout-seconds=60"]
+    api = await start_api(agent_count=1, gateway_count=0, worker_arguments=arguments)
+    (worker,) = api.cluster.workers
+    stream = await api.open_stream(worker, prompt="a", max_tokens=150_000, logprobs=1)
+    await api.wait_for_metric("weightcast_worker_active_requests", 0, worker)
+    worker.send_signal(signal.SIGTERM)
+    await asyncio.sleep(2 * SHUTDOWN_TIMEOUT_SECONDS + 1)  # How long closing the port can take.
+    assert len(get_token_ids(await stream.read())) == 150_000 and stream.has_done_marker
+    assert await asyncio.to_thread(worker.wait_for_exit) == 0
+
+
+async def test_group_beyond_the_gateways_limit_is_invalid(start_api):
+    api = await start_api(agent_count=1, gateway_arguments=["--max-concurrent-requests", "2"])
+    status, refusal = await api.complete(prompt="a", n=3)
+    assert (status, refusal["error"]["message"]) == (400, "n=3 exceeds max_concurrent_requests=2")
+    assert (await api.complete(prompt="a", n=2))[0] == 200
+
+
 async def test_overload_is_refused_and_a_disconnect_frees_capacity(start_api):
     api = await start_api(agent_count=1, worker_arguments=["--max-concurrent-requests", "2"])
     worker = api.cluster.workers[0]
@@ -259,6 +300,10 @@ async def test_tls_covers_the_listeners_and_the_link(start_api, tmp_path):
             for scheme in ("http", "https"):
                 with pytest.raises(aiohttp.ClientError):
                     await untrusting_session.get(f"{scheme}://{server.address}/health")
+    await api.session.close()
+    for server in (api.cluster.gateways[0], api.cluster.workers[0]):
+        server.send_signal(signal.SIGTERM)
+        assert await asyncio.to_thread(server.wait_for_exit) == 0
 
 
 async def test_group_keeps_its_version_across_a_lost_worker_and_gateway(start_api, tmp_path):

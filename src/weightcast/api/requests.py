@@ -1,5 +1,6 @@
 """Validation of OpenAI completion and chat completion request bodies."""
 
+import re
 import secrets
 import time
 from typing import Annotated, Any, Self
@@ -9,7 +10,7 @@ import msgspec
 from weightcast.api.token_format import TokenFields, decode_token
 from weightcast.config import MIB
 from weightcast.engines.chat import join_content
-from weightcast.engines.fields import CHAT_TEMPLATE_FIELDS, refuse_fields
+from weightcast.engines.fields import CHAT_TEMPLATE_FIELDS, list_effective_fields, refuse_fields
 from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import InvalidRequestError
 
@@ -20,6 +21,9 @@ MAX_GROUP_TOKEN_COUNT = 1 << 24
 MAX_GROUP_INPUT_BYTES = 128 * MIB  # Each sample sends the inputs to its worker.
 MAX_MODEL_NAME_LENGTH = 256
 MAX_NESTING_DEPTH = 64
+# Arrays, objects and keys. Decoding millions of them stalls a worker until gateways give it up.
+MAX_NODE_COUNT = 1 << 19
+MAX_GROUP_NODE_COUNT = 1 << 21
 DEFAULT_COMPLETION_MAX_TOKENS = 16
 DEFAULT_CHAT_MAX_TOKENS = 256
 DEFAULT_MODEL_NAME = "weightcast"
@@ -29,6 +33,7 @@ RANDOM_SEED_BITS = 31  # Exact in every JSON parser, and a valid seed on every e
 TokenId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
 _TokenCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_TOKEN_COUNT)]
 _Version = Annotated[int, msgspec.Meta(ge=1, le=(1 << 63) - 1)]
+_JSON_STRING_PATTERN = re.compile(rb'"[^"\\]*+(?:\\.[^"\\]*+)*+"?', re.DOTALL)
 _canonical_encoder = msgspec.msgpack.Encoder(order="sorted")
 
 
@@ -92,6 +97,11 @@ class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_chat(self) -> bool:
         return "messages" in self.parameters
+
+    def check_capacity(self, max_concurrent_requests: int) -> None:
+        """Each choice counts as a request, so a retry of a larger group could never succeed."""
+        if (len(self.resumes) or self.sample_count) > max(max_concurrent_requests, 1):
+            raise InvalidRequestError(f"n={self.sample_count} exceeds {max_concurrent_requests=}")
 
     def select_sample(self, index: int) -> Self:
         if index == self.sample_index:
@@ -159,10 +169,28 @@ _NESTED_FIELDS = {
 
 
 def decode_request_body(data: bytes) -> dict[str, Any]:
+    if len(data) > MAX_NODE_COUNT and _count_json_nodes(data) > MAX_NODE_COUNT:
+        _check_node_count(_count_json_nodes(_JSON_STRING_PATTERN.sub(b"", data)))
     try:
         return msgspec.json.decode(data, type=dict[str, Any])
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise InvalidRequestError(f"the request body is not a JSON object: {error}") from error
+
+
+def _count_json_nodes(data: bytes) -> int:
+    return data.count(b"[") + data.count(b"{") + data.count(b":")
+
+
+def _check_node_count(node_count: int, sample_count: int = 1) -> None:
+    if node_count > MAX_NODE_COUNT:
+        raise InvalidRequestError(
+            f"the request has {node_count} arrays, objects and keys; the limit is {MAX_NODE_COUNT}"
+        )
+    if sample_count * node_count > MAX_GROUP_NODE_COUNT:
+        raise InvalidRequestError(
+            f"n={sample_count} times the {node_count} arrays, objects and keys of the parameters "
+            f"exceeds the limit of {MAX_GROUP_NODE_COUNT}"
+        )
 
 
 def parse_completion_request(
@@ -220,7 +248,9 @@ def parse_tokenize_request(body: dict[str, Any]) -> CompletionRequest:
     """Return a request for no tokens, with the details of its prompt."""
     applied_names = {"add_special_tokens", "messages", "model", "prompt", *CHAT_TEMPLATE_FIELDS}
     applied_names.update(VersionConstraint.__struct_fields__)
-    names = [name for name in body.keys() - applied_names if body[name] not in (None, False)]
+    names = [
+        name for name in set(list_effective_fields(body)) - applied_names if body[name] is not False
+    ]
     refuse_fields(sorted(names), "POST /tokenize")
     fields = {name: body[name] for name in body.keys() & applied_names}
     request = parse_completion_request(fields | {"tool_choice": "none"})
@@ -318,7 +348,7 @@ def _check_encodable(request: CompletionRequest) -> None:
             f"n={request.sample_count} times the {input_byte_count} bytes of the prompt and "
             f"parameters exceeds the limit of {MAX_GROUP_INPUT_BYTES}"
         )
-    _check_nesting_depth(request.parameters, MAX_NESTING_DEPTH)
+    _check_node_count(_count_nodes(request.parameters, MAX_NESTING_DEPTH), request.sample_count)
 
 
 def check_remaining_depth(remaining_depth: int) -> None:
@@ -326,8 +356,9 @@ def check_remaining_depth(remaining_depth: int) -> None:
         raise InvalidRequestError(f"a request field is nested over {MAX_NESTING_DEPTH} levels deep")
 
 
-def _check_nesting_depth(value: dict[str, Any] | list[Any], remaining_depth: int) -> None:
+def _count_nodes(value: dict[str, Any] | list[Any], remaining_depth: int) -> int:
+    """Count the arrays, objects and keys, and check their depth."""
     check_remaining_depth(remaining_depth)
-    for item in value.values() if isinstance(value, dict) else value:
-        if isinstance(item, dict | list):
-            _check_nesting_depth(item, remaining_depth - 1)
+    items, key_count = (value.values(), len(value)) if isinstance(value, dict) else (value, 0)
+    children = [item for item in items if isinstance(item, (dict, list))]
+    return 1 + key_count + sum(_count_nodes(child, remaining_depth - 1) for child in children)

@@ -42,7 +42,8 @@ _CLIENT_ERROR_STATUSES = {
     "request_timeout": 408,
     "request_too_large": 413,
 }
-ERROR_CODES = (*RETRY_AFTER_SECONDS, *ABORT_CODES, *_CLIENT_ERROR_STATUSES)
+_HTTP_ABORT_CODES = ("client_timeout", "memory_limit_exceeded")  # No attempt ends with these.
+ERROR_CODES = (*RETRY_AFTER_SECONDS, *ABORT_CODES, *_HTTP_ABORT_CODES, *_CLIENT_ERROR_STATUSES)
 
 
 def create_refusal(message: str, cause_code: str) -> RequestRefusedError:

@@ -1,9 +1,11 @@
 """The `n` outputs of one request. Each is a trajectory of its own, and all have one version."""
 
+import asyncio
 import secrets
 from collections import deque
 from collections.abc import Awaitable, Callable
 
+from weightcast.api.memory_estimates import estimate_formatted_bytes
 from weightcast.api.requests import CompletionRequest
 from weightcast.api.responses import JsonObject, ResponseFormatter, format_usage
 from weightcast.api.resume_token import verify_resume_token
@@ -26,10 +28,28 @@ class _Sample:
         parameters = trajectory.request.parameters
         has_tools = has_callable_tools(parameters)
         self._tool_calls = ToolCallBuffer(parameters["tools"]) if has_tools else None
+        self._popped_bytes = 0
+        self._discard_error: GenerationError | None = None
 
     def pop_batch(self, target_token_count: int) -> TokenBatch | None:
+        """The batch counts toward the memory limit until `release_batches`."""
         batch = self.trajectory.pop_batch(target_token_count)
+        byte_count = estimate_formatted_bytes(
+            len(batch.token_ids), batch.text, batch.logprobs, batch.top_logprobs
+        )
+        self._popped_bytes += byte_count
+        self.trajectory.add_output_bytes(byte_count)
+        if self._discard_error is not None:
+            raise self._discard_error
         return self._tool_calls.add_batch(batch) if self._tool_calls else batch
+
+    def release_batches(self) -> None:
+        self.trajectory.add_output_bytes(-self._popped_bytes)
+        self._popped_bytes = 0
+
+    def discard_output(self, error: GenerationError) -> None:
+        self._tool_calls, self._discard_error = None, error
+        self.trajectory.discard_output(error)
 
 
 def _check_equal_pins(trajectories: list[Trajectory]) -> None:
@@ -76,6 +96,12 @@ class SampleGroup:
         for trajectory in self.trajectories:
             trajectory.fail(error)
 
+    def discard_outputs(self, error: GenerationError) -> None:
+        """End with `error` right after the events that have been read."""
+        for sample in self._samples:
+            sample.discard_output(error)
+        asyncio.get_running_loop().call_soon(self.cancel)  # The caller may be an engine's step.
+
     async def read_outputs(self) -> list[tuple[TokenBatch, JsonObject]]:
         """Wait for every output, and return each with a response that has only its choice."""
         pending = self.trajectories
@@ -86,11 +112,13 @@ class SampleGroup:
                 break
             await self._signal.wait()
         self._share_prompt()
-        return [
-            (batch, sample.formatter.format_response(batch))
-            for sample in self._samples
-            if (batch := sample.pop_batch(self.request.max_tokens + 1))
-        ]
+        batches = [sample.pop_batch(self.request.max_tokens + 1) for sample in self._samples]
+        outputs = []
+        for sample, batch in zip(self._samples, batches, strict=True):
+            assert batch is not None, "a finished output withholds nothing"
+            outputs.append((batch, sample.formatter.format_response(batch)))
+            sample.release_batches()
+        return outputs
 
     async def read_response(self) -> JsonObject:
         response, *others = [response for _, response in await self.read_outputs()]
@@ -132,6 +160,7 @@ class SampleGroup:
                     if batch := sample.pop_batch(TARGET_EVENT_TOKEN_COUNT):
                         if batch.finish_reason is not None:
                             samples.pop()
+                        sample.release_batches()
                         return batch, sample.formatter.format_event(batch)
             await self._signal.wait()
 

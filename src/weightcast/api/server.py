@@ -9,19 +9,20 @@ from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from contextlib import asynccontextmanager, suppress
 from functools import partial
-from typing import Any
 
 import msgspec
 from aiohttp import web
 from aiohttp.http_exceptions import HttpProcessingError
 
-from weightcast.api.connections import StallMonitor, send_interim_responses
+from weightcast.api.connections import StallMonitor, answer_expect_header, preempt_read_timeout
+from weightcast.api.memory_budget import MemoryAccount, MemoryBudget
+from weightcast.api.memory_estimates import SAMPLE_BYTES
+from weightcast.api.request_body import read_json_body
 from weightcast.api.requests import (
     DEFAULT_MODEL_NAME,
-    MAX_BODY_BYTES,
+    MAX_SAMPLE_COUNT,
     CompletionRequest,
     check_nested_fields,
-    decode_request_body,
     parse_completion_request,
     parse_tokenize_request,
 )
@@ -54,8 +55,8 @@ from weightcast.transport.metrics import (
 
 SESSION_HEADER = "X-Weightcast-Session"
 MIN_VERSION_HEADER = "X-Weightcast-Min-Version"
-BODY_TIMEOUT_SECONDS = 60.0
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
+_RESPONSE_COPY_COUNT = 2  # The encoded bytes, and their copy in the transport.
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 # Starts producing the trajectory and returns the function that cancels it.
@@ -106,18 +107,26 @@ def create_metrics_response(prefix: str, metrics: list[Metric]) -> web.Response:
 class ApiServer:
     """Serves the completion routes through `start_generation`; its owner adds the others."""
 
-    def __init__(self, config: ClusterConfig, start_generation: StartGeneration) -> None:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        start_generation: StartGeneration,
+        max_concurrent_requests: int = MAX_SAMPLE_COUNT,
+        memory: MemoryBudget | None = None,
+    ) -> None:
         # Every outcome starts at zero, because a rate needs a sample before the first increase.
         self.outcome_counts = Counter(dict.fromkeys(("finished", "cancelled", *ERROR_CODES), 0))
         self.first_token_durations = DurationHistogram()
         self._stall_monitor = StallMonitor()
         self._config = config
+        self._max_concurrent_requests = max_concurrent_requests
+        self._memory = memory or MemoryBudget()
         self._api_key = config.require_secret("api_key").encode(errors="surrogateescape")
         self._signing_key = derive_signing_key(config)
         self._start_generation = start_generation
         self._active_groups: set[SampleGroup] = set()
         self._start_unix_seconds = int(time.time())
-        self._application = web.Application(client_max_size=MAX_BODY_BYTES)
+        self._application = web.Application()
         self.add_route("POST", "/v1/completions", partial(self._complete, is_chat=False))
         self.add_route("POST", "/v1/chat/completions", partial(self._complete, is_chat=True))
         self.add_route("POST", "/tokenize", self._tokenize)
@@ -130,13 +139,22 @@ class ApiServer:
         return len(self._active_groups)
 
     def add_route(
-        self, method: str, path: str, handler: Handler, *, is_public: bool = False
+        self,
+        method: str,
+        path: str,
+        handler: Handler,
+        *,
+        is_public: bool = False,
+        query_names: Collection[str] = (),
     ) -> None:
         async def handle_request(request: web.Request) -> web.StreamResponse:
             self._stall_monitor.begin_request(request)
             try:
                 if not is_public:
                     self._check_api_key(request)
+                    check_query_and_headers(
+                        request, (SESSION_HEADER, MIN_VERSION_HEADER), query_names
+                    )
                 return await handler(request)
             except GenerationError as error:
                 self.outcome_counts[error.code] += 1
@@ -144,7 +162,9 @@ class ApiServer:
             finally:
                 self._stall_monitor.end_request(request)
 
-        self._application.router.add_route(method, path, handle_request)
+        self._application.router.add_route(
+            method, path, handle_request, expect_handler=answer_expect_header
+        )
 
     @asynccontextmanager
     async def listen(self, address: str) -> AsyncIterator[socket.socket]:
@@ -157,7 +177,7 @@ class ApiServer:
     @asynccontextmanager
     async def open_handler(self) -> AsyncIterator[SocketHandler]:
         """Yield the function that serves an accepted socket. Leaving closes all connections."""
-        self.add_route("*", "/{path:.*}", _reject_unknown_route, is_public=True)
+        self.add_route("*", r"/{path:[\s\S]*}", _reject_unknown_route, is_public=True)
         runner = web.AppRunner(
             self._application,
             access_log=None,
@@ -184,14 +204,14 @@ class ApiServer:
             await runner.cleanup()
 
     async def drain(self, timeout_seconds: float, abort_code: str) -> None:
-        """Let requests finish, then abort the rest. The owner must already refuse new ones."""
+        """Let responses arrive, then abort the rest. The owner must already refuse new requests."""
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
-                while self._active_groups:
+                while self._active_groups or self._stall_monitor.has_unsent_output:
                     await asyncio.sleep(0.02)
         message = f"the server shut down after draining for {timeout_seconds} s"
         for group in self._active_groups:
-            group.fail(RequestAbortedError(message, code=abort_code))
+            group.discard_outputs(RequestAbortedError(message, code=abort_code))
 
     def _check_api_key(self, request: web.Request) -> None:
         scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
@@ -215,33 +235,39 @@ class ApiServer:
         return create_json_response(model if name else {"object": "list", "data": [model]})
 
     async def _complete(self, http_request: web.Request, is_chat: bool) -> web.StreamResponse:
-        body = decode_request_body(await _read_body(http_request))
-        request = parse_completion_request(body, is_chat=is_chat)
-        check_nested_fields(body)
-        respond = self._stream if request.is_streamed else self._respond_with_outputs
-        return await self._run_request(http_request, request, respond)
+        with self._memory.open_account() as account:
+            body = await read_json_body(http_request, account)
+            request = parse_completion_request(body, is_chat=is_chat)
+            check_nested_fields(body)
+            return await self._run_request(http_request, request, account)
 
     async def _tokenize(self, http_request: web.Request) -> web.StreamResponse:
-        request = parse_tokenize_request(decode_request_body(await _read_body(http_request)))
-        return await self._run_request(http_request, request, self._respond_with_prompt)
+        with self._memory.open_account() as account:
+            request = parse_tokenize_request(await read_json_body(http_request, account))
+            return await self._run_request(http_request, request, account)
 
     async def _run_request(
-        self,
-        http_request: web.Request,
-        request: CompletionRequest,
-        respond: Callable[[web.Request, SampleGroup], Awaitable[web.StreamResponse]],
+        self, http_request: web.Request, request: CompletionRequest, account: MemoryAccount
     ) -> web.StreamResponse:
-        check_query_and_headers(http_request, (SESSION_HEADER, MIN_VERSION_HEADER))
+        request.check_capacity(self._max_concurrent_requests)
+        account.add_input_bytes(SAMPLE_BYTES * request.sample_count)
         group = SampleGroup(request, self._signing_key)
         start_time, add_duration = time.monotonic(), self.first_token_durations.add_duration
         group.trajectories[0].on_first_token = lambda: add_duration(time.monotonic() - start_time)
+        account.on_discard = group.discard_outputs
+        for trajectory in group.trajectories:
+            trajectory.add_output_bytes = account.add_output_bytes
         self._active_groups.add(group)
+        self._stall_monitor.track_output(http_request)
         try:
-            await group.start(
-                lambda trajectory: self._start_generation(trajectory, http_request.headers),
-                lambda trajectory: self._start_generation(trajectory, {}),
-            )
-            return await respond(http_request, group)
+            with preempt_read_timeout(http_request, partial(_prevent_repeat, http_request, group)):
+                await group.start(
+                    lambda trajectory: self._start_generation(trajectory, http_request.headers),
+                    lambda trajectory: self._start_generation(trajectory, {}),
+                )
+                response = await _create_response(group)
+            self.outcome_counts[await _write_response(http_request, response, group, account)] += 1
+            return response
         except asyncio.CancelledError:
             self.outcome_counts["cancelled"] += 1
             raise
@@ -249,70 +275,95 @@ class ApiServer:
             self._active_groups.discard(group)
             group.cancel()
 
-    async def _respond_with_outputs(
-        self, http_request: web.Request, group: SampleGroup
-    ) -> web.Response:
-        with send_interim_responses(http_request):
-            response = create_json_response(await group.read_response())
-        self.outcome_counts["finished"] += 1
-        return response
 
-    async def _respond_with_prompt(
-        self, http_request: web.Request, group: SampleGroup
-    ) -> web.Response:
-        (trajectory,) = group.trajectories
-        await trajectory.read_all()
-        self.outcome_counts["finished"] += 1
-        return create_json_response(format_tokenization(trajectory))
-
-    async def _stream(self, http_request: web.Request, group: SampleGroup) -> web.StreamResponse:
-        # The headers wait for the first token, so that an earlier error gets its own status.
-        with send_interim_responses(http_request):
-            await group.wait_for_first_token()
-        response = web.StreamResponse(
-            headers={"Content-Type": "text/event-stream", "Cache-Control": "no-cache"}
+def _prevent_repeat(http_request: web.Request, group: SampleGroup, timeout_seconds: float) -> None:
+    """Abort a running request whose repetition could get another version."""
+    request = group.request
+    has_version = request.resumes or request.constraint.weight_version
+    if has_version or SESSION_HEADER in http_request.headers or request.is_streamed:
+        return
+    if request.max_tokens and group.trajectories[0].pin is not None:
+        message = (
+            f"the output did not finish within the client's timeout of {timeout_seconds:g} s; "
+            "raise the timeout, or stream the request"
         )
-        try:
-            await response.prepare(http_request)
-            if opening_events := group.format_opening_events():
-                await response.write(b"".join(map(_encode_event, opening_events)))
+        group.fail(RequestAbortedError(message, "client_timeout"))
+
+
+async def _create_response(group: SampleGroup) -> web.StreamResponse:
+    if group.request.is_streamed:
+        # The headers wait for the first token, so that an earlier error gets its own status.
+        await group.wait_for_first_token()
+        headers = {"Content-Type": "text/event-stream", "Cache-Control": "no-cache"}
+        return web.StreamResponse(headers=headers)
+    if group.request.max_tokens:
+        return create_json_response(await group.read_response())
+    (trajectory,) = group.trajectories
+    await trajectory.read_all()
+    return create_json_response(format_tokenization(trajectory))
+
+
+async def _write_response(
+    http_request: web.Request,
+    response: web.StreamResponse,
+    group: SampleGroup,
+    account: MemoryAccount,
+) -> str:
+    """Return the outcome. Until then the request counts toward the drain and the memory limit."""
+    outcome, ending = "finished", b""
+    account.set_response_bytes(_RESPONSE_COPY_COUNT * (response.content_length or 0))
+    try:
+        await response.prepare(http_request)
+        if group.request.is_streamed:
             try:
-                outcome, ending = "finished", await _write_events(response, group)
+                ending = await _write_events(response, group, account)
             except GenerationError as error:
                 outcome, ending = error.code, _encode_event(format_error(error))
-            await response.write_eof(ending)
-        except ConnectionError:
-            outcome = "cancelled"
-            if http_request.transport is not None:
-                http_request.transport.abort()  # A truncated stream must not look complete.
-        self.outcome_counts[outcome] += 1
-        return response
+        await response.write_eof(ending)
+    except ConnectionError:
+        if http_request.transport is not None:
+            http_request.transport.abort()  # A truncated stream must not look complete.
+        return "cancelled"
+    return outcome
 
 
-async def _write_events(response: web.StreamResponse, group: SampleGroup) -> bytes:
+async def _write_events(
+    response: web.StreamResponse, group: SampleGroup, account: MemoryAccount
+) -> bytes:
     """Return the last events instead of writing them, so that they share a write with the end."""
-    _, event = await group.read_event()
+    data = b"".join(map(_encode_event, group.format_opening_events()))
     while group.has_more_events:
-        await response.write(_encode_event(event))
-        _, event = await group.read_event()
-    ending = _encode_event(event)
+        if data:
+            await response.write(data)
+        data = await _encode_next_event(group)
+        account.set_response_bytes(_RESPONSE_COPY_COUNT * len(data))
+    return data
+
+
+async def _encode_next_event(group: SampleGroup) -> bytes:
+    _, event = await group.read_event()
+    data = _encode_event(event)
+    if group.has_more_events:
+        return data
     if group.request.includes_usage_event:
-        ending += _encode_event(event | {"choices": [], "usage": format_usage(group.trajectories)})
-    return ending + b"data: [DONE]\n\n"
+        data += _encode_event(event | {"choices": [], "usage": format_usage(group.trajectories)})
+    return data + b"data: [DONE]\n\n"
 
 
 def _encode_event(event: object) -> bytes:
     return b"data: %b\n\n" % _encode_json(event)
 
 
-def check_query_and_headers(request: web.Request, applied_headers: Collection[str]) -> None:
-    """Refuse every query parameter, and each of our own headers that the route does not apply."""
+def check_query_and_headers(
+    request: web.Request, applied_headers: Collection[str], query_names: Collection[str] = ()
+) -> None:
+    """Refuse the query parameters, and those of our own headers, that the route does not apply."""
     own_names = [
         name for name in map(str.lower, request.headers) if name.startswith("x-weightcast-")
     ]
     if not (own_names or request.query):
         return
-    names = [f"?{name}" for name in request.query]
+    names = [f"?{name}" for name in request.query if name not in query_names]
     names += sorted(set(own_names) - set(map(str.lower, applied_headers)))
     names += [
         f"a repeated {name}"
@@ -320,30 +371,6 @@ def check_query_and_headers(request: web.Request, applied_headers: Collection[st
         if len(set(request.headers.getall(name, ()))) > 1
     ]
     refuse_fields(names, f"{request.method} {request.path}")
-
-
-async def read_optional_body(request: web.Request) -> dict[str, Any]:
-    return decode_request_body((await _read_body(request)).strip() or b"{}")
-
-
-async def _read_body(request: web.Request) -> bytes:
-    try:
-        if request.content.is_eof():
-            return await request.read()
-        async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
-            return await request.read()
-    except web.HTTPRequestEntityTooLarge as error:
-        raise InvalidRequestError(
-            f"the request body is over the limit of {MAX_BODY_BYTES} bytes",
-            code="request_too_large",
-        ) from error
-    except TimeoutError as error:
-        raise InvalidRequestError(
-            f"the request body did not arrive within {BODY_TIMEOUT_SECONDS} s",
-            code="request_timeout",
-        ) from error
-    except (web.RequestPayloadError, HttpProcessingError) as error:
-        raise InvalidRequestError(f"cannot read the request body: {error}") from error
 
 
 async def _reject_unknown_route(request: web.Request) -> web.Response:

@@ -5,10 +5,16 @@ import hashlib
 from array import array
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
+from functools import cached_property
 from typing import Any
 
 import msgspec
 
+from weightcast.api.memory_estimates import (
+    LISTED_TOKEN_BYTES,
+    estimate_prompt_bytes,
+    estimate_unread_bytes,
+)
 from weightcast.api.requests import CompletionRequest
 from weightcast.api.token_format import (
     ENGINE_FINGERPRINT_BYTES,
@@ -67,6 +73,19 @@ class _UnreadTokens(msgspec.Struct, gc=False):
     logprobs: Sequence[float] | None
     top_logprobs: Sequence[TopLogprobs]
     worker_id: str
+    byte_count: int
+
+
+class _RenderedPrompt:
+    """Compact until another attempt needs it. The choices of a group share one."""
+
+    def __init__(self, token_ids: list[int]) -> None:
+        self._token_ids = array("I", token_ids)
+        self.digest = hashlib.blake2b(self._token_ids, digest_size=PROMPT_DIGEST_BYTES).digest()
+
+    @cached_property
+    def token_ids(self) -> list[int]:
+        return self._token_ids.tolist()
 
 
 class ReaderSignal:
@@ -111,7 +130,8 @@ class Trajectory:
         self.token_ids = array("I", request.resume.token_ids if request.resume else ())
         self.is_done = False
         self.on_first_token: Callable[[], None] | None = None
-        self._rendered_prompt: array[int] | None = None
+        self.add_output_bytes: Callable[[int], None] = lambda byte_count: None
+        self._rendered_prompt: _RenderedPrompt | None = None
         self._finish_reason: str | None = None
         self._error: GenerationError | None = None
         self._read_index = len(self.token_ids)
@@ -132,7 +152,7 @@ class Trajectory:
         """Return the request that continues this output."""
         request, pin = self.request, self.pin
         return GenerationRequest(
-            request.prompt if self._rendered_prompt is None else self._rendered_prompt.tolist(),
+            request.prompt if self._rendered_prompt is None else self._rendered_prompt.token_ids,
             request.max_tokens,
             request.seed,
             request.parameters,
@@ -178,22 +198,23 @@ class Trajectory:
 
     def set_prompt_details(self, details: PromptDetails) -> None:
         if self.awaits_rendered_prompt:
-            self._bind_rendered_prompt(array("I", details.token_ids))
+            self._bind_rendered_prompt(_RenderedPrompt(details.token_ids))
+            self.add_output_bytes(LISTED_TOKEN_BYTES * len(details.token_ids))
         if self.request.needs_prompt_details:
             self.prompt_details = details
+            self.add_output_bytes(estimate_prompt_bytes(details))
 
-    def _bind_rendered_prompt(self, token_ids: "array[int]") -> None:
+    def _bind_rendered_prompt(self, prompt: _RenderedPrompt) -> None:
         pin = self.get_pin()
-        digest = hashlib.blake2b(token_ids, digest_size=PROMPT_DIGEST_BYTES).digest()
-        if pin.prompt_digest not in (NO_PROMPT_DIGEST, digest):
+        if pin.prompt_digest not in (NO_PROMPT_DIGEST, prompt.digest):
             message = (
                 "the chat template now renders other prompt_token_ids than those of the output so "
                 "far, as one that prints the date or the time does"
             )
             self.abort("not_resumable", message)
             return
-        self.pin = msgspec.structs.replace(pin, prompt_digest=digest)
-        self._rendered_prompt = token_ids
+        self.pin = msgspec.structs.replace(pin, prompt_digest=prompt.digest)
+        self._rendered_prompt = prompt
         self._signal.notify()
 
     def add_tokens(
@@ -209,9 +230,10 @@ class Trajectory:
             self.on_first_token()
             self.on_first_token = None
         self.token_ids.extend(token_ids)
-        self._unread.append(
-            _UnreadTokens(len(token_ids), text, logprobs, top_logprobs, self.worker_id)
-        )
+        piece = len(token_ids), text, logprobs, top_logprobs
+        byte_count = estimate_unread_bytes(*piece)
+        self._unread.append(_UnreadTokens(*piece, self.worker_id, byte_count))
+        self.add_output_bytes(byte_count)
         if self._signal.is_incremental:
             self._signal.notify()
 
@@ -229,6 +251,12 @@ class Trajectory:
         if not self.is_done:
             self.is_done, self._error = True, error
             self._signal.notify()
+
+    def discard_output(self, error: GenerationError) -> None:
+        """Drop the unread tokens, even of a finished output. The reader gets `error` instead."""
+        self._unread.clear()
+        self.is_done, self._error = True, self._error or error
+        self._signal.notify()
 
     def get_pin(self) -> TrajectoryPin:
         assert self.pin is not None, "a trajectory with output has a pin"
@@ -257,18 +285,20 @@ class Trajectory:
         """
         if not self._unread:
             self.raise_if_failed()
-        start_index, worker_id = self._read_index, self.worker_id
+        start_index, worker_id, byte_count = self._read_index, self.worker_id, 0
         texts: list[str] = []
         logprobs: list[float] = []
         top_logprobs: list[TopLogprobs] = []
         while self._unread and self._read_index - start_index < target_token_count:
             tokens = self._unread.popleft()
             self._read_index += tokens.token_count
+            byte_count += tokens.byte_count
             texts.append(tokens.text)
             worker_id = tokens.worker_id
             if tokens.logprobs:
                 logprobs.extend(tokens.logprobs)
                 top_logprobs.extend(tokens.top_logprobs)
+        self.add_output_bytes(-byte_count)
         return TokenBatch(
             start_index,
             self.token_ids[start_index : self._read_index].tolist(),

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from weightcast.cli.options import AdvertiseOption, ListenOption, OriginsOption
+from weightcast.config import MIB
 from weightcast.gateway.limits import MAX_PROCESS_COUNT, RoutingLimits
 
 
@@ -37,6 +38,14 @@ def run_gateway(
             help="Processes behind the port. Default: grows with the fleet and the load.",
         ),
     ] = None,
+    max_request_memory_bytes: Annotated[
+        int | None,
+        typer.Option(
+            min=MIB,
+            max=1 << 62,
+            help="For prompts and unsent outputs. Default: half of the available memory.",
+        ),
+    ] = None,
 ) -> None:
     """Serve the HTTP API for the whole fleet, resuming requests on their own version."""
     from weightcast.config import load_config
@@ -50,4 +59,11 @@ def run_gateway(
         resume_timeout_seconds,
     )
     arguments = load_config(origins), listen, limits, drain_timeout_seconds
-    run_service(partial(serve_gateway, *arguments, process_count=process_count))
+    run_service(
+        partial(
+            serve_gateway,
+            *arguments,
+            process_count=process_count,
+            max_request_memory_bytes=max_request_memory_bytes,
+        )
+    )

@@ -17,6 +17,7 @@ _INERT_FIELDS = frozenset(
     {
         "cache_salt",
         "metadata",
+        "prediction",
         "prompt_cache_key",
         "prompt_cache_retention",
         "request_id",
@@ -29,29 +30,43 @@ _COMMON_FIELDS = frozenset({"logprobs", "messages", "return_token_ids", "top_log
 # The values that ask for what every engine does without the field. Stock clients send them.
 _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "add_generation_prompt": (True,),
+    "bad_words": ([],),
     "best_of": (1,),
     "chat_template_kwargs": ({},),
     "continue_final_message": (False,),
+    "documents": ([],),
+    "early_stopping": (False,),
+    "ebnf": ("",),
     "echo": (False,),
     "frequency_penalty": (0,),
+    "function_call": ("auto", "none"),
+    "functions": ([],),
+    "grammar": ("",),
     "ignore_eos": (False,),
+    "include_reasoning": (True,),
     "include_stop_str_in_output": (False,),
     "length_penalty": (1,),
     "logit_bias": ({},),
     "min_p": (0,),
     "min_tokens": (0,),
+    "mm_processor_kwargs": ({},),
     "modalities": (["text"],),
+    "no_stop_trim": (False,),
     "parallel_tool_calls": (True,),
     "presence_penalty": (0,),
     "priority": (0,),
+    "regex": ("",),
     "repetition_penalty": (1,),
     "response_format": ({"type": "text"},),
+    "return_hidden_states": (False,),
     "return_tokens_as_token_ids": (True,),
     "skip_special_tokens": (True,),
     "spaces_between_special_tokens": (True,),
     "stop": ([], ""),
+    "stop_regex": ([], ""),
     "stop_token_ids": ([],),
     "store": (False,),
+    "structured_outputs": ({},),
     "suffix": ("",),
     "temperature": (1,),
     "tool_choice": ("auto", "none"),  # Neither constrains the tokens.
@@ -59,7 +74,16 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "top_k": (0, -1),
     "top_logprobs": (0,),
     "top_p": (1,),
+    "typical_p": (1,),
     "use_beam_search": (False,),
+    "vllm_xargs": ({},),
+}
+# Each of these has no effect unless the other field has one.
+_DEPENDENT_FIELDS = {
+    "early_stopping": "use_beam_search",
+    "include_stop_str_in_output": "stop",
+    "length_penalty": "use_beam_search",
+    "parallel_tool_calls": "tools",
 }
 # Only a chat template reads these, so a request without `messages` cannot apply them.
 CHAT_TEMPLATE_FIELDS = frozenset(
@@ -86,6 +110,18 @@ def select_active_fields(parameters: Mapping[str, Any]) -> dict[str, Any]:
     }
 
 
+def list_effective_fields(parameters: Mapping[str, Any]) -> list[str]:
+    """Return the names of the fields that can affect the output."""
+    fields = {n: v for n, v in select_active_fields(parameters).items() if v is not None}
+    prerequisites = fields.keys() - ({"tools"} if parameters.get("tool_choice") == "none" else ())
+    return [
+        name
+        for name in fields
+        if name not in _INERT_FIELDS
+        and (name not in _DEPENDENT_FIELDS or _DEPENDENT_FIELDS[name] in prerequisites)
+    ]
+
+
 def check_fields(
     parameters: Mapping[str, Any],
     applied_fields: Collection[str],
@@ -99,9 +135,8 @@ def check_fields(
     is_chat = "messages" in parameters
     names = [
         name
-        for name in select_active_fields(parameters)
-        if name not in _INERT_FIELDS
-        and name not in _COMMON_FIELDS
+        for name in list_effective_fields(parameters)
+        if name not in _COMMON_FIELDS
         and (name not in applied_fields or (name in CHAT_TEMPLATE_FIELDS and not is_chat))
     ]
     for index, message in enumerate(parameters.get("messages", ())):
@@ -117,7 +152,9 @@ def _find_unapplied_message_fields(
     names = [
         f"{path}.{name}"
         for name, value in message.items()
-        if name not in message_fields and name != "token_ids" and value not in (None, [])
+        if name not in message_fields
+        and name not in ("cache_control", "token_ids")
+        and value not in (None, "", [], {})
     ]
     content = message.get("content")
     for index, part in enumerate(content if isinstance(content, list) else ()):
@@ -125,7 +162,11 @@ def _find_unapplied_message_fields(
             names.append(f"{path}.content[{index}].type={part_type}")
         else:
             other_names = part.keys() - {"type", "text", "cache_control"}
-            names += [f"{path}.content[{index}].{name}" for name in sorted(other_names)]
+            names += [
+                f"{path}.content[{index}].{name}"
+                for name in sorted(other_names)
+                if part[name] not in (None, [])
+            ]
     return names
 
 

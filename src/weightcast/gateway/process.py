@@ -9,6 +9,8 @@ from contextlib import closing
 
 from aiohttp import web
 
+from weightcast.api.memory_budget import MemoryBudget
+from weightcast.api.request_body import read_json_body
 from weightcast.api.requests import parse_session_request
 from weightcast.api.server import (
     MIN_VERSION_HEADER,
@@ -17,7 +19,6 @@ from weightcast.api.server import (
     check_query_and_headers,
     create_health_response,
     create_json_response,
-    read_optional_body,
 )
 from weightcast.api.trajectory import Trajectory
 from weightcast.config import ClusterConfig, load_config
@@ -46,13 +47,15 @@ async def serve_gateway(
     drain_timeout_seconds: float,
     stop: asyncio.Event,
     process_count: int | None = 1,
+    max_request_memory_bytes: int | None = None,
 ) -> None:
     """With `process_count=None`, child processes start as the fleet or the load grows."""
     _configure_garbage_collector()
     with create_state_file() as state_descriptor:
         state = SharedState(state_descriptor)
         async with open_dispatcher(config, limits, state) as dispatcher:
-            routes, drained = _GatewayRoutes(config, dispatcher), asyncio.Event()
+            memory = MemoryBudget(max_request_memory_bytes, state.share_memory_usage)
+            routes, drained = _GatewayRoutes(config, dispatcher, limits, memory), asyncio.Event()
 
             async def publish_metrics() -> None:
                 await supervisor.has_started_child.wait()
@@ -69,7 +72,12 @@ async def serve_gateway(
                 logger.info("gateway listening: address=%s", listen_address)
                 descriptors = listener.fileno(), state_descriptor
                 arguments = ChildArguments(
-                    config.origins, listen_address, limits, drain_timeout_seconds, *descriptors
+                    config.origins,
+                    listen_address,
+                    limits,
+                    drain_timeout_seconds,
+                    memory.limit_bytes,
+                    *descriptors,
                 )
                 with closing(Supervisor(arguments, state, process_count)) as supervisor:
                     await run_until_stopped(
@@ -88,7 +96,11 @@ async def serve_child(arguments: ChildArguments, process_index: int, stop: async
     config = load_config(arguments.origins)
     state = SharedState(arguments.state_descriptor, process_index)
     async with open_dispatcher(config, arguments.limits, state) as dispatcher:
-        routes, drained = _GatewayRoutes(config, dispatcher), asyncio.Event()
+        memory = MemoryBudget(arguments.max_request_memory_bytes, state.share_memory_usage)
+        routes, drained = (
+            _GatewayRoutes(config, dispatcher, arguments.limits, memory),
+            asyncio.Event(),
+        )
         listener = socket.socket(fileno=arguments.listener_descriptor)
         listener.setblocking(False)
 
@@ -116,10 +128,19 @@ def _configure_garbage_collector() -> None:
 
 
 class _GatewayRoutes:
-    def __init__(self, config: ClusterConfig, dispatcher: Dispatcher) -> None:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        dispatcher: Dispatcher,
+        limits: RoutingLimits,
+        memory: MemoryBudget,
+    ) -> None:
+        self._memory = memory
         self._dispatcher = dispatcher
         self.metrics = SharedMetrics(dispatcher.table.shared_state, self._list_metrics)
-        self.server = ApiServer(config, self._start_generation)
+        self.server = ApiServer(
+            config, self._start_generation, limits.max_concurrent_requests, memory
+        )
         self.server.add_route("POST", "/v1/sessions", self._create_session)
         self.server.add_route("GET", "/v1/sessions/{session_id}", self._get_session)
         self.server.add_route("DELETE", "/v1/sessions/{session_id}", self._delete_session)
@@ -141,7 +162,10 @@ class _GatewayRoutes:
     async def _create_session(self, request: web.Request) -> web.Response:
         # A client with a session's header as its default may also create the next session.
         check_query_and_headers(request, [SESSION_HEADER])
-        constraint = parse_session_request(await read_optional_body(request))
+        with self._memory.open_account() as account:
+            constraint = parse_session_request(
+                await read_json_body(request, account, is_optional=True)
+            )
         return self._format_session(await self._dispatcher.create_session(constraint))
 
     async def _get_session(self, request: web.Request) -> web.Response:

@@ -41,6 +41,7 @@ class ChildArguments:
     listen_address: str
     limits: RoutingLimits
     drain_timeout_seconds: float
+    max_request_memory_bytes: int
     listener_descriptor: int
     state_descriptor: int
 
@@ -72,11 +73,13 @@ class Supervisor:
         self._is_stopping = False
 
     async def run(self, table: WorkerTable) -> None:
+        process_count = 1  # It never decreases, so a child that exits is replaced.
         while not self._is_stopping:
             self._remove_exited_children()
-            process_count = self._process_count or compute_process_count(
+            useful_count = self._process_count or compute_process_count(
                 table.worker_count, self._state.request_count, len(self._children)
             )
+            process_count = max(process_count, useful_count)
             for process_index in range(1, process_count):
                 if process_index not in self._children and 1 + len(self._children) < process_count:
                     self._start_child(process_index)

@@ -63,12 +63,17 @@ async def serve_worker(
     routes.server.add_route("GET", REPLICA_LINK_PATH, accept_member, is_public=True)
     drained = asyncio.Event()
 
+    async def drain_links() -> None:
+        await executor.drain(drain_timeout_seconds)
+        await link_server.close(LINK_FLUSH_TIMEOUT_SECONDS)
+
     async def drain_on_stop() -> None:
         await stop.wait()
         logger.info("draining: request_count=%d", executor.active_count)
         routes.begin_shutdown()
-        await executor.drain(drain_timeout_seconds)
-        await link_server.close(LINK_FLUSH_TIMEOUT_SECONDS)
+        await asyncio.gather(
+            drain_links(), routes.server.drain(drain_timeout_seconds, ErrorCode.WORKER_LOST)
+        )
         drained.set()
 
     async with routes.server.listen(listen_address):
@@ -93,7 +98,9 @@ class _WorkerRoutes:
         self._is_stopping = False
         executor.add_change_callback(self._changed.set)
         self.server = ApiServer(config, self._start_generation)
-        self.server.add_route("GET", "/v1/statistics", self._report_statistics)
+        self.server.add_route(
+            "GET", "/v1/statistics", self._report_statistics, query_names=["since_boot_seconds"]
+        )
         self.server.add_route("GET", "/health", self._report_health, is_public=True)
         self.server.add_route("GET", "/metrics", self._report_metrics, is_public=True)
 

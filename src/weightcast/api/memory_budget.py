@@ -1,0 +1,109 @@
+"""Bounds the memory of a server's requests: their bodies, unread outputs and unsent responses."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from weightcast.config import MIB
+from weightcast.errors import (
+    ErrorCode,
+    GenerationError,
+    InvalidRequestError,
+    RequestAbortedError,
+    RequestRefusedError,
+)
+from weightcast.system.available_memory import read_available_memory_bytes
+
+MIN_DEFAULT_LIMIT_BYTES = 256 * MIB
+ADMISSION_FRACTION = 0.75  # Of the limit. The rest is for the outputs of admitted requests.
+_ABORT_TARGET_FRACTION = 0.95  # One sort of all requests then frees more than one batch needs.
+
+
+def compute_default_limit_bytes() -> int:
+    return max(read_available_memory_bytes() // 2, MIN_DEFAULT_LIMIT_BYTES)
+
+
+class MemoryBudget:
+    """`share_usage` takes this process's byte count, and returns that of all that share a limit."""
+
+    def __init__(
+        self, limit_bytes: int | None = None, share_usage: Callable[[int], int] = int
+    ) -> None:
+        self.limit_bytes = limit_bytes or compute_default_limit_bytes()
+        self._own_bytes = 0
+        self._share_usage = share_usage
+        self._accounts: set[MemoryAccount] = set()
+
+    @contextmanager
+    def open_account(self) -> Iterator["MemoryAccount"]:
+        account = MemoryAccount(self)
+        self._accounts.add(account)
+        try:
+            yield account
+        finally:
+            self._accounts.remove(account)
+            account.close()
+
+    def add_bytes(self, byte_count: int) -> int:
+        """Return the new total of all processes."""
+        self._own_bytes += byte_count
+        return self._share_usage(self._own_bytes)
+
+    def abort_largest_outputs(self) -> None:
+        for account in sorted(self._accounts, key=lambda item: -item.output_bytes):
+            total_bytes = self.add_bytes(0)
+            if not account.output_bytes or total_bytes <= _ABORT_TARGET_FRACTION * self.limit_bytes:
+                return
+            message = (
+                f"the server's requests exceed its memory limit of {self.limit_bytes} bytes, and "
+                f"this one's unsent output needs the most: {account.output_bytes} bytes"
+            )
+            account.discard_output(RequestAbortedError(message, "memory_limit_exceeded"))
+
+
+class MemoryAccount:
+    """One request's share. Only its output can be freed before it ends."""
+
+    def __init__(self, budget: MemoryBudget) -> None:
+        self.output_bytes = 0
+        self.on_discard: Callable[[GenerationError], None] | None = None
+        self._budget = budget
+        self._input_bytes = self._response_bytes = 0
+
+    def add_input_bytes(self, byte_count: int) -> None:
+        """Call it before allocating them. Raises if the request cannot be admitted."""
+        self._input_bytes += byte_count
+        total_bytes, limit_bytes = self._budget.add_bytes(byte_count), self._budget.limit_bytes
+        if self._input_bytes > ADMISSION_FRACTION * limit_bytes:
+            raise InvalidRequestError(
+                f"the request needs {self._input_bytes} bytes of memory, more than "
+                f"{ADMISSION_FRACTION:.0%} of the server's limit of {limit_bytes}",
+                code="request_too_large",
+            )
+        if total_bytes > ADMISSION_FRACTION * limit_bytes:
+            raise RequestRefusedError(
+                f"the server's requests use {ADMISSION_FRACTION:.0%} of its memory limit of "
+                f"{limit_bytes} bytes",
+                ErrorCode.OVERLOADED,
+            )
+
+    def add_output_bytes(self, byte_count: int) -> None:
+        """A positive `byte_count` may discard the output of any request, including this one."""
+        if self.on_discard is not None:
+            self.output_bytes += byte_count
+            if self._budget.add_bytes(byte_count) > self._budget.limit_bytes and byte_count > 0:
+                self._budget.abort_largest_outputs()
+
+    def set_response_bytes(self, byte_count: int) -> None:
+        """They replace a larger number of output bytes, so the limit is not checked again."""
+        self._budget.add_bytes(byte_count - self._response_bytes)
+        self._response_bytes = byte_count
+
+    def discard_output(self, error: GenerationError) -> None:
+        self.add_output_bytes(-self.output_bytes)
+        on_discard, self.on_discard = self.on_discard, None
+        if on_discard is not None:
+            on_discard(error)
+
+    def close(self) -> None:
+        self.on_discard = None
+        self._budget.add_bytes(-self._input_bytes - self.output_bytes - self._response_bytes)

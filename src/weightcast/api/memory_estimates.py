@@ -1,0 +1,41 @@
+"""Upper estimates of the memory of requests and outputs. A test compares them with tracemalloc."""
+
+from collections.abc import Sequence
+
+from weightcast.config import KIB
+from weightcast.engines.interface import PromptDetails, TopLogprobs
+
+REQUEST_BYTES = 32 * KIB  # With its connection.
+SAMPLE_BYTES = 4 * KIB
+LISTED_TOKEN_BYTES = 44  # An `int` and its index in a list.
+
+
+def estimate_body_bytes(data: bytes) -> int:
+    """A chat has its text twice, and one wide character gives each of a string's 4 bytes."""
+    copy_count = 3 if data.isascii() and b"\\u" not in data else 10
+    container_count = data.count(b"{") + data.count(b"[")
+    value_count = data.count(b",") + data.count(b":")
+    return copy_count * len(data) + 200 * container_count + 56 * value_count
+
+
+def estimate_unread_bytes(
+    token_count: int, text: str, logprobs: Sequence[float] | None, tops: Sequence[TopLogprobs]
+) -> int:
+    """Of one piece of an output, as a Trajectory holds it."""
+    byte_count = 256 + 8 * token_count + len(text) * (1 if text.isascii() else 4)
+    if logprobs:
+        byte_count += 128 + 40 * len(logprobs) + 256 * len(tops) + 100 * sum(map(len, tops))
+    return byte_count
+
+
+def estimate_formatted_bytes(
+    token_count: int, text: str, logprobs: Sequence[float] | None, tops: Sequence[TopLogprobs]
+) -> int:
+    """At the peak, while both the objects of a response and their JSON exist."""
+    byte_count = 512 + 80 * token_count + 12 * len(text)
+    return byte_count + 560 * (len(logprobs or ()) + sum(map(len, tops)))
+
+
+def estimate_prompt_bytes(details: PromptDetails) -> int:
+    token_count = len(details.token_ids)
+    return estimate_formatted_bytes(token_count, "", details.logprobs, details.top_logprobs)
