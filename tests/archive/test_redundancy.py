@@ -201,3 +201,28 @@ def test_version_that_an_evaluation_pins_stays_archived(start_archive):
     for origin in archive.origins:
         wait_until(lambda origin=origin: not archive.get_pack_path(origin, 2).exists())
     archive.assert_fetchable(1)
+
+
+def test_origin_is_not_healthy_while_only_a_silent_peer_may_have_a_version(start_archive):
+    archive = start_archive()
+    archive.publish_dense(2)
+    archive.wait_for_packs()
+    holder, *others = archive.origins
+    stall_path = archive.restart_with_stall(holder, "sendfile")
+    stall_path.touch()
+    for origin, path in [(origin, archive.get_pack_path(origin, 1)) for origin in others]:
+        origin.kill()
+        path.unlink()
+    for origin in others:
+        origin.start()
+    wait_until(lambda: all("refilling" in read_health(archive, origin)[1] for origin in others))
+
+    holder.kill()
+
+    for origin in others:
+        wait_until(lambda origin=origin: "is not in the archive" in origin.read_log())
+        assert read_health(archive, origin)[0] == 503
+    stall_path.unlink()
+    holder.start()
+    archive.wait_for_origins()
+    assert [list_stored_versions(archive, origin) for origin in others] == [[1, 2], [1, 2]]

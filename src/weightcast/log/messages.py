@@ -165,6 +165,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
     page: EntryPage
     leases: tuple[LeaseRecord, ...]
     has_saved_leases: bool = False  # `leases` includes the whole table of its previous process.
+    head: LogEntry | None = None
 
 
 class InitializeReplica(msgspec.Struct, frozen=True):

@@ -2,9 +2,7 @@
 
 from collections.abc import Iterable
 
-from msgspec.structs import replace
-
-from weightcast.log.entry import ClusterSettings, get_version
+from weightcast.log.entry import ClusterSettings, LogEntry, get_version
 from weightcast.log.messages import LogTail, ReadReplicaState, ReadTail, ReplicaState
 from weightcast.log.proposer import Proposer
 from weightcast.log.reads import get_highest_head, read_page
@@ -19,6 +17,27 @@ from weightcast.log.rounds import (
 )
 
 States = dict[int, ReplicaState]
+
+ABANDONED_REASON = (
+    "the data directory has versions that the cluster gave up in a restore or with "
+    "`init --accept-data-loss`: start this origin on an empty directory"
+)
+
+
+def _have_conflicting_pages(states: Iterable[ReplicaState]) -> bool:
+    entries: dict[int, LogEntry] = {}
+    return any(
+        entries.setdefault(entry.version, entry) != entry
+        for state in states
+        for entry in state.page.entries
+    )
+
+
+def _describe_conflict(replica: Replica) -> str:
+    return (
+        "the origins' data directories have different entries for one version: empty those from "
+        f"before the last restore; this one has head_version={replica.head_version}"
+    )
 
 
 class Recovery:
@@ -40,16 +59,38 @@ class Recovery:
                 yield Backoff("a peer restarted or stopped answering during recovery")
                 continue
             settings, peers = selection
+            if self._has_active_quorum(peers):  # The others add nothing but outdated state.
+                peers = [peer for peer in peers if peer.is_active]
+            if self._is_own_log_abandoned(peers):
+                replica.is_abandoned, replica.inactive_reason = True, ABANDONED_REASON
+                while True:  # Peers may now recover as if this disk were empty.
+                    yield Backoff(ABANDONED_REASON)
+            if any(map(replica.conflicts_with, peers)) or _have_conflicting_pages(peers):
+                replica.inactive_reason = _describe_conflict(replica)
+                yield Backoff(replica.inactive_reason)
+                continue
             for peer in peers:
                 for entry in peer.page.entries:
                     replica.learn_entry(entry)
             if all(peer.page.head_version <= replica.head_version for peer in peers):
                 has_every_lease = self._has_every_lease(peers)
-                if self._has_active_quorum(peers):  # Saved tables lack the later releases.
+                if self._has_active_quorum(peers):  # A saved table lacks the later releases.
                     replica.discard_saved_leases()
-                    peers = [peer if peer.is_active else replace(peer, leases=()) for peer in peers]
                 replica.merge_states(settings, peers, has_every_lease)
                 return
+
+    def _is_own_log_abandoned(self, peers: list[ReplicaState]) -> bool:
+        """After a restore, a disk can return with chosen entries that the cluster has lost."""
+        replica = self._replica
+        conflict_count = sum(map(replica.conflicts_with, peers))
+        if not self._has_active_quorum(peers):
+            return conflict_count >= self._majority_count
+        # One of an active quorum has accepted each chosen entry.
+        return conflict_count > 0 or not any(
+            peer.page.head_version >= replica.head_version
+            or (peer.acceptor.accepted and peer.acceptor.accepted.entry == replica.head)
+            for peer in peers
+        )
 
     def _wait_for_peers(self) -> Operation[dict[int, str]]:
         """Return the incarnations of enough peers to recover from."""

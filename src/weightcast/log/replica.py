@@ -54,6 +54,8 @@ class Replica:
         # A current disk cannot be told from an old one, so every start begins with recovery.
         self.is_active = False
         self.inactive_reason = "the origin is recovering its log from its peers"
+        # Its log is one that the cluster gave up in a restore. Peers then see an empty disk.
+        self.is_abandoned = False
         self._highest_chosen_version = 0
         self._clock = clock
         self._can_accept = can_accept
@@ -153,6 +155,11 @@ class Replica:
         self.acceptor = replace(self.acceptor, revoked_versions=revoked_versions)
 
     def get_state(self, first_version: int | None) -> ReplicaState:
+        if self.is_abandoned:
+            empty_page = EntryPage(0, ())
+            return ReplicaState(
+                self.incarnation, False, self.origin_count, AcceptorState(), empty_page, ()
+            )
         page = self._get_page(first_version or self.head_version + 1, self.head_version)
         return ReplicaState(
             self.incarnation,
@@ -162,7 +169,14 @@ class Replica:
             page,
             self.leases.get_records() + self.hosts.get_records(),
             self.has_saved_leases,
+            self.head,
         )
+
+    def conflicts_with(self, state: ReplicaState) -> bool:
+        """Return whether neither log is a prefix of the other. The page must follow this head."""
+        if state.page.entries:
+            return state.page.entries[0].parent_entry_digest != compute_entry_digest(self.head)
+        return state.head is not None and not self._matches_entry(state.head)
 
     def stop_voting(self) -> tuple[messages.LeaseRecord, ...] | None:
         """Return `saved_leases` for the next process."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 from collections import deque
 from collections.abc import Container, Iterator
 from typing import NamedTuple
@@ -70,7 +71,8 @@ class ArchiveRefill:
         self._retention = retention
         self._complete_versions = range(0)  # None of them is missing.
         self._history_retry_seconds = 0.0  # Until this boot time, the disk is too full for history.
-        self._unavailable_update_ids: set[str] = set()  # No peer had them at the last attempt.
+        # By update ID, the boot time since which no peer that answered has had the upload.
+        self._unavailable_seconds: dict[str, float] = {}
         self._failed_update_ids: set[str] = set()  # Until their next attempt.
         self._retries: dict[str, tuple[float, float]] = {}  # Boot time of the next one, and delay.
         self._recent_heads: deque[tuple[float, int]] = deque()  # Boot time, and version.
@@ -93,16 +95,19 @@ class ArchiveRefill:
         self.wakeup.set()
 
     def _handle_full_disk(self) -> None:
+        self._recent_heads.clear()
         self._complete_versions = range(0)
         self._history_retry_seconds = get_boot_seconds() + FULL_DISK_RETRY_SECONDS
 
     def _handle_peer_return(self) -> None:
         """The peer may hold what no other had."""
-        self._unavailable_update_ids.clear()
+        self._unavailable_seconds.clear()
         self._retries.clear()
         self.wakeup.set()
 
-    def count_missing_versions(self, arriving_update_ids: Container[str]) -> int:
+    def count_missing_versions(
+        self, arriving_update_ids: Container[str], *, awaits_silent_peers: bool
+    ) -> int:
         """Count the versions that this origin lacks although a peer may hold them.
 
         The newest may still be arriving, because a majority suffices to commit them.
@@ -112,6 +117,7 @@ class ArchiveRefill:
             version for seconds, version in self._recent_heads if seconds > start_seconds
         }
         head_version = get_version(self._log.head)
+        contact_seconds = self._progress.get_contact_seconds() if awaits_silent_peers else math.inf
         return len(
             {
                 entry.version
@@ -121,7 +127,7 @@ class ArchiveRefill:
                     entry.version not in recent_versions
                     or self._store.has_damaged_chain(entry.update_id)
                 )
-                and entry.update_id not in self._unavailable_update_ids
+                and self._unavailable_seconds.get(entry.update_id, math.inf) >= contact_seconds
             }
         )
 
@@ -190,9 +196,9 @@ class ArchiveRefill:
         return None
 
     async def _refill_or_postpone(self, entry: _MissingEntry) -> None:
-        was_unavailable = entry.update_id in self._unavailable_update_ids
+        was_unavailable = entry.update_id in self._unavailable_seconds
         if self._store.has_damaged_chain(entry.update_id):  # Readers wait for the attempt.
-            self._unavailable_update_ids.discard(entry.update_id)
+            self._unavailable_seconds.pop(entry.update_id, None)
         self._failed_update_ids.discard(entry.update_id)
         try:
             await self._refill(entry)
@@ -200,18 +206,18 @@ class ArchiveRefill:
             if not was_unavailable:
                 logger.warning("cannot refill: version=%d error=%r", entry.version, str(error))
             self._failed_update_ids.add(entry.update_id)
-            self._unavailable_update_ids.add(entry.update_id)
+            self._unavailable_seconds.setdefault(entry.update_id, get_boot_seconds())
         except Exception as error:
             logger.warning("cannot refill: version=%d error=%r", entry.version, repr(error))
             self._failed_update_ids.add(entry.update_id)
-            self._unavailable_update_ids.discard(entry.update_id)
+            self._unavailable_seconds.pop(entry.update_id, None)
             is_required = self._retention.horizon.is_protected(entry.version)
             if is_required and isinstance(error, InsufficientSpaceError):
                 self._store.storage_error, self._store.is_space_error = str(error), True
         if self._store.is_rebuildable(entry.update_id):
             logger.info("refilled version: version=%d", entry.version)
             self._retries.pop(entry.update_id, None)
-            self._unavailable_update_ids.discard(entry.update_id)
+            self._unavailable_seconds.pop(entry.update_id, None)
             return
         _, delay_seconds = self._retries.get(entry.update_id, (0.0, 0.0))
         delay_seconds = min(

@@ -174,17 +174,19 @@ class ContentService:
         return cause
 
     def _describe_refill(self) -> str:
-        if not (missing_version_count := self._count_missing_versions()):
+        if not (missing_version_count := self._count_missing_versions(awaits_silent_peers=True)):
             return ""
         cause = f"the origin is refilling its archive: {missing_version_count=}"
         if self._store.available_bytes < self._store.nominal_available_bytes:
             cause += "; other programs use its space: free some, or lower --archive-limit-bytes"
         return cause
 
-    def _count_missing_versions(self) -> int:
+    def _count_missing_versions(self, *, awaits_silent_peers: bool) -> int:
         uploads = self._receiver.uploads.items()
         arriving_ids = {key for key, upload in uploads if upload.idle_seconds < REPLICATION_SECONDS}
-        return self._refill.count_missing_versions(arriving_ids)
+        return self._refill.count_missing_versions(
+            arriving_ids, awaits_silent_peers=awaits_silent_peers
+        )
 
     def _read_progress(self, connection: Connection, message: ReadProgress) -> OriginProgress:
         settings, horizon = self._log.settings, self._retention.horizon
@@ -209,7 +211,7 @@ class ContentService:
             pack_count=len(self._store.packs),
             first_kept_version=self._retention.find_first_stored_version(),
             first_protected_version=self._retention.horizon.first_protected_version,
-            missing_version_count=self._count_missing_versions(),
+            missing_version_count=self._count_missing_versions(awaits_silent_peers=False),
         )
 
     def _can_accept(self, entry: LogEntry) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -16,7 +17,6 @@ from weightcast.transport.persistent import OriginConnections, PersistentConnect
 POLL_INTERVAL_SECONDS = 0.5
 POLL_TIMEOUT_SECONDS = 5.0
 MAX_LOG_AGE_SECONDS = 3.0
-REPLY_LIFETIME_SECONDS = 30.0  # A peer that is silent for longer is no source for a refill.
 _REPLY_COUNT = round(MAX_LOG_AGE_SECONDS / POLL_INTERVAL_SECONDS) + 1
 
 
@@ -28,7 +28,7 @@ class PeerProgress:
         self.on_peer_return: Callable[[], None] = lambda: None
         self._log = log
         self._required_peer_count = peers.config.majority_count - 1
-        # Each peer's last replies, with the boot time of their requests.
+        # Each peer's last replies while it was active, with the boot time of their requests.
         self._replies: dict[PersistentConnection, deque[tuple[float, OriginProgress]]] = {
             peer: deque(maxlen=_REPLY_COUNT) for peer in peers if peer.address != address
         }
@@ -47,36 +47,39 @@ class PeerProgress:
         return peer_count >= self._required_peer_count
 
     def list_first_stored_versions(self) -> list[int]:
-        start_seconds = get_boot_seconds() - REPLY_LIFETIME_SECONDS
-        latest_replies = (items[-1] for items in self._replies.values() if items)
-        return [
-            progress.first_stored_version
-            for seconds, progress in latest_replies
-            if seconds > start_seconds and progress.is_active
-        ]
+        """A peer that has become silent still has its versions."""
+        return [items[-1][1].first_stored_version for items in self._replies.values() if items]
+
+    def get_contact_seconds(self) -> float:
+        """Return the boot time since which every peer has answered as an active one."""
+        times = (items[-1][0] if items else -math.inf for items in self._replies.values())
+        return min(times, default=math.inf)
 
     async def _poll_forever(self, peer: PersistentConnection) -> None:
-        was_active = False
+        last_connection = None  # Of the last poll, if the peer was active.
         while True:
-            is_active = False
+            active_connection = None
             with contextlib.suppress(WeightcastError):
-                is_active = await self._poll_peer(peer, includes_head_ages=not was_active)
-            if is_active and not was_active:
-                self.on_peer_return()
-            was_active = is_active
+                connection = await peer.wait_connected(POLL_TIMEOUT_SECONDS)
+                is_new = connection is not last_connection
+                if await self._poll_peer(peer, includes_head_ages=is_new):
+                    active_connection = connection
+                    if is_new:
+                        self.on_peer_return()
+            last_connection = active_connection
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     async def _poll_peer(self, peer: PersistentConnection, *, includes_head_ages: bool) -> bool:
         """Return whether both origins are active members of one cluster."""
-        await peer.wait_connected(POLL_TIMEOUT_SECONDS)
         request_seconds = get_boot_seconds()
         progress = await peer.call(
             ReadProgress(includes_head_ages), OriginProgress, timeout_seconds=POLL_TIMEOUT_SECONDS
         )
         settings = self._log.settings
-        if settings is None or progress.cluster_id not in ("", settings.cluster_id):
+        if settings is None or progress.cluster_id != settings.cluster_id:
             return False
-        self._replies[peer].append((request_seconds, progress))
+        if progress.is_active:
+            self._replies[peer].append((request_seconds, progress))
         if is_active := progress.is_active and self._log.is_active:
             self.on_progress(progress)
         return is_active
