@@ -68,6 +68,21 @@ def test_unreachable_origin(cluster):
     assert_failure(result, address, "refused")
 
 
+@pytest.mark.parametrize(
+    ("role", "option", "value"),
+    [
+        ("agent", "--max-resident-versions", 1 << 70),
+        ("worker", "--max-concurrent-requests", 1 << 70),
+        ("worker", "--server-timeout-seconds", "inf"),
+    ],
+)
+def test_value_that_a_server_cannot_represent(cluster, tmp_path, role, option, value):
+    directory_option = "--agent-directory" if role == "worker" else "--data-directory"
+    arguments = ["--listen", cluster.origins[0].address, directory_option, tmp_path]
+    result = cluster.run_command(role, *arguments, option, str(value))
+    assert result.returncode == 2 and "Invalid value" in result.stderr
+
+
 @pytest.mark.parametrize("role", ["origin", "agent", "worker", "gateway"])
 def test_port_in_use(cluster, tmp_path, role):
     address = cluster.origins[0].address

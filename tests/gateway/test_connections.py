@@ -13,7 +13,7 @@ import pytest
 
 from tests.support.cluster import wait_until_async
 from weightcast.api import connections
-from weightcast.api.server import ApiServer
+from weightcast.api.server import ApiServer, create_health_response
 from weightcast.config import load_config, parse_address
 from weightcast.errors import RequestRefusedError
 
@@ -186,3 +186,13 @@ async def test_expect_header_is_answered(server, path, value, status):
     writer.write(b"POST %b HTTP/1.1\r\nHost: h\r\nExpect: %b\r\n\r\n" % (path, value))
     assert status in await reader.readline()
     writer.close()
+
+
+async def test_error_with_a_path_that_is_not_utf_8_is_sent(server):
+    error = RequestRefusedError("no agent runs on agent_directory=/\udcff")
+    assert create_health_response(error).status == 503
+    async with server.create_client(max_retries=0) as client:
+        task = asyncio.create_task(client.chat.completions.create(model="m", messages=MESSAGES))
+        (await server.trajectories.get()).fail(error)
+        with pytest.raises(openai.APIStatusError, match=r"503.*udcff"):
+            await task

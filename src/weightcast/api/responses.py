@@ -62,7 +62,12 @@ def format_error(error: GenerationError) -> JsonObject:
     error_type = {503: "refusal", 410: "abort"}.get(
         get_error_status(error), "invalid_request_error"
     )
-    return {"error": {"code": error.code, "message": str(error), "type": error_type}}
+    return {"error": {"code": error.code, "message": format_message(error), "type": error_type}}
+
+
+def format_message(error: GenerationError) -> str:
+    """JSON cannot hold the surrogates of a path or a header that is not UTF-8."""
+    return str(error).encode(errors="backslashreplace").decode()
 
 
 def format_fingerprint(version: int, digest: str) -> str:

@@ -30,6 +30,7 @@ from weightcast.api.responses import (
     ERROR_CODES,
     RETRY_AFTER_SECONDS,
     format_error,
+    format_message,
     format_tokenization,
     format_usage,
     get_error_status,
@@ -96,7 +97,9 @@ def create_health_response(refusal: GenerationError | None, **fields: object) ->
     """Return status 200 if new requests are admitted, and otherwise 503 with the reason."""
     if refusal is None:
         return create_json_response({"status": "ok", **fields})
-    return create_json_response({"status": refusal.code, "message": str(refusal), **fields}, 503)
+    return create_json_response(
+        {"status": refusal.code, "message": format_message(refusal), **fields}, 503
+    )
 
 
 def create_metrics_response(prefix: str, metrics: list[Metric]) -> web.Response:

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from weightcast.cli.options import AdvertiseOption, ListenOption, OriginsOption
+from weightcast.cli.options import MAX_OPTION_VALUE, AdvertiseOption, ListenOption, OriginsOption
 
 
 def run_agent(
@@ -17,7 +17,10 @@ def run_agent(
     origins: OriginsOption = None,
     advertise: AdvertiseOption = None,
     max_resident_versions: Annotated[
-        int, typer.Option(min=2, help="Version slots, counting the one being downloaded.")
+        int,
+        typer.Option(
+            min=2, max=MAX_OPTION_VALUE, help="Version slots, counting the one being downloaded."
+        ),
     ] = 3,
     zone: Annotated[str, typer.Option(help="Hosts relay only to hosts of the same zone.")] = "",
     partition: Annotated[

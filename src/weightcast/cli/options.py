@@ -7,6 +7,8 @@ import typer
 
 from weightcast.errors import InvalidMetadataError
 
+MAX_OPTION_VALUE = 1 << 31  # For a count or a duration that a message or a timer must hold.
+
 OriginsOption = Annotated[
     str | None,
     typer.Option(

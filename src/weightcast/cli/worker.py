@@ -7,7 +7,7 @@ from typing import Annotated, Any
 
 import typer
 
-from weightcast.cli.options import AdvertiseOption, ListenOption, OriginsOption
+from weightcast.cli.options import MAX_OPTION_VALUE, AdvertiseOption, ListenOption, OriginsOption
 
 
 def _create_server_option(description: str, *names: str, **settings: Any) -> Any:
@@ -47,7 +47,10 @@ def run_worker(
         typer.Option(help="Reload in place within this time of a publish, even without a permit."),
     ] = 30.0,
     max_concurrent_requests: Annotated[
-        int, typer.Option(min=1, help="Requests beyond this are refused with `overloaded`.")
+        int,
+        typer.Option(
+            min=1, max=MAX_OPTION_VALUE, help="Requests beyond this are refused with `overloaded`."
+        ),
     ] = 4096,
     drain_timeout_seconds: Annotated[
         float, typer.Option(min=0, help="How long requests may continue after SIGTERM.")
@@ -66,7 +69,10 @@ def run_worker(
         bool, _create_server_option("Load versions as LoRA adapters instead.", "--server-adapters")
     ] = False,
     server_timeout_seconds: Annotated[
-        float, _create_server_option("A server without a reply or a token has failed.", min=0.1)
+        float,
+        _create_server_option(
+            "A server without a reply or a token has failed.", min=0.1, max=MAX_OPTION_VALUE
+        ),
     ] = 120.0,
     load_timeout_seconds: Annotated[
         float, _create_server_option("A longer load has failed and is retried.", min=0.1)
