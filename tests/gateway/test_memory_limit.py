@@ -5,6 +5,7 @@ import json
 import tracemalloc
 from contextlib import closing
 from http.client import HTTPResponse
+from types import SimpleNamespace
 
 import aiohttp
 import msgspec
@@ -18,6 +19,9 @@ from weightcast.api.memory_estimates import estimate_body_bytes
 from weightcast.api.requests import decode_request_body, parse_completion_request
 from weightcast.api.sample_group import SampleGroup
 from weightcast.config import MIB
+from weightcast.engines.interface import GenerationRequest
+from weightcast.transport.websocket import LinkChannel
+from weightcast.worker.gateway_protocol import Start, gateway_frame_decoder
 
 
 @pytest.fixture
@@ -161,3 +165,16 @@ async def test_estimates_cover_an_output(trace_memory, top_count, piece_length, 
     trajectory.finish("length", 1)
     msgspec.json.encode(await group.read_response())
     assert changes[0] == 0 and tracemalloc.get_traced_memory()[1] <= changes[1]
+
+
+async def test_link_encodes_one_frame_at_a_time(trace_memory):
+    """The choices of a group share a prompt, which each of their messages repeats."""
+    request, attempt_ids = GenerationRequest("a" * 400_000, 1), []
+
+    async def send_bytes(frame):
+        attempt_ids.extend(item.attempt_id for item in gateway_frame_decoder.decode(frame[16:]))
+
+    channel = LinkChannel(SimpleNamespace(send_bytes=send_bytes), b"k" * 32, b"k" * 32)
+    trace_memory()
+    await channel.send_messages([Start(index, request, False, 0.0) for index in range(100)])
+    assert attempt_ids == list(range(100)) and tracemalloc.get_traced_memory()[1] < 10 * MIB

@@ -44,14 +44,16 @@ _encode = msgspec.msgpack.Encoder().encode
 
 
 def _encode_bodies(messages: Sequence[msgspec.Struct]) -> Iterator[bytes]:
-    body = _encode(messages)
-    if len(body) <= _TARGET_FRAME_BYTES or len(messages) == 1:
-        yield body
-        return
-    del body
-    middle_index = len(messages) // 2
-    yield from _encode_bodies(messages[:middle_index])
-    yield from _encode_bodies(messages[middle_index:])
+    """Encode one frame at a time: each choice of a group repeats its prompt."""
+    parts: list[msgspec.Raw] = []
+    byte_count = 0
+    for part in map(_encode, messages):
+        if parts and byte_count + len(part) > _TARGET_FRAME_BYTES:
+            yield _encode(parts)
+            parts, byte_count = [], 0
+        parts.append(msgspec.Raw(part))
+        byte_count += len(part)
+    yield _encode(parts)
 
 
 def _compute_tag(key: bytes, frame_number: int, body: bytes) -> bytes:
