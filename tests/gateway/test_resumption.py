@@ -231,13 +231,6 @@ async def test_worker_waits_for_a_finished_response_after_sigterm(start_api):
     assert await asyncio.to_thread(worker.wait_for_exit) == 0
 
 
-async def test_group_beyond_the_gateways_limit_is_invalid(start_api):
-    api = await start_api(agent_count=1, gateway_arguments=["--max-concurrent-requests", "2"])
-    status, refusal = await api.complete(prompt="a", n=3)
-    assert (status, refusal["error"]["message"]) == (400, "n=3 exceeds max_concurrent_requests=2")
-    assert (await api.complete(prompt="a", n=2))[0] == 200
-
-
 async def test_overload_is_refused_and_a_disconnect_frees_capacity(start_api):
     api = await start_api(agent_count=1, worker_arguments=["--max-concurrent-requests", "2"])
     worker = api.cluster.workers[0]

@@ -98,11 +98,6 @@ class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
     def is_chat(self) -> bool:
         return "messages" in self.parameters
 
-    def check_capacity(self, max_concurrent_requests: int) -> None:
-        """Each choice counts as a request, so a retry of a larger group could never succeed."""
-        if (len(self.resumes) or self.sample_count) > max(max_concurrent_requests, 1):
-            raise InvalidRequestError(f"n={self.sample_count} exceeds {max_concurrent_requests=}")
-
     def select_sample(self, index: int) -> Self:
         if index == self.sample_index:
             return self

@@ -20,7 +20,6 @@ from weightcast.api.memory_estimates import SAMPLE_BYTES
 from weightcast.api.request_body import read_json_body
 from weightcast.api.requests import (
     DEFAULT_MODEL_NAME,
-    MAX_SAMPLE_COUNT,
     CompletionRequest,
     check_nested_fields,
     parse_completion_request,
@@ -114,7 +113,6 @@ class ApiServer:
         self,
         config: ClusterConfig,
         start_generation: StartGeneration,
-        max_concurrent_requests: int = MAX_SAMPLE_COUNT,
         memory: MemoryBudget | None = None,
     ) -> None:
         # Every outcome starts at zero, because a rate needs a sample before the first increase.
@@ -122,7 +120,6 @@ class ApiServer:
         self.first_token_durations = DurationHistogram()
         self._stall_monitor = StallMonitor()
         self._config = config
-        self._max_concurrent_requests = max_concurrent_requests
         self._memory = memory or MemoryBudget()
         self._api_key = config.require_secret("api_key").encode(errors="surrogateescape")
         self._signing_key = derive_signing_key(config)
@@ -252,7 +249,6 @@ class ApiServer:
     async def _run_request(
         self, http_request: web.Request, request: CompletionRequest, account: MemoryAccount
     ) -> web.StreamResponse:
-        request.check_capacity(self._max_concurrent_requests)
         account.add_input_bytes(SAMPLE_BYTES * request.sample_count)
         group = SampleGroup(request, self._signing_key)
         start_time, add_duration = time.monotonic(), self.first_token_durations.add_duration

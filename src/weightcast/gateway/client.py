@@ -187,7 +187,6 @@ class Client:
     async def _run_request(
         self, request: CompletionRequest, session: Session | str | None
     ) -> AsyncIterator[SampleGroup]:
-        request.check_capacity(self._limits.max_concurrent_requests)
         group, dispatcher = SampleGroup(request, self._signing_key), self._get_dispatcher()
         session_id = session.session_id if isinstance(session, Session) else session
         try:

@@ -55,7 +55,7 @@ async def serve_gateway(
         state = SharedState(state_descriptor)
         async with open_dispatcher(config, limits, state) as dispatcher:
             memory = MemoryBudget(max_request_memory_bytes, state.share_memory_usage)
-            routes, drained = _GatewayRoutes(config, dispatcher, limits, memory), asyncio.Event()
+            routes, drained = _GatewayRoutes(config, dispatcher, memory), asyncio.Event()
 
             async def publish_metrics() -> None:
                 await supervisor.has_started_child.wait()
@@ -98,7 +98,7 @@ async def serve_child(arguments: ChildArguments, process_index: int, stop: async
     async with open_dispatcher(config, arguments.limits, state) as dispatcher:
         memory = MemoryBudget(arguments.max_request_memory_bytes, state.share_memory_usage)
         routes, drained = (
-            _GatewayRoutes(config, dispatcher, arguments.limits, memory),
+            _GatewayRoutes(config, dispatcher, memory),
             asyncio.Event(),
         )
         listener = socket.socket(fileno=arguments.listener_descriptor)
@@ -132,15 +132,12 @@ class _GatewayRoutes:
         self,
         config: ClusterConfig,
         dispatcher: Dispatcher,
-        limits: RoutingLimits,
         memory: MemoryBudget,
     ) -> None:
         self._memory = memory
         self._dispatcher = dispatcher
         self.metrics = SharedMetrics(dispatcher.table.shared_state, self._list_metrics)
-        self.server = ApiServer(
-            config, self._start_generation, limits.max_concurrent_requests, memory
-        )
+        self.server = ApiServer(config, self._start_generation, memory)
         self.server.add_route("POST", "/v1/sessions", self._create_session)
         self.server.add_route("GET", "/v1/sessions/{session_id}", self._get_session)
         self.server.add_route("DELETE", "/v1/sessions/{session_id}", self._delete_session)
