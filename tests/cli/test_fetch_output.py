@@ -1,6 +1,8 @@
 """`fetch` changes only the files of the version, and leaves nothing else behind."""
 
+import os
 import signal
+import struct
 import subprocess
 from collections.abc import Iterator
 
@@ -43,6 +45,20 @@ async def test_overwrite_keeps_other_files_and_a_restricted_mode(cluster, tmp_pa
     assert safetensors.numpy.load_file(tmp_path / "model.safetensors").keys() == {"weight"}
     assert (tmp_path / "model.safetensors").stat().st_mode & 0o777 == 0o600
     assert (tmp_path / "notes.txt").read_text() == "kept"
+
+
+@pytest.mark.parametrize("acl_type", ["access", "default"])
+async def test_overwrite_keeps_the_acl_of_the_replaced_file(cluster, tmp_path, acl_type):
+    """The ACL lets user 1234 read, and not the group. Its mask shows as the group's mode."""
+    entries = [(1, 6, -1), (2, 4, 1234), (4, 0, -1), (16, 4, -1), (32, 0, -1)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    (path := tmp_path / "model.safetensors").touch(0o640)
+    os.setxattr(path if acl_type == "access" else tmp_path, f"system.posix_acl_{acl_type}", acl)
+
+    await fetch_version(cluster.config, 1, tmp_path, overwrite=True)
+
+    acls = [os.getxattr(path, name) for name in os.listxattr(path) if "posix_acl" in name]
+    assert acls == ([acl] if acl_type == "access" else [])
 
 
 @pytest.mark.parametrize(

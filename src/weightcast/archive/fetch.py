@@ -1,6 +1,8 @@
 """Writes an archived version to a directory."""
 
 import contextlib
+import errno
+import os
 import stat
 from functools import partial
 from pathlib import Path
@@ -20,6 +22,7 @@ from weightcast.system.tasks import run_in_thread
 
 STAGING_PREFIX = ".weightcast-partial-"
 WEIGHT_FILE_PATTERNS = ("*.safetensors", "*.safetensors.index.json")
+_ACL_ATTRIBUTE = "system.posix_acl_access"
 
 
 def map_directory(manifest: Manifest, directory: Path) -> VersionData:
@@ -75,15 +78,32 @@ def _check_destinations(directory: Path, manifest: Manifest) -> None:
         )
 
 
+def _read_acl(path: Path) -> bytes | None:
+    try:
+        return os.getxattr(path, _ACL_ATTRIBUTE)
+    except OSError as error:
+        if error.errno in (errno.ENODATA, errno.ENOTSUP):
+            return None
+        raise
+
+
 def _move_file(source: Path, destination: Path) -> None:
     """Replace `destination`, without permitting an access that it did not permit."""
     destination.parent.mkdir(parents=True, exist_ok=True)
     with contextlib.suppress(FileNotFoundError):
         old, new = destination.stat(), source.stat()
         mode = stat.S_IMODE(old.st_mode & new.st_mode)
-        if old.st_gid != new.st_gid:  # The members of the new group were "others" before.
-            mode &= ~stat.S_IRWXG | (mode & stat.S_IRWXO) << 3
-        if mode != stat.S_IMODE(new.st_mode):  # Some file systems refuse every chmod.
+        if old.st_gid != new.st_gid:  # Users move between "group" and "others".
+            shared_bits = mode & mode >> 3 & stat.S_IRWXO
+            mode = mode & stat.S_IRWXU | shared_bits << 3 | shared_bits
+        if (acl := _read_acl(destination)) is not None:
+            os.setxattr(source, _ACL_ATTRIBUTE, acl)
+            # Its entries could then apply to other users, or with an empty mask to none.
+            if old.st_gid != new.st_gid or not mode & stat.S_IRWXG:
+                mode &= stat.S_IRWXU
+        elif _read_acl(source) is not None:  # Inherited from the directory.
+            os.removexattr(source, _ACL_ATTRIBUTE)
+        if mode != stat.S_IMODE(source.stat().st_mode):  # Some file systems refuse every chmod.
             source.chmod(mode)
     source.replace(destination)
 
