@@ -82,6 +82,10 @@ class SimulatedHost:
                 self.evicted_pin_counts[version] = self.pin_counts.pop(version)
                 self._announce_change()
 
+    def cancel_eviction(self, version: int) -> None:
+        del self.eviction_deadlines[version]
+        self._announce_change()
+
     def _announce_change(self) -> None:
         self._changed.set()
         self._changed = asyncio.Event()

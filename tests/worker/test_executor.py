@@ -17,10 +17,12 @@ from tests.support.host import (
     run_executor,
     wait_for_serving_version,
 )
+from weightcast.agent.retention import RetentionController
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.standin import StandinEngine, compute_tokens
 from weightcast.engines.standin_weights import StandinWeights
 from weightcast.errors import GenerationError
+from weightcast.fleet.messages import RetentionPlan
 
 STEP_INTERVAL_SECONDS = 0.005
 ENDLESS = 1 << 20
@@ -231,3 +233,27 @@ async def test_admitted_versions_never_decrease_under_load(host, executor):
         assert await sink.wait_for_outcome() in ("length", "version_evicted")
         if sink.token_ids:
             assert_matches_version(sink.token_ids, generation.version)
+
+
+@pytest.mark.parametrize("released_versions", [(2,), (1, 2)])
+async def test_eviction_is_cancelled_when_another_version_drains_first(
+    host, executor, monkeypatch, released_versions
+):
+    monkeypatch.setattr("weightcast.agent.retention.IDLE_RETIREMENT_SECONDS", 0.0)
+    monkeypatch.setattr("weightcast.fleet.eviction.DEFAULT_HANDOFF_WINDOW_SECONDS", 1e6)
+    oldest, _ = start_request(executor)
+    await install_version(host, 2)
+    generation, sink = start_request(executor, 1 << 40, can_hand_off=True)
+    await install_version(host, 3)
+    await wait_until_async(lambda: [v.pin_count for v in host.get_state().versions] == [1, 1, 0])
+    controller = RetentionController(host, reload_version=None)
+    controller.set_plan(RetentionPlan(1, (1,), (2,)))
+    task = asyncio.create_task(controller.run())
+    await wait_until_async(lambda: "handoff" in generation._timers)
+    controller.set_plan(RetentionPlan(2, (), released_versions))
+    oldest.cancel()
+    await wait_until_async(lambda: host.get_versions() == [2, 3], 10)
+    await wait_until_async(lambda: "handoff" not in generation._timers, 10)
+    assert not any(resident.is_evicting for resident in host.get_state().versions)
+    assert (sink.outcome, start_request(executor, version=2)[0].version) == (None, 2)
+    assert task.cancel(), task.exception()

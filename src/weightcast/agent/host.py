@@ -384,6 +384,17 @@ class Host:
         grace_seconds = math.inf if window_seconds > 0 else REVOCATION_GRACE_SECONDS
         await self._remove_version(version, window_seconds, grace_seconds)
 
+    def cancel_eviction(self, version: int) -> None:
+        """Keep `version`, unless its eviction is urgent. The callers of `evict` are cancelled."""
+        resident = self._residents[version]
+        if resident.eviction is not None and resident.revocation_boot_seconds == math.inf:
+            resident.eviction.cancel()
+            resident.eviction, resident.eviction_boot_seconds = None, math.inf
+            resident.slot.set_header(RecordHeader(SlotState.RESIDENT))
+            logger.info("cancelled the eviction: version=%d", version)
+            self._notify_workers()
+            self._announce_change()
+
     async def skip_current_version(self) -> None:
         """Free its slot for a newer committed version. Older versions keep admitting."""
         self._residents[self.current_version].is_skipped = True

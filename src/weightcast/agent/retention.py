@@ -15,6 +15,7 @@ from weightcast.fleet.eviction import (
     EvictionCost,
     HandoffWindow,
     rank_eviction_candidates,
+    select_cancelled_evictions,
     select_early_evictions,
     select_reload,
 )
@@ -39,6 +40,7 @@ class EvictingHost(ReportedHost, Protocol):
     @property
     def needs_allocation(self) -> bool: ...
     async def evict(self, version: int, window_seconds: float) -> None: ...
+    def cancel_eviction(self, version: int) -> None: ...
     async def skip_current_version(self) -> None: ...
 
 
@@ -79,6 +81,8 @@ class RetentionController:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 self._has_changed.clear()
+                for version in select_cancelled_evictions(self._host.get_state(), self._plan):
+                    self._host.cancel_eviction(version)
                 state, now_seconds = self._host.get_state(), time.monotonic()
                 for version, window_seconds in self._select_evictions(state, now_seconds).items():
                     logger.debug(
@@ -132,7 +136,10 @@ class RetentionController:
             versions += [resident.version for resident in state.versions if resident.is_evicting]
         self._current_version, self._awaits_reload = state.current_version, awaits_reload
         # While requests elsewhere use a version, this copy saves a reload if their host is lost.
-        backup_versions = () if self._host.needs_allocation else self._plan.released_versions
+        is_slot_needed = self._host.needs_allocation or any(
+            resident.is_evicting and resident.pin_count for resident in state.versions
+        )
+        backup_versions = () if is_slot_needed else self._plan.released_versions
         self._idle_start_times = {
             resident.version: self._idle_start_times.get(resident.version, now_seconds)
             for cost, resident in rank_eviction_candidates(state, self._plan)

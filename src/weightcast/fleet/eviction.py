@@ -80,15 +80,26 @@ def rank_eviction_candidates(
     return sorted(candidates, key=lambda c: (c[0], not c[1].is_evicting, c[1].pin_count))
 
 
+def _count_spare_slots(state: HostState, plan: RetentionPlan) -> int:
+    """Return the slots that the evictions in progress, the reloads and the next download leave."""
+    kept_versions = {resident.version for resident in state.versions if not resident.is_evicting}
+    return state.max_resident_versions - len(kept_versions.union(plan.reload_versions)) - 1
+
+
+def select_cancelled_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
+    """Return the evicting versions that have requests, and whose slots are no longer needed."""
+    residents = [item for item in state.versions if item.is_evicting and item.pin_count]
+    residents.sort(key=lambda resident: resident.pin_count, reverse=True)
+    return [resident.version for resident in residents[: max(_count_spare_slots(state, plan), 0)]]
+
+
 def select_early_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
     """Return the versions to start evicting so that the next download finds a free slot.
 
     These never cost more than a hand-off. Anything else stays until a committed version needs its
     slot, because its requests may still finish.
     """
-    kept_versions = {resident.version for resident in state.versions if not resident.is_evicting}
-    excess_count = len(kept_versions.union(plan.reload_versions)) + 1
-    excess_count -= state.max_resident_versions
+    excess_count = -_count_spare_slots(state, plan)
     versions = [
         resident.version
         for cost, resident in rank_eviction_candidates(state, plan)

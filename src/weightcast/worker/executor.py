@@ -414,13 +414,7 @@ class Executor:
 
     def _retire_evicted_versions(self) -> None:
         for served in self._served:
-            if (eviction := served.pin.get_eviction()) is not None:
-                deadline = eviction.deadline_boot_seconds
-                served.retire(
-                    *served.pin.describe_eviction(),
-                    deadline,
-                    0.0 if eviction.is_urgent else math.inf,
-                )
+            served.apply_eviction()
 
     def _load_assigned_version(self) -> bool:
         """Move to the old version that the planner has assigned. Return False if there is none."""

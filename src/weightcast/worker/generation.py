@@ -85,8 +85,7 @@ class Generation:
 
     def leave_queue(self) -> None:
         self.is_queued = False
-        if timer := self._timers.pop("queue", None):
-            timer.cancel()
+        self._cancel_timer("queue")
         if self._is_model_loaded:
             self.start_engine_or_abort()
 
@@ -123,6 +122,9 @@ class Generation:
             self.hand_off(code, message)
 
         self._set_timer("handoff", start_boot_seconds, abort_unless_finishing)
+
+    def cancel_handoff(self) -> None:
+        self._cancel_timer("handoff")
 
     def hand_off(self, code: str, message: str) -> None:
         """Abort for a cause that is local to this worker, so that the caller may resume."""
@@ -176,9 +178,12 @@ class Generation:
         message = f"the request has pinned version={self.version} for more than max_pin_seconds"
         self.abort(ErrorCode.PIN_TIMEOUT, message)
 
-    def _set_timer(self, name: str, boot_seconds: float, callback: Callable[[], None]) -> None:
-        if (timer := self._timers.get(name)) is not None:
+    def _cancel_timer(self, name: str) -> None:
+        if (timer := self._timers.pop(name, None)) is not None:
             timer.cancel()
+
+    def _set_timer(self, name: str, boot_seconds: float, callback: Callable[[], None]) -> None:
+        self._cancel_timer(name)
         delay_seconds = max(0.0, boot_seconds - get_boot_seconds())
         self._timers[name] = asyncio.get_running_loop().call_later(delay_seconds, callback)
 

@@ -46,6 +46,7 @@ class ServedVersion:
         self._on_change = on_change
         self._on_generation_end = on_generation_end
         self._handoff_deadline = self._abort_deadline = math.inf
+        self._can_cancel_retirement = False  # Its only cause is an eviction that is not urgent.
         self._abort_timer: asyncio.TimerHandle | None = None
         self._load_timeout: asyncio.Timeout | None = None  # While the model loads.
         self._load_timeout_cause = ""
@@ -98,6 +99,21 @@ class ServedVersion:
             )
             self._load_timeout.reschedule(0)
 
+    def apply_eviction(self) -> None:
+        """Retire if the host evicts the version, and continue if it cancels that in time."""
+        if (eviction := self.pin.get_eviction()) is not None:
+            is_only_cause = self._can_cancel_retirement or not self.is_retiring
+            self.retire(
+                *self.pin.describe_eviction(),
+                eviction.deadline_boot_seconds,
+                0.0 if eviction.is_urgent else math.inf,
+            )
+            self._can_cancel_retirement = is_only_cause and not eviction.is_urgent
+        elif self._can_cancel_retirement and not self._is_drained.is_set():
+            self._can_cancel_retirement, self._handoff_deadline = False, math.inf
+            for generation in self.generations:
+                generation.cancel_handoff()
+
     def retire(
         self,
         code: str,
@@ -111,7 +127,7 @@ class ServedVersion:
         Requests that can move are handed off evenly until the first deadline, but not before
         `start_boot_seconds`; the others are aborted at the second.
         """
-        now = get_boot_seconds()
+        now, self._can_cancel_retirement = get_boot_seconds(), False
         if handoff_boot_seconds < self._handoff_deadline:
             self._handoff_deadline = handoff_boot_seconds
             movable = [
@@ -165,7 +181,7 @@ class ServedVersion:
                 "engine failed: version=%d error=%r", self.version, cause, exc_info=not is_expected
             )
         finally:
-            self.is_loaded = False
+            self.is_loaded = self._can_cancel_retirement = False
             self._handoff_deadline = 0.0
             if self._abort_timer is not None:
                 self._abort_timer.cancel()
