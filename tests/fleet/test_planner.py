@@ -17,7 +17,7 @@ class PlannedHost:
         self.pin_counts = dict(pin_counts)
         self.slot_count = slot_count
         self.evicting_versions = set()
-        self.failed_reload_versions = ()
+        self.failed_reload_versions = self.deferred_reload_versions = ()
         self.is_draining = False
         self.refusal_code = ""
         self.is_single_version = False
@@ -45,7 +45,12 @@ class PlannedHost:
 
     def build_report(self):
         return HostReport(
-            self.address, "", self.get_state(), self.plan, self.failed_reload_versions
+            self.address,
+            "",
+            self.get_state(),
+            self.plan,
+            self.failed_reload_versions,
+            deferred_reload_versions=self.deferred_reload_versions,
         )
 
 
@@ -199,6 +204,16 @@ def test_version_of_a_silent_worker_is_reloaded_but_never_declared_unplaceable()
     assert [host.plan.reload_versions for host in fleet.hosts] == [(), (1,)]
     fleet.hosts[1].pin_counts[4] = 3
     assert not fleet.converge([1]).unplaceable_versions
+
+
+def test_deferred_reloads_move_to_other_hosts_and_are_never_given_up():
+    fleet = Fleet(*[{5: 0}] * 3)
+    for _ in range(3):
+        fleet.converge([2])
+        (host,) = (host for host in fleet.hosts if host.plan.awaited_versions == (2,))
+        assert not host.deferred_reload_versions
+        host.deferred_reload_versions = (2,)
+    assert not fleet.converge([2]).unplaceable_versions
 
 
 def test_failed_reloads_move_to_other_hosts_and_then_give_up():

@@ -5,12 +5,17 @@ import pytest
 from tests.support.cluster import wait_until_async
 from tests.support.fleet import SimulatedHost
 from weightcast.agent.retention import RetentionController
-from weightcast.errors import VersionUnavailableError
+from weightcast.errors import (
+    ConnectionFailedError,
+    StorageUnavailableError,
+    VersionUnavailableError,
+)
 from weightcast.fleet.eviction import (
     MAX_HANDOFF_WINDOW_SECONDS,
     HandoffWindow,
     rank_eviction_candidates,
     select_early_evictions,
+    select_reload,
 )
 from weightcast.fleet.messages import RetentionPlan
 from weightcast.versions.state import HostState, ResidentVersion, WorkerState
@@ -171,3 +176,40 @@ def test_early_eviction_waits_until_a_fast_engine_has_opened_the_current_version
         versions = (ResidentVersion(1), ResidentVersion(2))
         state = HostState(2, max_resident_versions=2, versions=versions, workers=workers)
         assert select_early_evictions(state, RetentionPlan()) == expected
+
+
+@pytest.mark.parametrize("error_type", [StorageUnavailableError, ConnectionFailedError])
+async def test_transient_error_defers_a_reload(start_controller, error_type):
+    async def fail_reload(version):
+        raise error_type("unavailable")
+
+    _, controller = start_controller({5: 0}, RetentionPlan(1, (1,), (), (1,)), fail_reload)
+    await wait_until_async(lambda: controller.reload_counts["failed"])
+    assert controller.get_failed_reload_versions() == ()
+    assert controller.get_deferred_reload_versions() == (1,)
+
+
+@pytest.mark.parametrize(
+    ("pin_counts", "expected_versions"),
+    [({4: 1, 5: 1}, [1, 4, 5]), ({3: 2, 4: 1, 5: 1}, [1, 3, 5])],
+)
+async def test_requests_that_cannot_move_do_not_block_an_awaited_reload(
+    start_controller, monkeypatch, pin_counts, expected_versions
+):
+    monkeypatch.setattr("weightcast.agent.retention.RELOAD_DRAIN_SECONDS", 0.0, raising=False)
+    plan = RetentionPlan(1, (1,), (3, 4), (1,), awaited_versions=(1,))
+    host, _ = start_controller(pin_counts, plan)
+    evict = host.evict
+    host.evict = lambda version, window_seconds: evict(version, window_seconds and 3600)
+    await wait_until_async(lambda: 1 in host.pin_counts, 20)
+    assert sorted(host.pin_counts) == expected_versions
+
+
+def test_unloadable_head_displaces_no_retained_version_and_blocks_no_reload():
+    workers = (WorkerState("a:1", loaded_version=2, error_version=3),)
+    versions = (ResidentVersion(1), ResidentVersion(2, is_in_service=True), ResidentVersion(3))
+    state = HostState(3, max_resident_versions=3, versions=versions, workers=workers)
+    ranking = rank_eviction_candidates(state, RetentionPlan(1, (1,)), is_urgent=True)
+    assert [resident.version for _, resident in ranking] == [3, 1, 2]
+    state = HostState(3, max_resident_versions=3, versions=versions[1:], workers=workers)
+    assert select_reload(state, RetentionPlan(1, (1,), (), (1,))) == 1

@@ -1,6 +1,7 @@
 """The executor with the stand-in engine, on a real host directory."""
 
 import asyncio
+import errno
 import itertools
 import shutil
 import time
@@ -257,3 +258,23 @@ async def test_eviction_is_cancelled_when_another_version_drains_first(
     assert not any(resident.is_evicting for resident in host.get_state().versions)
     assert (sink.outcome, start_request(executor, version=2)[0].version) == (None, 2)
     assert task.cancel(), task.exception()
+
+
+async def test_first_request_on_a_version_is_reported_at_once(host, executor):
+    with executor.versions._link._lock:  # No periodic report can intervene.
+        start_request(executor)
+        assert executor.versions._link._sent_report.pin_counts == {1: 1}
+
+
+async def test_worker_outlasts_a_lack_of_descriptors(host, executor, monkeypatch):
+    def fail_read(directory):
+        failed_directories.append(directory)
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    failed_directories = []
+    with monkeypatch.context() as patch:
+        patch.setattr("weightcast.versions.layout.read_partition", fail_read)
+        await install_version(host, 2)
+        await wait_until_async(lambda: failed_directories)
+        assert get_error_code(executor, version=2) == "version_unavailable"
+    await wait_for_serving_version(executor, 2)

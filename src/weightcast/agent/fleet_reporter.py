@@ -50,6 +50,7 @@ class FleetReporter:
         get_link_error: Callable[[], str] = str,
         get_cluster_id: Callable[[], str] = str,
         get_reloaded_bytes: Callable[[], int] = int,
+        get_deferred_reload_versions: Callable[[], tuple[int, ...]] = tuple,
     ) -> None:
         self._origins = origins
         self._address = address
@@ -62,6 +63,7 @@ class FleetReporter:
         self._get_link_error = get_link_error
         self._get_cluster_id = get_cluster_id
         self._get_reloaded_bytes = get_reloaded_bytes
+        self._get_deferred_reload_versions = get_deferred_reload_versions
         self._parents: tuple[str, ...] | None = None
         self._plan = RetentionPlan()
         self._summaries: list[RosterSummary | None] = [None] * len(origins)
@@ -155,6 +157,7 @@ class FleetReporter:
             link_error,
             self._get_cluster_id(),
             self._get_reloaded_bytes(),
+            self._get_deferred_reload_versions(),
         )
 
     def _build_heartbeat(self, report: HostReport, index: int) -> Heartbeat:

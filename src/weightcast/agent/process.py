@@ -111,6 +111,7 @@ async def serve_agent(
             node.describe_link_failure,
             lambda: follower.settings.cluster_id if follower.settings else "",
             lambda: updater.reloaded_bytes,
+            updater.retention.get_deferred_reload_versions,
         )
         server.http_routes["/metrics"] = lambda: report_metrics(
             origins, node, host, follower, updater

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -10,7 +11,14 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from weightcast.agent.fleet_reporter import ReportedHost
-from weightcast.errors import WeightcastError
+from weightcast.errors import (
+    ConnectionFailedError,
+    LimitExceededError,
+    NotReadyError,
+    OperationTimeoutError,
+    StorageUnavailableError,
+    WeightcastError,
+)
 from weightcast.fleet.eviction import (
     EvictionCost,
     HandoffWindow,
@@ -31,6 +39,15 @@ IDLE_RETIREMENT_SECONDS = 2.0
 EARLY_RETIREMENT_SECONDS = 0.25
 RELOAD_HANDOFF_WINDOW_SECONDS = 0.5  # Requests are waiting for the reload.
 RELOAD_RETRY_SECONDS = 5.0
+# Then requests that cannot move lose the slot of a reload for which others wait.
+RELOAD_DRAIN_SECONDS = 10.0
+TRANSIENT_ERRORS = (
+    ConnectionFailedError,
+    LimitExceededError,
+    NotReadyError,
+    OperationTimeoutError,
+    StorageUnavailableError,
+)
 RECHECK_INTERVAL_SECONDS = 0.5
 
 
@@ -61,6 +78,8 @@ class RetentionController:
         self._evicted_versions: dict[asyncio.Task[None], int] = {}  # By running eviction.
         self._idle_start_times: dict[int, float] = {}
         self._reload_retry_times: dict[int, float] = {}
+        self._deferred_versions: set[int] = set()  # Of those, the ones with a transient error.
+        self._reload_drain_seconds = math.inf  # Finite while an awaited reload has no slot.
         self._reload: tuple[int, asyncio.Task[None]] | None = None
         self._has_changed = asyncio.Event()
         host.add_change_callback(self._has_changed.set)
@@ -75,7 +94,10 @@ class RetentionController:
         self._has_changed.set()
 
     def get_failed_reload_versions(self) -> tuple[int, ...]:
-        return tuple(self._reload_retry_times)
+        return tuple(v for v in self._reload_retry_times if v not in self._deferred_versions)
+
+    def get_deferred_reload_versions(self) -> tuple[int, ...]:
+        return tuple(self._deferred_versions)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -155,7 +177,22 @@ class RetentionController:
         window_seconds = self._window.get_remaining_seconds(now_seconds)
         if awaits_reload:
             window_seconds = min(window_seconds, RELOAD_HANDOFF_WINDOW_SECONDS)
-        return dict.fromkeys(versions, window_seconds)
+        urgent_versions = self._select_reload_victims(state, now_seconds)
+        return dict.fromkeys(versions, window_seconds) | dict.fromkeys(urgent_versions, 0.0)
+
+    def _select_reload_victims(self, state: HostState, now_seconds: float) -> list[int]:
+        """Return an evicting version, if such versions have denied a slot to an awaited reload."""
+        evicting = [resident for resident in state.versions if resident.is_evicting]
+        is_reloading = self._reload is not None and not self._reload[1].done()
+        is_awaited = select_reload(state, self._plan) in self._plan.awaited_versions
+        if not (evicting and is_awaited) or is_reloading or self._host.has_free_slot:
+            self._reload_drain_seconds = math.inf
+        elif self._reload_drain_seconds == math.inf:
+            self._reload_drain_seconds = now_seconds + RELOAD_DRAIN_SECONDS
+        elif now_seconds >= self._reload_drain_seconds:
+            self._reload_drain_seconds = math.inf
+            return [min(evicting, key=lambda resident: resident.pin_count).version]
+        return []
 
     def _update_reload(
         self, state: HostState, now_seconds: float, tasks: asyncio.TaskGroup
@@ -163,6 +200,7 @@ class RetentionController:
         for version, retry_seconds in list(self._reload_retry_times.items()):
             if retry_seconds <= now_seconds:
                 del self._reload_retry_times[version]
+                self._deferred_versions.discard(version)
         if self._reload is not None and not self._reload[1].done():
             if self._reload[0] not in self._plan.retained_versions:
                 self._reload[1].cancel()
@@ -181,3 +219,5 @@ class RetentionController:
             self.reload_counts["failed"] += 1
             logger.warning("reload failed: version=%d error=%r", version, str(error))
             self._reload_retry_times[version] = time.monotonic() + RELOAD_RETRY_SECONDS
+            if isinstance(error, TRANSIENT_ERRORS):
+                self._deferred_versions.add(version)

@@ -16,12 +16,13 @@ RECENT_ACTIVATION_COUNT = 4
 class EvictionCost(IntEnum):
     NONE = 0  # No request or session is known to need the version.
     HANDOFF = 1  # Its requests can resume on a retainer.
-    RELOAD = 2  # It is retained for sessions or for other hosts' requests.
-    ABORT = 3  # Its requests have no known retainer; they abort unless a host reloads it.
-    RETAINED_ABORT = 4  # The same, and other hosts rely on this copy.
-    SKIP = 5  # It is current, but no engine has it; they get the next version instead.
-    LOAD = 6  # An engine is loading it for new requests, and would start again.
-    SERVICE = 7  # New requests get it until an engine has loaded a newer version.
+    UNLOADABLE = 2  # It is current, but every engine has failed on it.
+    RELOAD = 3  # It is retained for sessions or for other hosts' requests.
+    ABORT = 4  # Its requests have no known retainer; they abort unless a host reloads it.
+    RETAINED_ABORT = 5  # The same, and other hosts rely on this copy.
+    SKIP = 6  # It is current, but no engine has it; they get the next version instead.
+    LOAD = 7  # An engine is loading it for new requests, and would start again.
+    SERVICE = 8  # New requests get it until an engine has loaded a newer version.
 
 
 def estimate_eviction_cost(
@@ -57,6 +58,8 @@ def _list_skippable_versions(state: HostState) -> list[tuple[EvictionCost, Resid
     if is_served or state.local_client_count or any(w.is_single_version for w in loaders):
         return []
     cost = EvictionCost.LOAD if loaders or version == state.target_version else EvictionCost.SKIP
+    if cost is EvictionCost.SKIP and {w.error_version for w in state.workers} == {version}:
+        cost = EvictionCost.UNLOADABLE
     return [(cost, resident) for resident in state.versions if resident.version == version]
 
 
@@ -115,12 +118,21 @@ def select_early_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
 def select_reload(state: HostState, plan: RetentionPlan) -> int | None:
     """Return a version to reload from the archive, if that leaves a slot free.
 
-    An engine needs the files only while it loads, so they may take the last slot.
+    It may take the last slot if requests wait for it, if an engine needs the files only while it
+    loads, or if the version in service has the one that the plan counts on.
     """
-    has_spare_slot = len(state.versions) + 2 <= state.max_resident_versions
-    versions = plan.reload_versions if has_spare_slot else plan.list_engine_loads()
+    used_count = sum(
+        not (item.is_in_service and item.version < state.current_version) for item in state.versions
+    )
+    has_spare_slot = used_count + 2 <= state.max_resident_versions
+    urgent_versions = plan.awaited_versions + plan.list_engine_loads()
+    versions = plan.reload_versions if has_spare_slot else urgent_versions
     missing_versions = set(versions) - {v.version for v in state.versions}
-    return min((v for v in missing_versions if v < state.current_version), default=None)
+    return min(
+        (version for version in missing_versions if version < state.current_version),
+        key=lambda version: (version not in urgent_versions, version),
+        default=None,
+    )
 
 
 class HandoffWindow:

@@ -69,7 +69,8 @@ class PlannedEngine:
         return version == self.state.failed_version or version in self.host.failed_reload_versions
 
     def can_load(self, version: int) -> bool:
-        return version < self.host.state.current_version and not self.has_failed(version)
+        is_excluded = self.has_failed(version) or version in self.host.deferred_reload_versions
+        return version < self.host.state.current_version and not is_excluded
 
     def assign_load(self, version: int) -> None:
         is_ready = self.has_files(version) or self.state.loading_version == version

@@ -21,6 +21,7 @@ class RetentionPlan(msgspec.Struct, frozen=True, array_like=True):
     standby_versions: tuple[int, ...] = ()
     # The newest that such an engine has loaded. A former keeper serves it if the head fails.
     loadable_version: int = 0
+    awaited_versions: tuple[int, ...] = ()  # The reloads for which training requests wait.
 
     def list_engine_loads(self) -> tuple[int, ...]:
         """Return the old versions whose files a worker needs until it has loaded them."""
@@ -36,6 +37,8 @@ class HostReport(msgspec.Struct, frozen=True, array_like=True):
     link_error: str = ""  # Why it cannot exchange chunks with other hosts.
     cluster_id: str = ""  # Of the log that it follows; empty until it has read one.
     reloaded_bytes: int = 0  # Of its latest reload. Requests wait for as long as it grows.
+    # Reloads that failed for a transient cause. Another host tries, but none is given up for these.
+    deferred_reload_versions: tuple[int, ...] = ()
 
     def list_failures(self) -> list[tuple[str, str]]:
         """Return the name and the error of the agent and of each worker that reports one."""

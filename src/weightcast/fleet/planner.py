@@ -90,6 +90,7 @@ class _Host:
         return (
             version < self.report.state.current_version
             and version not in self.report.failed_reload_versions
+            and version not in self.report.deferred_reload_versions
             and all(resident.version != version for resident in self.report.state.versions)
         )
 
@@ -179,6 +180,9 @@ class RetentionPlanner:
                 assignments,
                 standby,
                 loadable_version if assignments else 0,
+                tuple(
+                    [v for v in reloads if v in awaited_versions and v not in evaluation_versions]
+                ),
             )
             if host.plan != plan:
                 changed_addresses.append(address)

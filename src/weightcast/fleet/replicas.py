@@ -71,7 +71,13 @@ def fold_reports(leader: HostReport, members: Collection[HostReport]) -> HostRep
         workers=leader.state.workers if all(map(_has_linked_worker, members)) else (),
     )
     failed_versions = {version for report in reports for version in report.failed_reload_versions}
-    return replace(leader, state=state, failed_reload_versions=tuple(sorted(failed_versions)))
+    deferred_versions = {v for report in reports for v in report.deferred_reload_versions}
+    return replace(
+        leader,
+        state=state,
+        failed_reload_versions=tuple(sorted(failed_versions)),
+        deferred_reload_versions=tuple(sorted(deferred_versions)),
+    )
 
 
 @dataclass

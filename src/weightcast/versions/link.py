@@ -228,6 +228,11 @@ class LinkClient:
                 self._keepalive_seconds, self._sent_report = now_seconds + _KEEPALIVE_SECONDS, None
             self._send_changed_report()
 
+    def report_pin(self, version: int) -> None:
+        """Send a report now if the last one shows `version` as unused, and so as free to evict."""
+        if (report := self._sent_report) is not None and not report.pin_counts.get(version):
+            self._send_changed_report()
+
     def _send_changed_report(self) -> None:
         """A failed send is retried later. The link's own thread sends no keepalive."""
         with self._lock, contextlib.suppress(OSError):

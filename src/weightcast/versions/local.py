@@ -191,12 +191,17 @@ class LocalVersions:
         self._worker_report = WorkerReport(lease_version=lease_version, state=state)
         self._link.send_report()
 
+    def report_pin(self, version: int) -> None:
+        """Tell the agent of a request on `version` before the next periodic report, if needed."""
+        self._link.report_pin(version)
+
     def _admit_request(self, pin_version: Callable[[int], PinT]) -> PinT:
         for attempt_number in range(1, _ADMISSION_ATTEMPT_COUNT + 1):
             version, pin = self.get_current_version(), None
             try:
                 pin = pin_version(version)
                 self.check_admission(version)
+                self.report_pin(version)
                 return pin
             except RequestRefusedError:
                 if pin is not None:

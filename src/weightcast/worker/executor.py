@@ -176,6 +176,8 @@ class Executor:
         generation = served.start_generation(
             request, sink, self._counters, self._revocations, is_queued=is_full
         )
+        if not served.pin.is_copied:
+            self._versions.report_pin(served.version)
         if is_full:
             self._queue.add(generation, wait_seconds)
         if self._is_late_request(request, served):
@@ -334,7 +336,14 @@ class Executor:
         failure = self._failures.get_failure(version)
         if failure and not self._failures.is_retry_due(version):
             raise RequestRefusedError(failure.message, ErrorCode.VERSION_UNAVAILABLE)
-        return self._versions.pin_version(version, digest)
+        return self._pin_version(version, digest)
+
+    def _pin_version(self, version: int, digest: str | None = None) -> VersionPin:
+        try:
+            return self._versions.pin_version(version, digest)
+        except OSError as error:  # Such as EMFILE.
+            message = f"the worker cannot pin {version=}: {error}"
+            raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE) from error
 
     def _open_version(self, version: int, digest: str | None = None) -> ServedVersion:
         pin = self._pin_unless_failed(version, digest)
@@ -422,7 +431,7 @@ class Executor:
         if not version or self._find_version(version):
             return False
         try:
-            self._versions.pin_version(version).release()
+            self._pin_version(version).release()
         except RequestRefusedError:
             return False
         if self._served:
@@ -518,8 +527,8 @@ class Executor:
     def _prepare_version(self, version: int) -> None:
         if version != self._prepared_version and not self._schedule.kept_version:
             self._prepared_version = version
-            with suppress(RequestRefusedError, PinRevokedError):
-                self._engine.prepare_version(lambda: self._versions.pin_version(version))
+            with suppress(RequestRefusedError, PinRevokedError, OSError):
+                self._engine.prepare_version(lambda: self._pin_version(version))
 
     def _unload_version(self, victim: ServedVersion) -> None:
         if victim.has_abort_deadline:
