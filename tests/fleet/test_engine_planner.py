@@ -39,6 +39,7 @@ class Fleet:
         self.resident_versions = {address: {HEAD_VERSION} for address in self.workers}
         self.dropped_versions: set[int] = set()  # The archive lacks them.
         self.failed_versions = dict.fromkeys(self.workers, ())
+        self.host_versions = dict.fromkeys(self.workers, HEAD_VERSION)
         self.start_times: list[float] = []  # Of every load.
         self.max_loading_count = 0
         self._end_times: dict[str, float] = {}
@@ -85,7 +86,9 @@ class Fleet:
             count = int((self.deadline_seconds - self.now_seconds) / RELOAD_SECONDS)
             worker = replace(worker, remaining_reload_count=max(count, 1))
         versions = tuple(map(ResidentVersion, sorted(self.resident_versions[address])))
-        state = HostState(HEAD_VERSION, True, "", 3, versions=versions, workers=(worker,))
+        state = HostState(
+            self.host_versions[address], True, "", 3, versions=versions, workers=(worker,)
+        )
         return HostReport(address, "", state, self.plans[address], self.failed_versions[address])
 
     def _advance_worker(self, address: str) -> None:
@@ -245,3 +248,30 @@ def test_late_requests_hold_no_keeper_even_at_capacity(session_counts, expected_
         fleet.update_worker(address, active_count=40, late_request_count=40)
     fleet.run(3 * RELOAD_SECONDS, session_counts=session_counts)
     assert fleet.count_versions()[HEAD_VERSION] == 5 - expected_count
+
+
+@pytest.mark.parametrize(
+    ("host_version", "fields"),
+    [
+        (0, {"serving_version": 0}),
+        (HEAD_VERSION - 4, {}),
+        (HEAD_VERSION, {"engine_error": "out of memory"}),
+    ],
+)
+def test_broken_worker_is_not_the_only_one_that_keeps_nothing(host_version, fields):
+    fleet = Fleet((1, 0), (2, 0), (3, 0))
+    fleet.host_versions["w002:1"] = host_version
+    fleet.update_worker("w002:1", loaded_version=0, refusal_code="not_ready", **fields)
+    fleet.run(10.0, session_counts={1: 1, 2: 1})
+    assert HEAD_VERSION in (fleet.workers[a].loaded_version for a in ("w000:1", "w001:1"))
+
+
+def test_evaluations_leave_a_worker_that_admits_during_a_rollout():
+    fleet, versions = Fleet((1, 0), (2, 0), (HEAD_VERSION - 1, 0)), [1, 2]
+    for _ in range(round(20.0 / TICK_SECONDS)):
+        for address, worker in fleet.workers.items():
+            is_admitting = worker.loaded_version >= HEAD_VERSION - 1
+            fleet.update_worker(address, refusal_code="" if is_admitting else "not_ready")
+        assert not all(worker.refusal_code for worker in fleet.workers.values())
+        fleet.run(TICK_SECONDS, versions, evaluation_versions=versions)
+    assert fleet.count_versions() == {1: 1, 2: 1, HEAD_VERSION: 1}

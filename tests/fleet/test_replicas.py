@@ -60,7 +60,8 @@ def test_version_is_released_only_after_every_host_of_its_retainer_has_acknowled
 def test_version_that_one_host_lacks_is_reloaded():
     planner = create_planner(create_report("a", 0, {1: 0, 3: 0}), create_report("a", 1, {3: 0}))
     planner.update_plans([1])
-    assert planner.get_plan("a0:1") == planner.get_plan("a1:1") == RetentionPlan(1, (1,), (), (1,))
+    expected = RetentionPlan(1, (1,), (), (1,), awaited_versions=(1,))
+    assert planner.get_plan("a0:1") == planner.get_plan("a1:1") == expected
 
 
 def test_other_replica_reloads_the_version_of_one_that_lost_a_host_or_a_link():

@@ -91,6 +91,10 @@ class EnginePlanner:
         self, engines: Sequence[PlannedEngine], selection: KeeperSelection, now_seconds: float
     ) -> None:
         waiting = [e for e in engines if e.is_waiting and e.state.remaining_reload_count]
+        last_engine = selection.find_last_admitting_engine()
+        waiting = [
+            e for e in waiting if e is not last_engine or e.state.remaining_reload_count == 1
+        ]
         waiting.sort(key=lambda e: (e.state.remaining_reload_count, e.state.address))
         reloading_count = sum(engine.is_reloading for engine in engines)
         max_count = max(int(MAX_RELOADING_SHARE * len(engines)), 1)

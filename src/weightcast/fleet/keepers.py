@@ -1,11 +1,12 @@
 """Chooses the keepers: workers whose engines hold one version, and stay on an old one. No I/O.
 
 1. Each old version with requests or sessions gets as few keepers as its requests fit on. At least
-   one worker keeps nothing, so new versions are always served. Idle sessions get only workers
-   that no request needs.
+   one healthy worker keeps nothing, so new versions are always served. Idle sessions get only
+   workers that no request needs.
 2. A hand-off costs a prefill, so a surplus keeper stays while it is busier than the average worker.
 3. If no worker has a needed version, or its keepers are overloaded, another worker loads it.
-4. A version that only evaluations need comes last, and is loaded on one worker.
+4. A version that only evaluations need comes last, and is loaded on one worker. It does not leave
+   new requests with a single worker that has to reload.
 5. Direct requests that were admitted after a newer version's publication are load, but no demand.
 """
 
@@ -15,6 +16,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from weightcast.fleet.messages import HostReport
+from weightcast.log.lease_table import exceeds_lag
 from weightcast.versions.state import EngineAction, EngineAssignment, WorkerState
 
 # A keeper takes this many requests, or this multiple of the fleet's mean if that is more, within
@@ -61,6 +63,13 @@ class PlannedEngine:
     def is_unused(self) -> bool:
         gets_no_requests = self.state.refusal_code or self.assignment.action is EngineAction.KEEP
         return bool(gets_no_requests) and not self.state.demand_count
+
+    def can_serve_head(self, newest_version: int) -> bool:
+        """Return whether it would admit new requests if it kept no old version."""
+        state, host_version = self.state, self.host.state.current_version
+        is_failing = bool(state.engine_error and state.refusal_code)
+        has_started = bool(host_version and (state.serving_version or state.loaded_version))
+        return has_started and not (is_failing or exceeds_lag(host_version, newest_version))
 
     def has_files(self, version: int) -> bool:
         return any(v.version == version and not v.is_evicting for v in self.host.state.versions)
@@ -128,6 +137,9 @@ class KeeperSelection:
                 self._holders[version].append(engine)
         self._newest_loaded_version = find_newest_loaded_version(engines)
         newest_version = max(engine.host.state.current_version for engine in engines)
+        self._newest_version = newest_version
+        # Of the workers that keep nothing so far, those that can serve the head.
+        self._head_engines = {engine for engine in engines if engine.can_serve_head(newest_version)}
         active_versions = [version for version in request_counts if 0 < version < newest_version]
         idle_versions = [
             v for v in session_versions if v < newest_version and not request_counts[v]
@@ -184,6 +196,13 @@ class KeeperSelection:
         limit = FULL_LOAD_SHARE * sum(map(self._get_load_limit, others))
         return sum(engine.state.active_count for engine in others) >= limit
 
+    def find_last_admitting_engine(self) -> PlannedEngine | None:
+        """Return the only worker that admits new requests, if another is about to."""
+        admitting = [e for e in self._engines if not e.state.refusal_code and not e.is_reloading]
+        if len(admitting) == 1 and self._head_engines - set(admitting):
+            return admitting[0]
+        return None
+
     def _count_spare_workers(self, load_ratio: float) -> int:
         mean_limit = sum(map(self._get_load_limit, self._engines)) / len(self._engines)
         counts = (
@@ -197,8 +216,21 @@ class KeeperSelection:
         return min(max(engine.state.capacity, 1), self._keeper_load)
 
     def _add_keeper(self, engine: PlannedEngine, version: int) -> None:
-        if len(self._keepers) < len(self._engines) - 1:
-            self._keepers.setdefault(engine, version)
+        if engine not in self._keepers and self._can_keep(engine, version):
+            self._keepers[engine] = version
+            self._head_engines.discard(engine)
+
+    def _can_keep(self, engine: PlannedEngine, version: int) -> bool:
+        if len(self._keepers) >= len(self._engines) - 1:
+            return False
+        if engine not in self._head_engines or len(self._head_engines) > 2:
+            return True
+        return any(
+            version not in self._evaluation_versions
+            or other.state.loaded_version >= self._newest_version
+            or other.state.engine_error
+            for other in self._head_engines - {engine}
+        )
 
     def _is_costly_to_move(self, engine: PlannedEngine) -> bool:
         has_version = engine.state.loaded_version == engine.assignment.kept_version
@@ -223,7 +255,9 @@ class KeeperSelection:
                 "the workers failed to load it again, or the archive has dropped it"
             )
         elif candidates := [
-            e for e in candidates if e.can_load(version) and e not in self._keepers
+            e
+            for e in candidates
+            if e.can_load(version) and e not in self._keepers and self._can_keep(e, version)
         ]:
             if sum(not e.assignment.kept_version for e in self._engines) <= 1:
                 candidates = [e for e in candidates if e.assignment.kept_version] or candidates
