@@ -275,3 +275,14 @@ def test_evaluations_leave_a_worker_that_admits_during_a_rollout():
         assert not all(worker.refusal_code for worker in fleet.workers.values())
         fleet.run(TICK_SECONDS, versions, evaluation_versions=versions)
     assert fleet.count_versions() == {1: 1, 2: 1, HEAD_VERSION: 1}
+
+
+def test_requests_of_each_engine_get_a_keeper_and_a_lost_one_is_replaced_in_kind():
+    fleet = Fleet(*[(8, 1)] * 2, *[(HEAD_VERSION, 0)] * 3)
+    for address, fingerprint in zip(fleet.workers, (b"a", b"b", b"a", b"a", b"b"), strict=True):
+        fleet.update_worker(address, engine_fingerprint=fingerprint)
+    fleet.run(5.0)
+    assert fleet.list_keepers(8) == ["w000:1", "w001:1"]
+    fleet.remove_worker("w001:1")
+    fleet.run(5.0, [8], awaited_engines=[(8, b"b")])
+    assert fleet.list_keepers(8) == ["w000:1", "w004:1"]

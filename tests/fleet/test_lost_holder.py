@@ -69,3 +69,32 @@ async def test_version_of_a_paused_worker_is_reloaded_on_another_host(start_clus
         status, response = await api.complete(**request)
     assert status == 200, response
     assert get_token_ids([response]) == compute_tokens(1, "a", 5)
+
+
+async def test_version_is_reloaded_although_another_engine_holds_it(start_cluster):
+    arguments = ["--step-interval-seconds=0.01"]
+    cluster = start_cluster(
+        origin_count=1,
+        agent_count=1,
+        worker_arguments=arguments,
+        gateway_arguments=["--resume-timeout-seconds=20"],
+    )
+    async with open_http_api(cluster) as api:
+        await api.publish(1)
+        stream = await api.open_stream(prompt="a", max_tokens=1_000_000)
+        arguments.append("--step-read-bytes=64")
+        cluster.add_agent()
+        await api.wait_for_metric("weightcast_gateway_admitting_workers", 2)
+        other_stream = await api.open_stream(cluster.workers[1], prompt="b", max_tokens=1_000_000)
+        await api.publish(2)
+        arguments.pop()
+        cluster.add_agent()
+        await api.wait_for_metric("weightcast_gateway_admitting_workers", 3)
+        cluster.workers[0].kill()
+        event = {}
+        while event.get("worker_id") != cluster.workers[2].address:
+            event = (await stream.read(len(get_token_ids(stream.events)) + 1))[-1]
+            assert "error" not in event, event
+        token_ids = get_token_ids(stream.events)
+        assert token_ids == compute_tokens(1, "a", len(token_ids))
+        other_stream.response.close()

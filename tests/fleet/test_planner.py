@@ -20,6 +20,7 @@ class PlannedHost:
         self.failed_reload_versions = self.deferred_reload_versions = ()
         self.is_draining = False
         self.refusal_code = ""
+        self.engine_fingerprint = b""
         self.is_single_version = False
         self.is_follower = True
         self.plan = RetentionPlan()
@@ -37,6 +38,7 @@ class PlannedHost:
                     self.address,
                     is_draining=self.is_draining,
                     refusal_code=self.refusal_code,
+                    engine_fingerprint=self.engine_fingerprint,
                     loaded_version=max(self.pin_counts),
                     is_single_version=self.is_single_version,
                 ),
@@ -214,6 +216,27 @@ def test_deferred_reloads_move_to_other_hosts_and_are_never_given_up():
         assert not host.deferred_reload_versions
         host.deferred_reload_versions = (2,)
     assert not fleet.converge([2]).unplaceable_versions
+
+
+def create_mixed_fleet(fingerprints, *pin_counts):
+    fleet = Fleet(*pin_counts)
+    for host, fingerprint in zip(fleet.hosts, fingerprints, strict=True):
+        host.engine_fingerprint = fingerprint
+    return fleet
+
+
+def test_version_is_released_only_to_a_host_with_the_same_engine():
+    fleet = create_mixed_fleet([b"a", b"b", b"a", b"b"], *[{1: 5, 2: 5, 3: 0}] * 4)
+    fleet.converge()
+    for hosts in (fleet.hosts[::2], fleet.hosts[1::2]):
+        evictions = [select_early_evictions(host.get_state(), host.plan) for host in hosts]
+        assert sorted(evictions) == [[1], [2]]
+
+
+def test_sessions_use_the_slots_of_every_engine():
+    fleet = create_mixed_fleet([b"a", b"b", b"c"], *[{5: 1}] * 3)
+    fleet.converge([3], session_counts={1: 1, 2: 1})
+    assert fleet.count_retainers() == {1: 1, 2: 1, 3: 1}
 
 
 def test_failed_reloads_move_to_other_hosts_and_then_give_up():

@@ -12,6 +12,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Collection, Mapping, Sequence
 
+from weightcast.fleet.engine_groups import EngineVersion
 from weightcast.fleet.keepers import KeeperSelection, PlannedEngine
 from weightcast.versions.state import EngineAction, EngineAssignment
 
@@ -24,7 +25,7 @@ MIN_FULL_FLEET_RATE = 0.025  # The share of a full fleet that may start within o
 class EnginePlanner:
     def __init__(self) -> None:
         self.next_planning_seconds = math.inf  # When to plan again even if no report changes.
-        self._recent_counts: deque[tuple[float, Counter[int]]] = deque()
+        self._recent_counts: deque[tuple[float, Counter[EngineVersion]]] = deque()
         self._use_times: dict[int, float] = {}  # By version with sessions: its last request.
         self._reloads = _PermitQueue(EngineAction.RELOAD)
         self._releases = _PermitQueue(EngineAction.RELEASE)
@@ -40,12 +41,17 @@ class EnginePlanner:
         retained_versions: Collection[int],
         is_roster_complete: bool,
         evaluation_versions: Collection[int] = (),
+        awaited_engines: Collection[EngineVersion] = (),
     ) -> dict[int, str]:
         """Return, for each awaited version that no engine can load, the cause.
 
         `retained_versions` are those that hosts keep for engines with several versions.
         """
-        request_counts = self._count_requests(engines, now_seconds, report_delay_seconds)
+        engine_counts = self._count_requests(engines, now_seconds, report_delay_seconds)
+        engine_counts |= Counter(dict.fromkeys(awaited_engines, 1))
+        request_counts: Counter[int] = Counter()
+        for (version, _), count in engine_counts.items():
+            request_counts[version] += count
         request_counts |= Counter(dict.fromkeys(awaited_versions, 1))
         versions = {version for version, count in session_counts.items() if count}
         if not is_roster_complete:  # Their requests may be on hosts that have not connected yet.
@@ -55,13 +61,17 @@ class EnginePlanner:
             for v in versions
         }
         session_versions = sorted(versions, key=lambda v: (times[v], v), reverse=True)
-        selection = KeeperSelection(engines, request_counts, session_versions, evaluation_versions)
+        selection = KeeperSelection(
+            engines, request_counts, engine_counts, session_versions, evaluation_versions
+        )
         selection.assign_keepers(retained_versions if is_roster_complete else selection.versions)
         self._grant_permits(engines, selection, now_seconds)
-        kept_versions = {engine.assignment.kept_version for engine in engines} - {0}
+        keepers = [engine for engine in engines if engine.assignment.kept_version]
+        kept_versions = {(e.assignment.kept_version, e.state.engine_fingerprint) for e in keepers}
         for engine in engines:
             action, version = engine.assignment.action, engine.assignment.version
-            has_holder = version in kept_versions or version in retained_versions
+            has_keeper = (version, engine.state.engine_fingerprint) in kept_versions
+            has_holder = has_keeper or version in retained_versions
             if engine.is_follower and action is EngineAction.RELOAD and not has_holder:
                 engine.assignment = EngineAssignment(EngineAction.DRAIN, version)
         self.next_planning_seconds = min(
@@ -73,16 +83,16 @@ class EnginePlanner:
 
     def _count_requests(
         self, engines: Sequence[PlannedEngine], now_seconds: float, report_delay_seconds: float
-    ) -> Counter[int]:
+    ) -> Counter[EngineVersion]:
         """Return each version's recent maximum: no worker reports a request in hand-off."""
-        counts: Counter[int] = Counter()
-        for engine in engines:
-            counts[engine.state.engine_version] += engine.state.demand_count
+        counts: Counter[EngineVersion] = Counter()
+        for state in (engine.state for engine in engines):
+            counts[state.engine_version, state.engine_fingerprint] += state.demand_count
         recent = self._recent_counts
         recent.append((now_seconds, counts))
         while len(recent) > 1 and recent[1][0] <= now_seconds - report_delay_seconds:
             recent.popleft()  # An entry was valid until the next one's time.
-        max_counts: Counter[int] = Counter()
+        max_counts: Counter[EngineVersion] = Counter()
         for _, counts in recent:
             max_counts |= counts
         return max_counts

@@ -8,13 +8,16 @@
 4. A version that only evaluations need comes last, and is loaded on one worker. It does not leave
    new requests with a single worker that has to reload.
 5. Direct requests that were admitted after a newer version's publication are load, but no demand.
+6. If the workers' `engine_parameters` differ, the requests of each kind get their own keepers.
 """
 
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
+from weightcast.fleet.engine_groups import EngineVersion
 from weightcast.fleet.messages import HostReport
 from weightcast.log.lease_table import exceeds_lag
 from weightcast.versions.state import EngineAction, EngineAssignment, WorkerState
@@ -71,6 +74,10 @@ class PlannedEngine:
         has_started = bool(host_version and (state.serving_version or state.loaded_version))
         return has_started and not (is_failing or exceeds_lag(host_version, newest_version))
 
+    def has_engine(self, fingerprint: bytes) -> bool:
+        """An empty `fingerprint` stands for any engine."""
+        return fingerprint in (b"", self.state.engine_fingerprint)
+
     def has_files(self, version: int) -> bool:
         return any(v.version == version and not v.is_evicting for v in self.host.state.versions)
 
@@ -104,6 +111,13 @@ class PlannedEngine:
             self.assignment = _WAIT
 
 
+class _Demand(NamedTuple):
+    version: int
+    engine_fingerprint: bytes
+    request_count: float
+    holders: list[PlannedEngine]
+
+
 def find_newest_loaded_version(engines: Sequence[PlannedEngine]) -> int:
     return max((max(e.state.loaded_version, e.state.serving_version) for e in engines), default=0)
 
@@ -115,6 +129,7 @@ class KeeperSelection:
         self,
         engines: Sequence[PlannedEngine],
         request_counts: Counter[int],
+        engine_counts: Counter[EngineVersion],
         session_versions: Sequence[int],
         evaluation_versions: Collection[int],
     ) -> None:
@@ -123,6 +138,12 @@ class KeeperSelection:
         self.released_keepers: list[PlannedEngine] = []  # They keep on until they get a permit.
         self._engines = engines
         self._request_counts = request_counts
+        fingerprints = {engine.state.engine_fingerprint for engine in engines} - {b""}
+        self._engine_counts = Counter(
+            {key: count for key, count in engine_counts.items() if key[1] in fingerprints}
+            if len(fingerprints) > 1
+            else {}
+        )
         self._mean_load = sum(engine.state.active_count for engine in engines) / len(engines)
         self._keeper_load = max(MIN_KEEPER_REQUEST_COUNT, KEEPER_LOAD_RATIO * self._mean_load)
         self._keepers: dict[PlannedEngine, int] = {}  # With the version of each.
@@ -167,22 +188,22 @@ class KeeperSelection:
         """
         loading_versions = {engine.state.loading_version for engine in self._engines}
         unloadable_versions = loading_versions.union(excluded_versions)
-        for version in self.versions:
-            if holders := self._holders[version]:
+        demands = [demand for version in self.versions for demand in self._list_demands(version)]
+        for version, fingerprint, _, holders in demands:
+            if holders:
                 self._add_keeper(holders[0], version)
             elif version not in unloadable_versions:
-                self._load_version(version)
-        for version in self.versions:
-            remaining_count: float = self._request_counts[version]
-            is_overloaded = bool(self._holders[version] and remaining_count)
-            for engine in self._holders[version]:
+                self._load_version(version, fingerprint)
+        for version, fingerprint, remaining_count, holders in demands:
+            is_overloaded = bool(holders and remaining_count)
+            for engine in holders:
                 if remaining_count > 0 or is_overloaded:
                     self._add_keeper(engine, version)
                 remaining_count -= self._get_load_limit(engine)
                 is_overloaded = is_overloaded and self._is_overloaded(engine)
             is_overloaded &= version not in self._evaluation_versions
             if is_overloaded and version not in unloadable_versions:
-                self._load_version(version)
+                self._load_version(version, fingerprint)
         for version, holders in self._holders.items():
             for engine in holders:
                 if engine.assignment.kept_version and self._is_costly_to_move(engine):
@@ -202,6 +223,15 @@ class KeeperSelection:
         if len(admitting) == 1 and self._head_engines - set(admitting):
             return admitting[0]
         return None
+
+    def _list_demands(self, version: int) -> list[_Demand]:
+        counts = {key[1]: count for key, count in self._engine_counts.items() if key[0] == version}
+        holders = self._holders[version]
+        return [
+            _Demand(version, fingerprint, count, [e for e in holders if e.has_engine(fingerprint)])
+            for fingerprint, count in sorted(counts.items())
+            or [(b"", self._request_counts[version])]
+        ]
 
     def _count_spare_workers(self, load_ratio: float) -> int:
         mean_limit = sum(map(self._get_load_limit, self._engines)) / len(self._engines)
@@ -242,7 +272,7 @@ class KeeperSelection:
         limit = min(engine.state.capacity, OVERLOAD_RATIO * self._keeper_load)
         return engine.assignment.action is EngineAction.KEEP and engine.state.active_count >= limit
 
-    def _load_version(self, version: int) -> None:
+    def _load_version(self, version: int, engine_fingerprint: bytes) -> None:
         failure_count = len({e.host.address for e in self._engines if e.has_failed(version)})
         candidates = [engine for engine in self._engines if not engine.has_failed(version)]
         if len(self._engines) == 1:
@@ -257,7 +287,8 @@ class KeeperSelection:
         elif candidates := [
             e
             for e in candidates
-            if e.can_load(version) and e not in self._keepers and self._can_keep(e, version)
+            if e.can_load(version) and e.has_engine(engine_fingerprint)
+            if e not in self._keepers and self._can_keep(e, version)
         ]:
             if sum(not e.assignment.kept_version for e in self._engines) <= 1:
                 candidates = [e for e in candidates if e.assignment.kept_version] or candidates

@@ -129,6 +129,7 @@ class RequestVersion(msgspec.Struct, frozen=True):
 
     version: int
     is_evaluation: bool = False
+    engine_fingerprint: bytes = b""  # Of the output so far; empty if any engine can run it.
 
 
 class VersionPlacement(msgspec.Struct, frozen=True):

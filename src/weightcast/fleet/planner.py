@@ -12,6 +12,7 @@ what to evict at the moment that it activates.
 4. When slots run out, requests outrank idle sessions, whose version can be reloaded later.
 5. A version that only evaluations need gets a slot only while every other old version has one.
 
+`engine_groups` divides a fleet whose engines differ.
 `engine_planner` adds the assignments of the workers whose engines hold one version.
 
 All state comes from heartbeats: a planner that has just started continues from the plans that the
@@ -24,6 +25,7 @@ from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from weightcast.errors import ErrorCode
+from weightcast.fleet.engine_groups import EngineGroup, EngineVersion, group_hosts
 from weightcast.fleet.engine_planner import EnginePlanner
 from weightcast.fleet.evaluations import find_evaluation_versions
 from weightcast.fleet.keepers import (
@@ -53,6 +55,7 @@ class _Host:
         self.plan = report.plan
         self.confirmed_versions: set[int] = set()  # Retained, resident and acknowledged.
         self.retained_versions: set[int] = set()
+        self.engine_fingerprints: frozenset[bytes] = frozenset()  # They outlast a worker's restart.
 
     def update(self, report: HostReport, is_follower: bool, adopts_plan: bool) -> None:
         state = report.state
@@ -64,6 +67,8 @@ class _Host:
         self.silent_versions = {resident.version for resident in state.versions if is_silent}
         workers = [worker for worker in workers if worker.refusal_code != ErrorCode.WORKER_LOST]
         self.can_serve = bool(workers)
+        fingerprints = frozenset(worker.engine_fingerprint for worker in workers) - {b""}
+        self.engine_fingerprints = fingerprints or self.engine_fingerprints
         can_retain = any(not worker.is_single_version for worker in workers)
         self.slot_count = max(state.max_resident_versions - RESERVED_SLOT_COUNT, 0) * can_retain
         # Of the versions on which a request can resume here.
@@ -117,6 +122,7 @@ class RetentionPlanner:
         self,
         awaited_versions: Collection[int],
         *,
+        awaited_engines: Collection[EngineVersion] = (),
         session_counts: Mapping[int, int] | None = None,
         evaluation_versions: Collection[int] = (),
         is_roster_complete: bool = True,
@@ -134,14 +140,12 @@ class RetentionPlanner:
             evaluation_versions,
             {*awaited_versions, *session_counts}.difference(evaluation_versions),
         )
-        planning_round = _PlanningRound(
-            self._hosts.values(),
-            awaited_versions,
-            session_counts,
-            evaluation_versions,
-            is_roster_complete,
+        groups = group_hosts(
+            self._hosts.values(), awaited_versions, awaited_engines, session_counts
         )
-        unplaceable_versions = planning_round.assign_retainers()
+        unplaceable_versions, releasable_versions = _assign_retainers(
+            groups, evaluation_versions, is_roster_complete
+        )
         next_planning_seconds = math.inf
         if engines := [engine for host in self._hosts.values() for engine in host.engines]:
             causes = self._engine_planner.update_assignments(
@@ -149,25 +153,24 @@ class RetentionPlanner:
                 now_seconds,
                 REPORT_DELAY_HEARTBEAT_COUNT * compute_heartbeat_interval(len(self._hosts)),
                 awaited_versions=awaited_versions,
+                awaited_engines=awaited_engines,
                 session_counts=session_counts,
                 evaluation_versions=evaluation_versions,
-                retained_versions={v for h in self._hosts.values() for v in h.retained_versions},
+                retained_versions=_find_shared_versions(self._hosts.values(), engines),
                 is_roster_complete=is_roster_complete,
             )
             next_planning_seconds = self._engine_planner.next_planning_seconds
             unplaceable_versions = {v: causes[v] for v in unplaceable_versions if v in causes}
         loadable_version = find_newest_loaded_version(engines)
         standby_versions = _assign_standby_versions([h for h in self._hosts.values() if h.engines])
-        releasable_versions = evaluation_versions.union(+planning_round.confirmed_counts)
         changed_addresses = []
         for address, host in self._hosts.items():
             if not host.is_follower:
                 continue
             plan = host.plan
             retained = tuple(sorted(host.retained_versions))
-            released = tuple(
-                [v for v in host.pin_counts if v in releasable_versions and v not in retained]
-            )
+            releasable = releasable_versions[host]
+            released = tuple([v for v in host.pin_counts if v in releasable and v not in retained])
             reloads = tuple([v for v in retained if v not in host.pin_counts])
             sequence = plan.sequence + (retained != plan.retained_versions)
             standby = tuple(standby_versions.get(host, ()))
@@ -187,6 +190,39 @@ class RetentionPlanner:
             if host.plan != plan:
                 changed_addresses.append(address)
         return PlanningResult(changed_addresses, unplaceable_versions, next_planning_seconds)
+
+
+def _assign_retainers(
+    groups: list[EngineGroup[_Host]], evaluation_versions: set[int], is_roster_complete: bool
+) -> tuple[dict[int, str], dict[_Host, set[int]]]:
+    """Return the versions that no group can place, and those that each host may release."""
+    causes: dict[int, str] = {}
+    placeable_versions: set[int] = set()
+    releasable_versions: dict[_Host, set[int]] = {}
+    for group in groups:
+        planning_round = _PlanningRound(
+            group.hosts,
+            group.awaited_versions,
+            group.session_counts,
+            evaluation_versions,
+            is_roster_complete,
+        )
+        causes |= (group_causes := planning_round.assign_retainers())
+        placeable_versions |= group.awaited_versions - group_causes.keys()
+        versions = evaluation_versions.union(+planning_round.confirmed_counts)
+        releasable_versions |= dict.fromkeys(group.hosts, versions)
+    return {v: c for v, c in causes.items() if v not in placeable_versions}, releasable_versions
+
+
+def _find_shared_versions(hosts: Iterable[_Host], engines: list[PlannedEngine]) -> set[int]:
+    """Return the versions that hosts retain, and on which requests of `engines` can continue."""
+    fingerprints = {engine.state.engine_fingerprint for engine in engines} - {b""}
+    return {
+        version
+        for host in hosts
+        if fingerprints <= host.engine_fingerprints
+        for version in host.retained_versions
+    }
 
 
 def _assign_standby_versions(hosts: list[_Host]) -> dict[_Host, list[int]]:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from weightcast.errors import ErrorCode
+from weightcast.fleet.engine_groups import EngineVersion
 from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.planner import PlanningResult, RetentionPlanner
 from weightcast.format.partition import Partition
@@ -141,6 +142,7 @@ class ReplicaPlanner:
         self,
         awaited_versions: Collection[int],
         *,
+        awaited_engines: Collection[EngineVersion] = (),
         session_counts: Mapping[int, int] | None = None,
         evaluation_versions: Collection[int] = (),
         is_roster_complete: bool = True,
@@ -150,6 +152,7 @@ class ReplicaPlanner:
         self._changed_keys.clear()
         result = self._planner.update_plans(
             awaited_versions,
+            awaited_engines=awaited_engines,
             session_counts=session_counts,
             evaluation_versions=evaluation_versions,
             is_roster_complete=is_roster_complete,

@@ -73,12 +73,15 @@ class FleetView:
             for index in range(len(self._origins)):
                 tasks.create_task(self._poll_origin(index))
 
-    async def request_version(self, version: int, is_evaluation: bool = False) -> str:
+    async def request_version(
+        self, version: int, is_evaluation: bool = False, engine_fingerprint: bytes = b""
+    ) -> str:
         """Ask for a holder of `version`; repeat about once a second while waiting for it.
 
         Returns the cause if the planner answers that no host can hold it, or an empty string.
         """
-        message, selected_index = RequestVersion(version, is_evaluation), self._selected_index
+        message = RequestVersion(version, is_evaluation, engine_fingerprint)
+        selected_index = self._selected_index
         for index, summary in enumerate(self._summaries):
             if index != selected_index and summary and summary.cluster_id == self.cluster_id:
                 self._origins[index].send(message)

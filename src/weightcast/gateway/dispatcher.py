@@ -128,7 +128,8 @@ class Dispatcher:
         elif trajectory.pin is None and (version := trajectory.request.constraint.weight_version):
             self._check_not_revoked(version)
             trajectory.pin = await self._resolver.create_pin(version)
-            self._placement.request_holder(version, True)  # Heartbeats can miss short requests.
+            # Heartbeats can miss short requests.
+            self._placement.request_holder(trajectory.pin, is_evaluation=True)
         self._reserve_request()
         task = asyncio.create_task(self._produce(trajectory, session_id))
         self._tasks[task] = trajectory
@@ -353,7 +354,7 @@ class Dispatcher:
         timeout_seconds = self._limits.resume_timeout_seconds
         pin = trajectory.get_pin()
         self._check_not_revoked(pin.version)
-        planner_cause = self._placement.request_holder(pin.version, trajectory.is_evaluation)
+        planner_cause = self._placement.request_holder(pin, trajectory.is_evaluation)
         cause = self._placement.check_log(pin) if elapsed_seconds >= LOG_CHECK_DELAY_SECONDS else ""
         if not cause and last_error is None:
             cause = planner_cause

@@ -29,11 +29,10 @@ class PlacementQueries:
         self._causes: dict[Hashable, str] = {}  # By the key of each running task.
         self._tasks: set[asyncio.Task[None]] = set()
 
-    def request_holder(self, version: int, is_evaluation: bool) -> str:
-        """Ask the planner for a holder of `version`; return why no host can be one."""
-        return self._poll_query(
-            (version, is_evaluation), lambda: self._view.request_version(version, is_evaluation)
-        )
+    def request_holder(self, pin: TrajectoryPin, is_evaluation: bool) -> str:
+        """Ask the planner for a holder of the pinned version; return why no host can be one."""
+        key = pin.version, is_evaluation, pin.engine_fingerprint
+        return self._poll_query(key, lambda: self._view.request_version(*key))
 
     def check_log(self, pin: TrajectoryPin) -> str:
         """Return why the log lacks the pinned weights, as after a restore of the origins."""

@@ -11,13 +11,14 @@ import time
 from collections import Counter, OrderedDict
 from collections.abc import Collection, Iterable
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
 from weightcast.broadcast.state.topology import Topology
 from weightcast.config import ClusterConfig, parse_address
 from weightcast.errors import LimitExceededError, WeightcastError
+from weightcast.fleet.engine_groups import EngineVersion
 from weightcast.fleet.messages import (
     Heartbeat,
     HostAssignment,
@@ -65,6 +66,9 @@ MAX_WAIT_SECONDS = 1.0
 SHARED_ADDRESS_ERROR = "several agents advertise this address: give each its own --advertise"
 
 
+KeyT = TypeVar("KeyT")
+
+
 class _HostLink(NamedTuple):
     connection: Connection
     selection_id: int
@@ -93,6 +97,7 @@ class FleetService:
         self._shared_address_deadlines: dict[str, float] = {}
         self._request_deadlines: dict[int, float] = {}
         self._training_deadlines: dict[int, float] = {}  # The same without evaluations.
+        self._engine_deadlines: dict[EngineVersion, float] = {}  # Those that need one engine.
         self._unplaceable_start_times: dict[int, float] = {}
         self._unplaceable_causes: dict[int, str] = {}
         # Counts sweeps, so that hosts do not appear silent after this process was paused.
@@ -235,6 +240,10 @@ class FleetService:
         if not message.is_evaluation:
             is_new = version not in self._training_deadlines
             self._training_deadlines[version] = self._request_deadlines[version]
+        if message.engine_fingerprint and len(self._engine_deadlines) < MAX_REQUESTED_VERSION_COUNT:
+            key = version, message.engine_fingerprint
+            is_new |= key not in self._engine_deadlines
+            self._engine_deadlines[key] = self._request_deadlines[version]
         if is_new:
             self._is_planning_due.set()
         return VersionPlacement()
@@ -265,13 +274,17 @@ class FleetService:
             self._clock_seconds += SWEEP_INTERVAL_SECONDS
             for address in self.roster.find_silent_hosts(self._clock_seconds):
                 self._remove_host(address, "silent")
-            for deadlines in (self._request_deadlines, self._training_deadlines):
-                for version, deadline_seconds in list(deadlines.items()):
-                    if deadline_seconds < self._clock_seconds:
-                        del deadlines[version]
-                        self._is_planning_due.set()
+            self._expire_requests(self._request_deadlines)
+            self._expire_requests(self._training_deadlines)
+            self._expire_requests(self._engine_deadlines)
             self.sessions.expire_sessions()
             self._rebuild_trees()
+
+    def _expire_requests(self, deadlines: dict[KeyT, float]) -> None:
+        for key, deadline_seconds in list(deadlines.items()):
+            if deadline_seconds < self._clock_seconds:
+                del deadlines[key]
+                self._is_planning_due.set()
 
     async def _settle_roster(self) -> None:
         """Wait until hosts stop arriving, and this roster is as large as the other origins'."""
@@ -299,6 +312,7 @@ class FleetService:
             if any(link.selection_id for link in self._links.values()):
                 result = self._planner.update_plans(
                     self._request_deadlines,
+                    awaited_engines=self._engine_deadlines,
                     session_counts=self._get_session_counts(),
                     evaluation_versions=self._find_evaluation_versions(),
                     is_roster_complete=self._has_roster_settled,

@@ -88,6 +88,8 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     evaluation_counts: dict[int, int] = {}  # Of any worker: requests that named their version.
     # Direct requests that were admitted after a newer version's publication.
     late_request_count: int = 0
+    # Of any worker: the hash of its `engine_parameters`. Empty until it has opened a version.
+    engine_fingerprint: bytes = b""
 
     @property
     def demand_count(self) -> int:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from weightcast.api.trajectory import compute_engine_fingerprint
 from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
 from weightcast.engines.registry import DEFAULT_RELOAD_DEADLINE_SECONDS
 from weightcast.engines.replica import open_partition
@@ -80,6 +81,7 @@ class Executor:
         self._admitted_version, self._admitted_digest = 0, ""
         self._fallback_file = FallbackFile(agent_directory, address)
         self._agent_id = ""
+        self._engine_fingerprint = b""
         self._first_current_version = (
             0  # Under this agent. No earlier process admitted a newer one.
         )
@@ -226,6 +228,7 @@ class Executor:
             error_version=self._failures.unresolved_version,
             loading_version=loading.version if loading else 0,
             loaded_version=serving.version if serving else 0,
+            engine_fingerprint=self._engine_fingerprint,
         )
         return self._add_reload_state(state) if self._is_single_version else state
 
@@ -364,6 +367,8 @@ class Executor:
             self._failures.record_failure(version, message)
             raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE) from error
         self._served.append(served)
+        if self._is_single_version or version >= self._admitted_version:
+            self._engine_fingerprint = compute_engine_fingerprint(served.engine_parameters)
         return served
 
     def _update_served_versions(self) -> None:

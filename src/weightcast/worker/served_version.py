@@ -42,6 +42,7 @@ class ServedVersion:
         self._engine = engine
         pin.check_files()
         self._model = open_model(engine, pin)
+        self.engine_parameters = self._model.parameters
         self.is_loaded = not engine.has_slow_load
         self._on_change = on_change
         self._on_generation_end = on_generation_end
