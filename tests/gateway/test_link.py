@@ -15,12 +15,18 @@ from weightcast.api.trajectory import Trajectory
 from weightcast.config import ClusterConfig, parse_address
 from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.engines.interface import Engine, Model
-from weightcast.errors import InvalidRequestError, RequestAbortedError, RequestRefusedError
+from weightcast.errors import (
+    InvalidRequestError,
+    ProtocolError,
+    RequestAbortedError,
+    RequestRefusedError,
+)
 from weightcast.fleet.messages import HostReport
 from weightcast.gateway.dispatcher import MAX_FAILURES_WITHOUT_PROGRESS, Dispatcher
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.versions.state import HostState, ResidentVersion, WorkerState
 from weightcast.worker.executor import Executor
+from weightcast.worker.link_server import _LinkSession
 from weightcast.worker.process import serve_worker
 
 CONFIG = ClusterConfig((), fleet_token="f" * 16, api_key="a" * 16)
@@ -216,3 +222,27 @@ async def test_refusal_for_silent_workers_has_no_code_of_an_abort(fleet):
     fleet.dispatcher.table.update_host("host", HostReport("host", "", state))
     assert fleet.dispatcher.table.get_refusal_code() == "worker_lost"
     assert fleet.dispatcher.describe_refusal().code == "not_ready"
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_lost_links_end_a_request_only_if_the_worker_restarts(
+    fleet, monkeypatch, is_restarted
+):
+    def start_or_lose_link(self, *arguments):
+        nonlocal attempt_count
+        attempt_count += 1
+        if attempt_count > 2 * MAX_FAILURES_WITHOUT_PROGRESS:
+            return start_attempt(self, *arguments)
+        raise ProtocolError("frame 1 failed its integrity check")
+
+    attempt_count, start_attempt = 0, _LinkSession._start_attempt
+    monkeypatch.setattr(_LinkSession, "_start_attempt", start_or_lose_link)
+    if is_restarted:
+        monkeypatch.setattr("weightcast.worker.link_server.get_boot_seconds", lambda: 0.0)
+    trajectory = await fleet.start_request(prompt="a", max_tokens=3)
+    if is_restarted:
+        with pytest.raises(RequestAbortedError, match="was lost"):
+            await trajectory.read_all()
+        assert attempt_count == MAX_FAILURES_WITHOUT_PROGRESS
+    else:
+        assert (await trajectory.read_all()).token_ids == [0, 1, 2]

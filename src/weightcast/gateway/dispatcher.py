@@ -10,7 +10,7 @@ import random
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from weightcast.api.requests import (
     MIN_VERSION_TIMEOUT_SECONDS,
@@ -38,7 +38,7 @@ from weightcast.gateway.placement import PlacementQueries
 from weightcast.gateway.reload_progress import ReloadProgress
 from weightcast.gateway.shared_state import SharedState
 from weightcast.gateway.version_resolver import VersionResolver
-from weightcast.gateway.worker_link import LinkPool
+from weightcast.gateway.worker_link import LinkLostError, LinkPool
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 from weightcast.sessions.client import SessionClient
 from weightcast.sessions.messages import EVALUATION_ID_PREFIX, SessionRecord
@@ -67,7 +67,8 @@ class _Search:
 
     start_seconds: float
     last_error: GenerationError | None = None
-    failure_count: int = 0
+    failures: list[RequestAbortedError] = field(default_factory=list)
+    first_failure_seconds: float = math.inf
     delay_seconds: float = MIN_RETRY_DELAY_SECONDS
     first_wait_seconds: float = math.inf  # When a round first ended without a worker.
 
@@ -301,11 +302,26 @@ class Dispatcher:
             elif isinstance(error, RequestAbortedError):
                 self.resume_counts[error.code] += 1
                 search.start_seconds = get_boot_seconds()
-                search.failure_count += error.code != ErrorCode.VERSION_EVICTED
-                if search.failure_count >= MAX_FAILURES_WITHOUT_PROGRESS:
-                    raise error
+                if error.code != ErrorCode.VERSION_EVICTED:
+                    await self._record_failure(search, error)
             search.last_error = error
             excluded.add(worker)
+
+    async def _record_failure(self, search: _Search, error: RequestAbortedError) -> None:
+        """Raise if the request may be the cause. A link whose worker has survived is excused."""
+        search.failures.append(error)
+        search.first_failure_seconds = min(search.first_failure_seconds, get_boot_seconds())
+        if len(search.failures) < MAX_FAILURES_WITHOUT_PROGRESS:
+            return
+        losses = [item for item in search.failures if isinstance(item, LinkLostError)]
+        elapsed_seconds = get_boot_seconds() - search.first_failure_seconds
+        if losses and elapsed_seconds < self._limits.resume_timeout_seconds:
+            if not any(loss.is_worker_alive for loss in losses):
+                await asyncio.sleep(self._limits.worker_timeout_seconds)  # They may yet answer.
+            excused = [loss for loss in losses if loss.is_worker_alive]
+            search.failures = [item for item in search.failures if item not in excused]
+        if len(search.failures) >= MAX_FAILURES_WITHOUT_PROGRESS:
+            raise RequestAbortedError(str(error), error.code)
 
     async def _wait_for_next_round(self, trajectory: Trajectory, search: _Search) -> None:
         """Called when no worker is left to try. Raises if the request must end instead."""

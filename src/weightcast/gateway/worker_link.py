@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import random
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -20,6 +21,7 @@ from weightcast.errors import (
     RequestRefusedError,
 )
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import cancel_tasks, create_logged_task
 from weightcast.transport.http_connector import create_connector
 from weightcast.transport.websocket import CONNECTION_ERRORS, LinkChannel, dial_link
@@ -36,6 +38,13 @@ MAX_STREAM_INTERVAL_RATIO = 1.25  # Between the interval that a worker has and t
 # Dialing ahead of use takes about half of a core at this rate.
 DIAL_BATCH_COUNT = 16
 DIAL_INTERVAL_SECONDS = 0.02
+MAX_LOSS_COUNT = 64  # Of links to one worker since its last answer.
+
+
+class LinkLostError(RequestAbortedError):
+    """The link closed or carried corrupt bytes, by a crash of the worker or a network fault."""
+
+    is_worker_alive = False  # Set once the same process answers on a new link.
 
 
 @dataclass(slots=True)
@@ -64,6 +73,7 @@ class WorkerLink:
         self._unsent_seconds = 0.0
         self._is_answer_due = True
         self._interval_seconds = 0.0  # The last one sent.
+        self._losses: deque[tuple[float, LinkLostError]] = deque(maxlen=MAX_LOSS_COUNT)
         self.task = create_logged_task(self._run())
 
     async def run_attempt(
@@ -146,16 +156,21 @@ class WorkerLink:
                     cause,
                     exc_info=None if isinstance(error, CONNECTION_ERRORS) else error,
                 )
-            self._fail_attempts(f"worker {self._worker.address} was lost: {cause}")
+            self._fail_attempts(f"worker {self._worker.address} was lost: {cause}", error is None)
             await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
             delay_seconds, previous_cause = min(2 * delay_seconds, MAX_REDIAL_DELAY_SECONDS), cause
 
-    def _fail_attempts(self, message: str) -> None:
+    def _fail_attempts(self, message: str, is_silent: bool) -> None:
         self._pool.table.set_reachable(self._worker, False)
         self._pool.last_connection_error = message
-        error = RequestAbortedError if self.is_connected else RequestRefusedError
+        error_type: type[GenerationError] = RequestRefusedError
+        if self.is_connected:  # A request may have blocked a silent worker, even one that recovers.
+            error_type = RequestAbortedError if is_silent else LinkLostError
+        error = error_type(message, code=ErrorCode.WORKER_LOST)
+        if isinstance(error, LinkLostError) and self._attempts:
+            self._losses.append((get_boot_seconds(), error))
         for attempt_id in list(self._attempts):
-            self._end_attempt(attempt_id, error(message, code=ErrorCode.WORKER_LOST))
+            self._end_attempt(attempt_id, error)
         self._outbox.clear()
         self.is_connected = False
 
@@ -164,6 +179,8 @@ class WorkerLink:
         async with dial_link(pool.session, pool.config, address, link.LINK_PATH) as channel:
             self.is_connected = True
             self._record_answer()
+            if self._losses:
+                self._send_event.set()  # The answer has the worker's uptime.
             sender = create_logged_task(self._send_frames(channel))
             try:
                 await self._receive_frames(channel)
@@ -182,6 +199,11 @@ class WorkerLink:
                     self._handle_message(message)
                     continue
                 self._worker.set_active_count(message.active_count)
+                while self._losses:
+                    loss_seconds, error = self._losses.pop()
+                    error.is_worker_alive = (
+                        message.uptime_seconds > get_boot_seconds() - loss_seconds
+                    )
                 # A worker that sends tokens but no longer receives is silent too.
                 frame_count = message.received_frame_count
                 if frame_count > acknowledged_count or frame_count == channel.sent_frame_count:

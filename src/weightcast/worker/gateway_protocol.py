@@ -75,6 +75,7 @@ class Failed(_Message):
 class Load(_Message):
     active_count: int  # Of the whole worker, from every gateway.
     received_frame_count: int  # Proves that the other direction works too.
+    uptime_seconds: float  # Shows whether the worker has outlasted the loss of an earlier link.
 
 
 GatewayMessage = Start | SetInterval | Probe | Cancel

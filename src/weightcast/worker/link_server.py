@@ -11,6 +11,7 @@ from aiohttp import web
 from weightcast.config import ClusterConfig
 from weightcast.engines.interface import GenerationRequest, PromptDetails, TopLogprobs
 from weightcast.errors import ConnectionFailedError, GenerationError, InvalidRequestError
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import create_logged_task
 from weightcast.transport.websocket import LinkChannel, LinkCredentials, accept_link
 from weightcast.worker import gateway_protocol as link
@@ -120,7 +121,8 @@ class _TokenBatch:
 
 
 class _LinkSession:
-    def __init__(self, executor: Executor, channel: LinkChannel) -> None:
+    def __init__(self, executor: Executor, channel: LinkChannel, start_boot_seconds: float) -> None:
+        self._start_boot_seconds = start_boot_seconds  # Of the worker.
         self._executor = executor
         self._channel = channel
         self._attempts: dict[int, _Attempt] = {}
@@ -213,9 +215,9 @@ class _LinkSession:
             messages, self._outbox = self._outbox, []
             messages += self.stream_batch.pop_messages()
             messages += self.checkpoint_batch.pop_messages()
-            messages.append(
-                link.Load(self._executor.active_count, self._channel.received_frame_count)
-            )
+            frame_count = self._channel.received_frame_count
+            uptime_seconds = get_boot_seconds() - self._start_boot_seconds
+            messages.append(link.Load(self._executor.active_count, frame_count, uptime_seconds))
             self._is_sending = True
             try:
                 await self._channel.send_messages(messages)
@@ -230,12 +232,14 @@ class GatewayLinkServer:
         self._credentials = LinkCredentials(config)
         self._executor = executor
         self._sessions: dict[LinkChannel, _LinkSession] = {}
+        self._start_boot_seconds = get_boot_seconds()
 
     async def handle_request(self, request: web.Request) -> web.StreamResponse:
         return await accept_link(request, self._credentials, self._run_session)
 
     async def _run_session(self, channel: LinkChannel) -> None:
-        session = self._sessions[channel] = _LinkSession(self._executor, channel)
+        session = _LinkSession(self._executor, channel, self._start_boot_seconds)
+        self._sessions[channel] = session
         try:
             await session.run()
         finally:
