@@ -118,14 +118,16 @@ def select_early_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
 def select_reload(state: HostState, plan: RetentionPlan) -> int | None:
     """Return a version to reload from the archive, if that leaves a slot free.
 
-    It may take the last slot if requests wait for it, if an engine needs the files only while it
-    loads, or if the version in service has the one that the plan counts on.
+    An older version in service does not count, nor an evicting one if requests wait for the reload.
+    An engine needs the files only while it loads, so they may take the last slot.
     """
-    used_count = sum(
-        not (item.is_in_service and item.version < state.current_version) for item in state.versions
-    )
-    has_spare_slot = used_count + 2 <= state.max_resident_versions
-    urgent_versions = plan.awaited_versions + plan.list_engine_loads()
+    counted = [
+        v for v in state.versions if not v.is_in_service or v.version >= state.current_version
+    ]
+    urgent_versions = plan.list_engine_loads()
+    if sum(not item.is_evicting for item in counted) + 2 <= state.max_resident_versions:
+        urgent_versions += plan.awaited_versions
+    has_spare_slot = len(counted) + 2 <= state.max_resident_versions
     versions = plan.reload_versions if has_spare_slot else urgent_versions
     missing_versions = set(versions) - {v.version for v in state.versions}
     return min(
