@@ -41,4 +41,4 @@ async def test_group_above_a_worker_limit_runs_and_above_a_gateway_limit_is_inva
         assert (status, get_token_ids([response])) == (200, expected), response
     status, response = await api.complete(prompt="a", n=9)
     assert status == 400
-    assert "n=9 exceeds the gateway's max_concurrent_requests=8" in response["error"]["message"]
+    assert "n=9 exceeds max_concurrent_requests=8" in response["error"]["message"]

@@ -121,9 +121,6 @@ class Dispatcher:
     async def start(self, trajectory: Trajectory, session_id: str | None) -> Callable[[], object]:
         """Produce `trajectory` in the background; return the function that cancels it."""
         await self._clocks.date_trajectory(trajectory)
-        max_concurrent_requests = self._limits.max_concurrent_requests
-        if (n := trajectory.request.sample_count) > max_concurrent_requests:
-            raise InvalidRequestError(f"{n=} exceeds the gateway's {max_concurrent_requests=}")
         if session_id is not None:
             await self._join_session(trajectory, session_id)
         elif trajectory.pin is None and (version := trajectory.request.constraint.weight_version):
