@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import time
 
 import numpy
 
@@ -19,7 +20,9 @@ from weightcast.system.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
 ROSTER_TIMEOUT_SECONDS = 10.0
-DOWNLOAD_TIMEOUT_SECONDS = 10.0
+IDLE_TIMEOUT_SECONDS = 2.0  # A host that has evicted the version does not say so.
+POLL_SECONDS = 0.1
+DOWNLOAD_TIMEOUT_SECONDS = 60.0
 MAX_HOST_COUNT = 3  # That are asked for one range.
 
 
@@ -59,11 +62,15 @@ class HostReader:
         self._origin_index = origin_index
         self._log = log
         self._holders: dict[str, list[HostReport]] = {}  # By update ID.
-        self._failed_addresses: set[str] = set()
+        self._failures: set[tuple[str, str]] = set()  # Pairs of an address and an update ID.
 
     async def update_holders(self) -> None:
-        """Read this origin's roster. Until the next call, a host that has failed is skipped."""
-        self._holders, self._failed_addresses = {}, set()
+        """Until the next call, no host is asked again for a version that it has not sent."""
+        self._failures = set()
+        await self._read_roster()
+
+    async def _read_roster(self) -> None:
+        self._holders = {}
         with contextlib.suppress(WeightcastError):
             roster = await self._peers[self._origin_index].call(
                 ReadRoster(), RosterUpdate, timeout_seconds=ROSTER_TIMEOUT_SECONDS
@@ -78,7 +85,7 @@ class HostReader:
         return [
             report.address
             for report in self._holders.get(manifest.update_id, ())
-            if report.address not in self._failed_addresses
+            if (report.address, manifest.update_id) not in self._failures
             and manifest.files[file_index].is_in_partition(report.state.partition)
         ][:MAX_HOST_COUNT]
 
@@ -93,10 +100,16 @@ class HostReader:
             try:
                 download = node.start_download(sink, mask)
                 download.require_table(table)
-                await wait_for_event(download.ended, DOWNLOAD_TIMEOUT_SECONDS)
+                while not await wait_for_event(download.ended, POLL_SECONDS):
+                    if time.monotonic() > min(
+                        download.progress_seconds + IDLE_TIMEOUT_SECONDS,
+                        download.start_seconds + DOWNLOAD_TIMEOUT_SECONDS,
+                    ):
+                        break
                 if download.transfer.verified == mask:
                     return sink.content
             finally:
                 await node.withdraw_version(manifest.update_id)
-        self._failed_addresses.add(address)
+        self._failures.add((address, manifest.update_id))
+        await self._read_roster()
         return None
