@@ -41,6 +41,11 @@ _PERMANENT_CAUSE = re.compile(
     r"status code: (301|401|403|404|405|501)|Received redirect|Permission denied|Read-only file"
     r"|Not a directory|ExpiredToken|InvalidToken|InvalidAccessKeyId|AuthorizationHeaderMalformed"
 )
+# S3 repeats a refused request's session token and key ID, and `/health` shows errors to anyone.
+_CREDENTIAL_ELEMENT = re.compile(
+    r"<(Token-\d+|AWSAccessKeyId|CanonicalRequest\w*|StringToSign\w*|SignatureProvided)>"
+    r".*?(</\1>|$)"
+)
 _SPACE_CAUSE = re.compile(r"status code: 507|No space left|quota exceeded")
 _RANGE_CAUSE = re.compile(r"status code: 416|Requested range was invalid")
 
@@ -229,6 +234,7 @@ class Bucket:
             yield
         except (BaseError, OSError, ValueError, NotImplementedError) as error:
             cause = " ".join(str(error).partition("Debug source:")[0].split())
+            cause = _CREDENTIAL_ELEMENT.sub("", cause)
             error_type: type[WeightcastError] = StorageUnavailableError
             if _SPACE_CAUSE.search(cause):
                 error_type = InsufficientSpaceError
