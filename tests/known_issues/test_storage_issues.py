@@ -1,12 +1,17 @@
-"""Open bugs of an archive on storage."""
+"""Open bugs of an archive on storage, and of a restore without one."""
 
 import contextlib
+import shutil
+import time
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 import weightcast
 from tests.support.storage import StoredArchive
 from weightcast.config import MIB
+from weightcast.publisher import log_writer
 
 
 @pytest.fixture
@@ -42,3 +47,30 @@ def test_protected_versions_stay_within_the_limit(start_archive):
     with contextlib.suppress(weightcast.InsufficientSpaceError):
         archive.publish_dense(8)
     assert archive.count_stored_bytes() <= 10 * MIB + archive.count_stored_bytes(1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only clocks order epochs that a restore has lost"
+)
+def test_a_new_learner_fences_the_survivor_of_a_restore_that_lost_two_epochs(
+    start_cluster, tmp_path, monkeypatch
+):
+    cluster = start_cluster(
+        origin_count=1, agent_count=0, gateway_count=0, init_arguments=["--lease-seconds=1"]
+    )
+    (origin,), weights = cluster.origins, {"w": np.zeros(8)}
+    origin.kill()
+    shutil.copytree(origin.data_directory, tmp_path / "backup")
+    origin.start()
+    with weightcast.Publisher() as predecessor:
+        predecessor.publish(weights)
+    with weightcast.Publisher() as survivor, weightcast.Publisher() as new_publisher:
+        survivor.publish(weights)
+        origin.kill()
+        shutil.rmtree(origin.data_directory)
+        shutil.copytree(tmp_path / "backup", origin.data_directory)
+        origin.start()
+        monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
+        new_publisher.publish(weights)
+        error = survivor.publish_async(weights).exception()
+    assert isinstance(error, weightcast.PublisherFencedError)

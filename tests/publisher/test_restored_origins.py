@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import time
+from unittest.mock import Mock
 
 import numpy
 import pytest
@@ -11,6 +13,7 @@ import weightcast
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast import Publisher
 from weightcast.log.client import LogClient
+from weightcast.publisher import log_writer
 
 BASE_WORDS = generate_bf16_words(500_000)
 
@@ -57,6 +60,17 @@ def test_publisher_that_starts_after_the_restore_fences_the_survivor(restore_ori
         assert new_publisher.publish(create_weights(3)).version == 2
         with pytest.raises(weightcast.PublisherFencedError):
             survivor.publish(create_weights(4))
+
+
+def test_new_publisher_with_an_earlier_clock_fences_the_survivor(restore_origins, monkeypatch):
+    with Publisher() as survivor, Publisher() as new_publisher:
+        survivor.publish(create_weights(2))
+        restore_origins()
+        monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
+        assert new_publisher.publish(create_weights(3)).version == 2
+        with pytest.raises(weightcast.PublisherFencedError):
+            survivor.publish(create_weights(4))
+        assert new_publisher.publish(create_weights(5)).version == 3
 
 
 def test_restore_during_a_publish_does_not_revive_the_lost_head(

@@ -37,6 +37,8 @@ class LogWriter:
         self._log = LogClient(origins)
         self._schema_check = SchemaCheck(archive)
         self._epoch = 0
+        self._previous_epoch = 0  # The highest other one of an entry that this publisher followed.
+        self._has_committed = False
         self._fenced_message: str | None = None
 
     async def prepare(self, request: PublishRequest, snapshot: Snapshot) -> LogState:
@@ -73,6 +75,8 @@ class LogWriter:
     ) -> LogEntry:
         """Append the entry of a durable upload, or return the one that has the request's ID."""
         while True:
+            if head is not None and head.publisher_epoch < self._epoch:
+                self._previous_epoch = max(self._previous_epoch, head.publisher_epoch)
             try:
                 entry = await self._log.append(
                     epoch=self._epoch,
@@ -89,6 +93,7 @@ class LogWriter:
                 head = (await self._read_and_check(request, snapshot)).head
                 continue
             check_retry_digest(entry, digests.digest)
+            self._has_committed = True
             self._schema_check.record_commit(entry.digest, snapshot)
             return entry
 
@@ -101,6 +106,15 @@ class LogWriter:
             self._fenced_message = str(error)
             raise
 
+    def _is_newer_epoch(self, epoch: int) -> bool:
+        """After a restore, a publisher whose clock is behind takes a lower epoch than this one's.
+
+        No entry before this publisher's first has an epoch above `_previous_epoch`.
+        """
+        if self._has_committed:
+            return self._previous_epoch < epoch != self._epoch
+        return epoch > self._epoch > 0
+
     async def _read_and_check(self, request: PublishRequest, snapshot: Snapshot) -> LogState:
         head = await self._log.read_head(timeout_seconds=request.read_timeout_seconds)
         if head is not None and request.may_be_retry:
@@ -109,7 +123,7 @@ class LogWriter:
             )
             if existing_entry is not None:
                 return LogState(head, existing_entry, self._epoch, request.request_id)
-        if head is not None and head.publisher_epoch > self._epoch > 0:
+        if head is not None and self._is_newer_epoch(head.publisher_epoch):
             raise PublisherFencedError(
                 f"a newer publisher (epoch={head.publisher_epoch}) has published version "
                 f"{head.version}; this one has epoch={self._epoch}"
