@@ -1,4 +1,6 @@
 import functools
+import signal
+import threading
 
 import pytest
 
@@ -11,6 +13,14 @@ compile_kernels_once = functools.cache(compiler.compile_kernels)
 def each_implementation(request, monkeypatch):
     kernels = compile_kernels_once() if request.param == "kernels" else None
     monkeypatch.setattr(loader, "_kernels", kernels)
+
+
+@pytest.fixture
+def send_interrupt():
+    """Return a function with which any thread raises KeyboardInterrupt on the main one."""
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    yield lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+    signal.signal(signal.SIGUSR1, previous_handler)
 
 
 @pytest.fixture

@@ -16,6 +16,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, Shard, distribute_tensor
 
 import weightcast
+from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.pipeline import UploadPipeline
 from weightcast.publisher.ranks.local_shards import LocalShards
@@ -54,6 +55,11 @@ def publish(publisher, weights, **options):
     except (weightcast.WeightcastError, RuntimeError) as error:
         outcome = f"{type(error).__name__}: {error}"
     results.append({"outcome": outcome, "encoded_bytes": publisher.encoded_bytes - initial_bytes})
+
+
+def publish_synchronously(publisher, weights):
+    with suppress(weightcast.RankFailedError, RuntimeError):
+        publisher.publish(weights, allow_schema_change=True)
 
 
 def raise_device_error(*_):
@@ -157,7 +163,13 @@ with weightcast.DistributedPublisher() as publisher:
             )
     elif scenario == "generators":
         publish_generators()
+    elif scenario == "recovery":
         publish(publisher, generate_until_error() if rank == 1 else {})
+        publish(publisher, iter(weights.items()))
+        publish(publisher, generate_until_error())
+        with mock.patch.object(FilePool, "acquire", raise_device_error) if rank else nullcontext():
+            publish_synchronously(publisher, {f"stage{rank}": torch.ones(3)})
+        publish(publisher, weights)
     elif scenario == "cast":
         options = {"keep_dtype": "col*", "allow_schema_change": True}
         publish(publisher, weights, dtype="float16", **options)

@@ -66,13 +66,12 @@ def test_generators_are_published_without_a_second_copy_of_any_tensor(fetch_vers
     assert len(results) == RANK_COUNT
     expected = load_tensors(tmp_path)
     total_size = sum(tensor.nbytes for tensor in expected.values())
-    for _, first, second, moved, leader, malformed, *sharded, unequal, failed in results:
+    for _, first, second, moved, leader, malformed, *sharded, unequal in results:
         assert [item["outcome"] for item in (first, second, leader, *sharded)] == [2, 3, 4, 5, 6]
         assert max(first["held_bytes"], second["held_bytes"]) < 0.6 * total_size
         assert second["encoded_bytes"] < 0.01 * total_size
         assert "Publish again" in moved["outcome"]
         assert "'bad' has type list" in malformed["outcome"]
-        assert failed["outcome"].startswith(("RuntimeError: device error", "RankFailedError"))
         assert "partition_count or partition_of differs" in unequal["outcome"]
     assert sum(rank_results[1]["held_bytes"] for rank_results in results) == total_size
     for version in range(2, 7):
@@ -109,6 +108,17 @@ def test_each_rank_casts_its_own_shards(fetch_version, tmp_path):
         actual = load_tensors(fetch_version(version))
         actual.setdefault("11.weight", actual["0.weight"])
         torch.testing.assert_close(actual, expected, rtol=0, atol=0)
+
+
+def test_publisher_is_usable_after_a_generator_or_an_allocation_has_failed(cluster, tmp_path):
+    results = run_ranks("recovery", tmp_path)
+    assert len(results) == RANK_COUNT
+    for rank_results in results:
+        first, failed_on_one, second, failed_on_all, third = (r["outcome"] for r in rank_results)
+        assert (first, second, third) == (1, 2, 3)
+        for outcome in (failed_on_one, failed_on_all):
+            assert outcome.startswith(("RuntimeError", "RankFailedError"))
+            assert "device error" in outcome
 
 
 def test_an_error_on_one_rank_reaches_every_rank(cluster, tmp_path):

@@ -1,34 +1,35 @@
-"""A signal handler, such as that of Ctrl-C, can raise at the start of any function."""
+"""A signal handler, such as that of Ctrl-C, can raise at the start or the end of any call."""
 
+import asyncio
 import contextlib
 import itertools
+import logging
 import sys
+import threading
 
 import numpy
 import pytest
 import safetensors.numpy
 
 from tests.support.weights import generate_bf16_words
-from weightcast import Publisher
-from weightcast.publisher import publisher as publisher_module
+from weightcast import Publisher, find_versions
+from weightcast.publisher.log_writer import LogWriter
 
 
 def interrupt_call(function, call_index):
-    """Raise in the given one of the Publisher's own calls. Return False if it made fewer."""
+    """Raise at the given one of those points on this thread. Return False if it had fewer."""
     call_indexes = itertools.count()
 
     def trace_call(frame, event, argument):
-        is_own_call = frame.f_back.f_code.co_filename == publisher_module.__file__
-        if is_own_call and next(call_indexes) == call_index:
+        if event in ("call", "c_return") and next(call_indexes) == call_index:
             raise KeyboardInterrupt
 
-    previous_trace = sys.gettrace()
     with contextlib.suppress(KeyboardInterrupt):
         try:
-            sys.settrace(trace_call)
+            sys.setprofile(trace_call)
             function()
         finally:
-            sys.settrace(previous_trace)
+            sys.setprofile(None)
     return next(call_indexes) > call_index
 
 
@@ -49,3 +50,48 @@ def test_publisher_is_usable_after_an_interrupt_at_each_call(cluster, fetch_vers
     assert call_index > 20
     actual = safetensors.numpy.load_file(fetch_version(version + 1) / "model.safetensors")
     assert numpy.array_equal(actual["w"], words)
+
+
+def test_interrupt_ends_a_publish_that_waits_for_the_log(cluster, monkeypatch, send_interrupt):
+    async def interrupt_and_wait(*arguments):
+        send_interrupt()
+        await asyncio.Event().wait()
+
+    with Publisher() as publisher:
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(LogWriter, "commit", interrupt_and_wait)
+            publisher.publish({"w": numpy.ones(9)})
+        assert publisher.publish({"w": numpy.zeros(9)}).version == 1
+
+
+@pytest.mark.parametrize("interrupted_call", ["logging", "future"])
+def test_close_returns_in_a_handler_whose_thread_holds_a_lock_of_the_publish(
+    cluster, monkeypatch, interrupted_call
+):
+    class ClosingHandler(logging.Handler):
+        def emit(self, record):
+            if record.msg == "learner":
+                close_publisher()
+
+    def close_publisher():
+        has_lock.set()
+        publisher.close()
+
+    async def log_and_commit(*arguments):
+        assert has_lock.wait(60)
+        logger.warning("publisher")
+        return await commit(*arguments)
+
+    logger, has_lock, commit = logging.Logger("test"), threading.Event(), LogWriter.commit
+    logger.addHandler(ClosingHandler())
+    monkeypatch.setattr(LogWriter, "commit", log_and_commit)
+    publisher = Publisher()
+    future = publisher.publish_async({"w": numpy.ones(9)})
+    if interrupted_call == "logging":
+        logger.warning("learner")
+    else:
+        with future._condition:  # As in `future.done()`.
+            close_publisher()
+    assert future.result(60).version == 1
+    publisher.close()
+    assert len(find_versions()) == 1

@@ -208,10 +208,10 @@ def test_works_inside_a_running_event_loop_and_frees_its_descriptors(cluster):
     wait_until(lambda: len(os.listdir("/proc/self/fd")) <= descriptor_count, timeout_seconds=10)
 
 
-def test_interrupt_during_a_stalled_upload_publishes_nothing(cluster, monkeypatch):
+def test_interrupt_during_a_stalled_upload_publishes_nothing(cluster, monkeypatch, send_interrupt):
     def reserve_nothing(self, length, timeout_seconds):
-        if threading.current_thread() is threading.main_thread() and next(call_counter) == 50:
-            raise KeyboardInterrupt
+        if next(call_counter) == 50:
+            send_interrupt()
         time.sleep(0.001)
         return False
 

@@ -1,10 +1,14 @@
 """Calls that a signal handler makes while the same thread is in a call of the Publisher."""
 
+import logging
 import threading
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+import traceback
+from collections.abc import Callable
+from typing import TypeVar
 
 from weightcast.errors import ConfigurationError
+
+ResultT = TypeVar("ResultT")
 
 
 class CallGuard:
@@ -13,9 +17,11 @@ class CallGuard:
     def __init__(self) -> None:
         self._is_close_deferred: dict[threading.Thread, bool] = {}  # For each thread in a call.
 
-    @contextmanager
-    def enter_call(self, close: Callable[[], object]) -> Iterator[None]:
-        """Call `close` after the block if `defer_close` was called within it."""
+    def run_call(self, function: Callable[[], ResultT], close: Callable[[], object]) -> ResultT:
+        """Call `close` after `function` if `defer_close` was called within it.
+
+        An interrupt could skip the exit of a context manager.
+        """
         thread = threading.current_thread()
         if thread in self._is_close_deferred:
             raise ConfigurationError(
@@ -24,7 +30,7 @@ class CallGuard:
             )
         try:
             self._is_close_deferred[thread] = False
-            yield
+            return function()
         finally:
             if self._is_close_deferred.pop(thread, False):
                 close()
@@ -34,3 +40,8 @@ class CallGuard:
         if is_in_call := (thread := threading.current_thread()) in self._is_close_deferred:
             self._is_close_deferred[thread] = True
         return is_in_call
+
+
+def is_in_logging_call() -> bool:
+    """If so, this thread may hold a lock that the publisher's threads need in order to log."""
+    return any(frame.f_globals is vars(logging) for frame, _ in traceback.walk_stack(None))

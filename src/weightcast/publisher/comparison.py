@@ -18,7 +18,7 @@ from weightcast.system.parallel import MAX_THREAD_COUNT
 
 
 class Comparison:
-    """`snapshot` has borrowed the files of `base`. The learner calls `run` and `fail_upload`."""
+    """`snapshot` has borrowed the files of `base`. The learner's call waits for `run`."""
 
     def __init__(
         self,
@@ -42,23 +42,28 @@ class Comparison:
         self._is_stopped = False
         self._run_lock = threading.Lock()
 
-    def run(self) -> None:
-        """Afterward the caller may change its weights. If it raises, call `fail_upload`."""
-        thread_count = MAX_ENCODER_COUNT if self.manifest.is_sparse else MAX_THREAD_COUNT
-        with self._run_lock:
-            self._encoders.run_in_parallel(self._compare_window, self._windows, thread_count)
-            if not self._is_stopped:
-                self._snapshot.detach_source()
-        self._has_ended.set()
+    def run(self, request: PublishRequest) -> None:
+        """Afterward the caller may change its weights. If it raises, the upload fails too."""
 
-    def fail_upload(self, error: BaseException) -> bool:
-        """Return False if `run` has completed, so that the upload continues."""
-        if self._has_ended.is_set():
-            return False
-        error_class = type(error) if isinstance(error, WeightcastError) else WeightcastError
-        self._error = error_class(f"nothing was published: reading the weights raised {error!r}")
-        self._has_ended.set()
-        return True
+        def compare_window(window: ChunkRange) -> None:
+            if request.is_cancelled:
+                raise request.create_timeout_error("the call was interrupted")
+            self._compare_window(window)
+
+        thread_count = MAX_ENCODER_COUNT if self.manifest.is_sparse else MAX_THREAD_COUNT
+        try:
+            with self._run_lock:
+                self._encoders.run_in_parallel(compare_window, self._windows, thread_count)
+                if not self._is_stopped:
+                    self._snapshot.detach_source()
+        except BaseException as error:
+            error_class = type(error) if isinstance(error, WeightcastError) else WeightcastError
+            self._error = error_class(
+                f"nothing was published: reading the weights raised {error!r}"
+            )
+            raise
+        finally:
+            self._has_ended.set()
 
     def take_results(self, window: ChunkRange) -> list[ChunkResult]:
         """Call it after `wait_until_complete`."""

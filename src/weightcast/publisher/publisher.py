@@ -11,11 +11,11 @@ from concurrent.futures import Future
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from weightcast.config import MIB, TlsConfig, load_config
-from weightcast.errors import ConfigurationError, WeightcastError
+from weightcast.errors import ConfigurationError, OperationTimeoutError, WeightcastError
 from weightcast.fleet.readiness import wait_for_fleet
 from weightcast.format.manifest import Manifest
 from weightcast.kernels.loader import start_loading_kernels
-from weightcast.publisher.call_guard import CallGuard
+from weightcast.publisher.call_guard import CallGuard, is_in_logging_call
 from weightcast.publisher.comparison import Comparison
 from weightcast.publisher.metrics import PublisherMetrics
 from weightcast.publisher.publish_future import PublishFuture
@@ -25,6 +25,7 @@ from weightcast.publisher.reservation import PublishReservation
 from weightcast.publisher.session import PublishSession
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import SnapshotFactory
+from weightcast.system.interrupts import call_uninterrupted
 from weightcast.system.loop_thread import LoopThread
 from weightcast.tensors.cast import TensorCast
 from weightcast.tensors.file_selection import FilePatterns, Patterns
@@ -37,6 +38,7 @@ ResultT = TypeVar("ResultT")
 
 MIN_SIZE_FOR_KERNELS = 64 * MIB
 MIN_SPOOLED_SIZE_FOR_KERNELS = 1024 * MIB  # That caller is short of memory.
+CLOSE_MARGIN_SECONDS = 90.0  # Beyond a publish's timeout. A request to the storage may take 60 s.
 
 
 def _guard_call(
@@ -46,8 +48,8 @@ def _guard_call(
     def call_method(
         self: "Publisher", /, *arguments: ParametersT.args, **options: ParametersT.kwargs
     ) -> ResultT:
-        with self._call_guard.enter_call(lambda: self._close(raises_unretrieved_error=False)):
-            return method(self, *arguments, **options)
+        close = functools.partial(self._close, raises_unretrieved_error=False)
+        return self._call_guard.run_call(lambda: method(self, *arguments, **options), close)
 
     return call_method
 
@@ -95,7 +97,8 @@ class Publisher:
         self._publish_lock = threading.Lock()  # Held from the snapshot until the outcome.
         self._call_guard = CallGuard()
         self._call_indexes = itertools.count()
-        self._async_publishes: dict[PublishFuture, threading.Thread] = {}  # Until checked.
+        self._async_publishes: list[PublishFuture] = []  # Until checked.
+        self._request: PublishRequest | None = None  # Of the last call that took the lock.
         self._should_preallocate = preallocate
         self._preallocation: threading.Thread | None = None
         self._resources = contextlib.ExitStack()
@@ -154,12 +157,9 @@ class Publisher:
             FilePatterns.from_arguments(include, exclude),
             TensorCast.from_arguments(dtype, keep_dtype),
         )
-        reservation = PublishReservation(self._publish_lock)
         try:
-            self._start_publish(weights, extra_files, request, reservation, is_async=False)
-            return self._finish_publish(request, reservation, None)
+            return self._call_publish(weights, extra_files, request, self._publish_snapshot)
         finally:
-            reservation.release()
             self.metrics.record_call(request)
 
     @_guard_call
@@ -192,38 +192,7 @@ class Publisher:
             FilePatterns.from_arguments(include, exclude),
             TensorCast.from_arguments(dtype, keep_dtype),
         )
-        reservation, future = PublishReservation(self._publish_lock), PublishFuture(request)
-
-        def finish_publish() -> None:
-            if not reservation.take_ownership():
-                return
-            try:
-                published = self._finish_publish(request, reservation, comparison)
-            except BaseException as error:
-                future.set_exception(error)
-            else:
-                future.set_result(published)
-
-        thread = threading.Thread(target=finish_publish, name="weightcast-publish")
-        try:
-            comparison = self._start_publish(
-                weights, extra_files, request, reservation, is_async=True
-            )
-            self._async_publishes[future], has_thread = thread, False
-            with contextlib.suppress(RuntimeError):  # At the thread limit, or at exit.
-                thread.start()
-                has_thread = True
-            if comparison is not None:
-                comparison.run()
-            if not has_thread:
-                finish_publish()
-        except BaseException as error:
-            if reservation.take_ownership():
-                self._async_publishes.pop(future, None)
-                reservation.release()
-            elif comparison is not None and comparison.fail_upload(error):
-                future.add_done_callback(lambda _: future.exception())  # The caller gets it now.
-            raise
+        future = self._call_publish(weights, extra_files, request, self._start_async_publish)
         self.metrics.record_call(request)
         return future
 
@@ -242,7 +211,8 @@ class Publisher:
         """Wait for the publish in progress, then free the connections and the copies.
 
         Raises the error of a `publish_async` if the caller has not retrieved it. In a signal
-        handler that has interrupted a publish call, it returns at once, and that call closes.
+        handler that has interrupted a publish call, `logging` or a method of the future, it returns
+        at once, and the publisher closes once that call has returned.
         """
         self._close(raises_unretrieved_error=True, waits_for_hosts=True)
 
@@ -258,53 +228,117 @@ class Publisher:
     def _close(self, *, raises_unretrieved_error: bool, waits_for_hosts: bool = False) -> None:
         if os.getpid() != self._process_id or self._call_guard.defer_close():
             return
-        with self._call_guard.enter_call(close=lambda: None), self._publish_lock:
+        close = functools.partial(self._close_resources, waits_for_hosts=waits_for_hosts)
+        if is_in_logging_call() or any(item.is_locked_by_caller for item in self._async_publishes):
+            threading.Thread(target=close, name="weightcast-close", daemon=False).start()
+            return
+        self._call_guard.run_call(close, close=lambda: None)
+        if raises_unretrieved_error:
+            _raise_unretrieved_error(list(self._async_publishes))
+
+    def _close_resources(self, *, waits_for_hosts: bool) -> None:
+        reservation = PublishReservation(self._publish_lock)
+        try:
+            while not reservation.acquire_lock(1.0):
+                if (request := self._request) and (
+                    request.elapsed_seconds > request.timeout_seconds + CLOSE_MARGIN_SECONDS
+                ):
+                    raise OperationTimeoutError(
+                        "the Publisher is not closed: the publish with "
+                        f"request_id={request.request_id} has exceeded its timeout"
+                    )
             if not self._is_closed:
-                self._is_closed = True
+                self._is_closed, self._request = True, None
                 self._wait_for_preallocation()
                 self._finalizer.detach()
                 with contextlib.closing(self._group), self._resources:
                     if waits_for_hosts:
                         self._session.wait_for_hosts()
-        self._wait_for_futures(timeout_seconds=None)
-        if raises_unretrieved_error:
-            _raise_unretrieved_error(list(self._async_publishes))
+        finally:
+            reservation.release()
+        self._wait_for_futures(CLOSE_MARGIN_SECONDS)
 
-    def _start_publish(
+    def _call_publish(
         self,
         weights: Weights,
         extra_files: PathLike | None,
         request: PublishRequest,
-        reservation: PublishReservation,
-        *,
-        is_async: bool,
-    ) -> Comparison | None:
-        """Take the lock and lay out the weights. The caller releases `reservation`.
+        publish: Callable[[PublishRequest, Snapshot, PublishReservation], ResultT],
+    ) -> ResultT:
+        """Take the lock, and lay out the weights on the caller's thread, which generators need.
 
-        With `is_async`, it copies them, unless it returns a comparison for the caller to run.
+        `publish` does the rest, and releases the reservation.
         """
+
+        def hand_over_reservation() -> ResultT:
+            reservation.is_handed_over = True
+            with reservation.release_on_error(), self._group.disconnect_on_local_error():
+                self._prepare_later_publishes(snapshot)
+            return publish(request, snapshot, reservation)
+
         if os.getpid() != self._process_id:
             raise ConfigurationError("a Publisher cannot be used after fork; create a new one")
         self._wait_for_futures(request.remaining_seconds)
-        if not reservation.acquire_lock(request.remaining_seconds):
-            raise request.create_timeout_error("the previous publish has not finished")
-        if self._is_closed:
-            raise ConfigurationError("this Publisher is closed")
-        with self._group.disconnect_on_local_error():
-            self._check_request(request)
-            self._wait_for_preallocation()
-            reservation.snapshot = snapshot = self._create_snapshot(weights, extra_files, request)
-            self._prepare_later_publishes(snapshot)
-            comparison = self._session.plan_comparison(snapshot, request) if is_async else None
-            if is_async and comparison is None:
-                self._group.run_on_all(snapshot.copy_all, None, request)
-        return comparison
+        reservation = PublishReservation(self._publish_lock)
+        try:
+            if not reservation.acquire_lock(request.remaining_seconds):
+                raise request.create_timeout_error("the previous publish has not finished")
+            if self._is_closed:
+                raise ConfigurationError("this Publisher is closed")
+            self._request = request
+            with self._group.disconnect_on_local_error():
+                self._check_request(request)
+                self._wait_for_preallocation()
+                snapshot = self._create_snapshot(weights, extra_files, request)
+                reservation.snapshot = snapshot
+            cancel = functools.partial(self._session.cancel_publish, request)
+            return call_uninterrupted(hand_over_reservation, cancel)
+        finally:
+            if not reservation.is_handed_over:
+                reservation.release()
 
-    def _wait_for_futures(self, timeout_seconds: float | None) -> None:
+    def _start_async_publish(
+        self, request: PublishRequest, snapshot: Snapshot, reservation: PublishReservation
+    ) -> PublishFuture:
+        """Return once the weights are copied, or compared with the base."""
+
+        def finish_publish() -> None:
+            try:
+                published = self._publish_snapshot(request, snapshot, reservation, comparison)
+            except BaseException as error:
+                future.set_exception(error)
+            else:
+                future.set_result(published)
+            finally:
+                future.record_thread_end()
+
+        with reservation.release_on_error(), self._group.disconnect_on_local_error():
+            if (comparison := self._session.plan_comparison(snapshot, request)) is None:
+                self._group.run_on_all(snapshot.copy_all, None, request)
+        self._async_publishes.append(future := PublishFuture(request))
+        future.thread = threading.Thread(
+            target=finish_publish, name="weightcast-publish", daemon=False
+        )
+        try:
+            future.thread.start()
+        except RuntimeError:  # At the thread limit, or at exit.
+            future.thread = None
+        try:
+            if comparison is not None:
+                comparison.run(request)
+        except BaseException:
+            future.add_done_callback(lambda _: future.exception())  # The caller gets it now.
+            raise
+        finally:
+            if future.thread is None:
+                finish_publish()
+        return future
+
+    def _wait_for_futures(self, timeout_seconds: float) -> None:
         """A future gets its outcome after the lock is released, so that callbacks may publish."""
-        for thread in list(self._async_publishes.values()):
-            if thread.is_alive() and thread is not threading.current_thread():
-                thread.join(timeout_seconds)
+        for future in list(self._async_publishes):
+            if future.thread is not threading.current_thread():
+                future.has_thread_ended.wait(timeout_seconds)
 
     def _check_request(self, request: PublishRequest) -> None:
         """Raise for invalid arguments, or for an earlier failure that no rank has retrieved."""
@@ -320,7 +354,7 @@ class Publisher:
                 future.exception()
         self._group.run_on_all(lambda: _raise_unretrieved_error(futures), None, request)
         for future in futures:
-            del self._async_publishes[future]
+            self._async_publishes.remove(future)
 
     def _create_snapshot(
         self, weights: Weights, extra_files: PathLike | None, request: PublishRequest
@@ -331,16 +365,16 @@ class Publisher:
         request.scale_default_timeout(snapshot.data.manifest.total_size)
         return snapshot
 
-    def _finish_publish(
+    def _publish_snapshot(
         self,
         request: PublishRequest,
+        snapshot: Snapshot,
         reservation: PublishReservation,
-        comparison: Comparison | None,
+        comparison: Comparison | None = None,
     ) -> PublishedVersion:
-        assert reservation.snapshot is not None, "the publish has not started"
         try:
             with self._group.disconnect_on_local_error():
-                entry = self._session.publish(reservation.snapshot, request, comparison)
+                entry = self._session.publish(snapshot, request, comparison)
         except BaseException:
             self.metrics.record_failure()
             raise
@@ -366,7 +400,7 @@ class Publisher:
 
         is_first_call, pool.max_free_versions = not pool.max_free_versions, 1
         if is_first_call and self._should_preallocate and not self._session.has_base:
-            thread = threading.Thread(target=allocate_files)
+            thread = threading.Thread(target=allocate_files, daemon=False)
             with contextlib.suppress(RuntimeError):  # It is only an optimization.
                 thread.start()
                 self._preallocation = thread

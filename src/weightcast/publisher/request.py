@@ -68,6 +68,7 @@ class PublishRequest:
         self.allow_schema_change = allow_schema_change
         self.may_be_retry = request_id is not None
         self.request_id = uuid.uuid4().hex if request_id is None else request_id
+        self.is_cancelled = False  # The call was interrupted. It counts as timed out.
         self._start_time = time.monotonic()
         self.phase_seconds: dict[str, float] = {}
         self._has_default_timeout = timeout_seconds is None
@@ -79,7 +80,7 @@ class PublishRequest:
 
     @property
     def remaining_seconds(self) -> float:
-        return max(0.0, self._start_time + self.timeout_seconds - time.monotonic())
+        return 0.0 if self.is_cancelled else max(0.0, self.timeout_seconds - self.elapsed_seconds)
 
     @property
     def read_timeout_seconds(self) -> float:

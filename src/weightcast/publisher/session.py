@@ -68,6 +68,7 @@ class PublishSession:
         self._get_progress: Callable[[], float] = float
         self._encoders = EncoderPool()
         self._comparison: Comparison | None = None  # Of the publish in progress.
+        self._request: PublishRequest | None = None  # Likewise.
         self._was_limited_by_link = False  # The previous upload.
         self._loop = LoopThread()
         try:
@@ -114,7 +115,7 @@ class PublishSession:
         self, snapshot: Snapshot, request: PublishRequest, comparison: Comparison | None
     ) -> LogEntry:
         """Takes ownership of `snapshot`: it becomes the base, or its files are released."""
-        self._comparison = comparison
+        self._comparison, self._request = comparison, request
         request.end_phase("snapshot")
         if self._headers_and_schema and self._headers_and_schema[0] == snapshot.headers:
             snapshot.schema = self._headers_and_schema[1]  # Saves building it and comparing it.
@@ -138,9 +139,7 @@ class PublishSession:
                 entry, full_copy_need = self._commit_snapshot(snapshot, request, state, digests)
             self._log_phases(entry, request)
             self._headers_and_schema = snapshot.headers, snapshot.schema
-            base = self._bases.adopt_committed_upload(snapshot, entry)
-            if self._storage and full_copy_need is FullCopyNeed.AFTER_COMMIT:
-                self._storage.start_full_copy(base)
+            self._bases.adopt_committed_upload(snapshot, request, entry, full_copy_need)
             return entry
         except BaseException:
             if self._upload and not self._comparison:  # A comparison records its own deltas.
@@ -150,8 +149,19 @@ class PublishSession:
         finally:
             if self._comparison is not None:
                 self._comparison.stop()
-            self._comparison, self._get_progress = None, float
+            self._comparison, self._request, self._get_progress = None, None, float
             snapshot.release()
+
+    def cancel_publish(self, request: PublishRequest) -> None:
+        """Make it fail soon, unless it has committed. Callable from any thread."""
+
+        def cancel_coroutines() -> None:
+            if self._request is request:
+                self._loop.cancel_coroutines()
+
+        request.is_cancelled = True
+        if self._request is request:
+            self._loop.call_soon(cancel_coroutines)
 
     def acquire_epoch(self, request: PublishRequest) -> None:
         """Fence all older publishers without a new version."""
@@ -166,7 +176,7 @@ class PublishSession:
 
     def close(self) -> None:
         self._close_upload()
-        self._bases.replace_base(None)
+        self._bases.close()
         self._loop.call(self._origins.close)
         self._loop.call(self._node.close)
         self._loop.close()
@@ -219,14 +229,14 @@ class PublishSession:
                 self._comparison.wait_until_complete(request)
             if is_new_base:
                 self._discard_comparison(snapshot, request)
-                self._bases.replace_base(None)
+                self._bases.replace_base(None, request)
                 snapshot.copy_all()
             snapshot.hash_all_chunks()
 
         digest = self._compute_digests(snapshot, hash_chunks, request).digest
         self._group.run_on_all(lambda: check_retry_digest(entry, digest), None, request)
         if is_new_base:
-            self._bases.replace_base(snapshot.convert_to_base(digest))
+            self._bases.replace_base(snapshot.convert_to_base(digest), request)
 
     def _plan_upload(
         self, snapshot: Snapshot, request: PublishRequest, head: LogEntry | None
@@ -255,7 +265,8 @@ class PublishSession:
         """Return the digests once the storage, or a majority of the origins, has the payloads."""
         snapshot.set_manifest(manifest := self._plan_upload(snapshot, request, state.head))
         base = self._bases.base if manifest.base_update_id else None
-        snapshot.allocate_files(base if manifest.base_extents is None else None)
+        borrowed_base = base if manifest.base_extents is None else None
+        self._group.run_on_all(lambda: snapshot.allocate_files(borrowed_base), None, request)
         upload = self._loop.call(lambda: self._begin_upload(snapshot, request, state.epoch))
         request.end_phase("plan")
         try:

@@ -1,6 +1,7 @@
 """A private event loop, so that the synchronous API works whether or not the caller runs one."""
 
 import asyncio
+import concurrent.futures
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -16,6 +17,7 @@ class LoopThread:
     def __init__(self) -> None:
         self._loop = create_event_loop()
         self._stop = asyncio.Event()
+        self._futures: set[concurrent.futures.Future[Any]] = set()  # Of `run`.
         try:
             self._thread = start_daemon_thread(self._run_loop, "weightcast-loop")
         except ThreadLimitError:
@@ -26,8 +28,15 @@ class LoopThread:
         """Wait for `coroutine`, which has its own timeout. KeyboardInterrupt cancels it."""
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
         try:
+            self._futures.add(future)
             return future.result()
         finally:
+            self._futures.discard(future)
+            future.cancel()
+
+    def cancel_coroutines(self) -> None:
+        """Make each `run` in progress raise CancelledError."""
+        for future in list(self._futures):
             future.cancel()
 
     def call(self, function: Callable[[], ResultT]) -> ResultT:

@@ -9,6 +9,7 @@ from functools import cache
 from typing import TypeVar
 
 from weightcast.system.control_group import get_core_count
+from weightcast.system.interrupts import call_uninterrupted
 from weightcast.system.threads import ThreadPool
 
 MAX_THREAD_COUNT = 8
@@ -47,35 +48,45 @@ def run_in_parallel(
     max_thread_count: int = MAX_CODING_THREAD_COUNT,
     pool: ThreadPoolExecutor | None = None,
 ) -> None:
-    """Call `function` on each item, starting them in order, on the calling thread and `pool`.
+    """Call `function` on each item, starting them in order, on up to `max_thread_count` threads.
 
     The first exception cancels the remaining items and is re-raised. No call is still running
     when this returns or raises. It may be called from a thread of the default pool.
     """
     pending_items = list(items)
     iterator = iter(pending_items)  # A list iterator hands each item to exactly one thread.
-    failed = threading.Event()
+    has_failed = False
+
+    def cancel_items() -> None:
+        nonlocal has_failed
+        has_failed = True
 
     def process_items() -> None:
         try:
             for item in iterator:
-                if failed.is_set():
+                if has_failed:
                     return
                 function(item)
         except BaseException:
-            failed.set()
+            cancel_items()
             raise
 
+    def process_on_threads() -> None:
+        futures = []
+        try:
+            with contextlib.suppress(RuntimeError):  # At interpreter exit, or without any thread.
+                for _ in range(thread_count - 1):
+                    futures.append((pool or get_thread_pool()).submit(process_items))
+            process_items()
+        finally:
+            started_futures = [future for future in futures if not future.cancel()]
+            wait(started_futures)
+        for future in started_futures:
+            future.result()
+
     if pool is None:
-        pool, max_thread_count = get_thread_pool(), min(get_thread_count(), max_thread_count)
-    futures = []
-    try:
-        with contextlib.suppress(RuntimeError):  # At interpreter exit, or without any thread.
-            for _ in range(min(max_thread_count, len(pending_items)) - 1):
-                futures.append(pool.submit(process_items))
+        max_thread_count = min(get_thread_count(), max_thread_count)
+    if (thread_count := min(max_thread_count, len(pending_items))) > 1:
+        call_uninterrupted(process_on_threads, cancel_items)
+    else:
         process_items()
-    finally:
-        started_futures = [future for future in futures if not future.cancel()]
-        wait(started_futures)
-    for future in started_futures:
-        future.result()

@@ -93,6 +93,10 @@ class GlooGroup(RankGroup):
         finally:
             self._shared_error = None  # Its traceback refers to the caller's tensors.
 
+    def mark_error_as_shared(self, error: Exception) -> None:
+        if self._failure is None:
+            self._shared_error = error
+
     def transfer_tensors(
         self,
         sends: Sequence[tuple[int, Any]],

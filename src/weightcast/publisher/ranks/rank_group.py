@@ -30,6 +30,9 @@ class RankGroup:
         """Fail the other ranks, for good, after an exception that `run_on_all` has not shared."""
         yield
 
+    def mark_error_as_shared(self, error: Exception) -> None:
+        """Stay connected after `error`: every rank has already failed at the same step."""
+
     def run_on_leader(
         self, function: Callable[[], ResultT], result_type: Any, request: PublishRequest
     ) -> ResultT:

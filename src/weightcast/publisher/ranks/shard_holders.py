@@ -5,13 +5,13 @@ collectives of its own, so the thread that reads it must never wait for another 
 thread on each rank therefore exchanges the shards seen so far, in rounds.
 """
 
-import threading
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Self
 
 from weightcast.config import MIB
 from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
+from weightcast.system.interrupts import InterruptibleCondition
 from weightcast.system.threads import ThreadPool
 
 ShardKey = tuple[str, int]  # The tensor's name and the shard's index.
@@ -57,7 +57,8 @@ class HolderElection:
         self._lost_keys: list[ShardKey] = []
         self._undecided_bytes = 0
         self._is_finished = False
-        self._condition = threading.Condition()
+        self._generator_error: Exception | None = None
+        self._condition = InterruptibleCondition()
         self._executor = ThreadPool(1, "weightcast-holders")
 
     def __enter__(self) -> Self:
@@ -65,12 +66,17 @@ class HolderElection:
         self._rounds.add_done_callback(lambda _: self._finish_reporting())
         return self
 
-    def __exit__(self, error_type: type[BaseException] | None, *exception_info: object) -> None:
-        """Wait for the other ranks' generators. After an exception, the group must be closed."""
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        """Wait for the other ranks' generators, or fail their next round after an Exception."""
+        self._generator_error = error if isinstance(error, Exception) else None
         self._finish_reporting()
         self._executor.shutdown(wait=False)
-        if error_type is None:
+        if error is None:
             self._rounds.result()
+        elif isinstance(error, Exception):
+            self._rounds.exception()  # No round waits for a generator.
+            self._generator_error = None
+            self._group.mark_error_as_shared(error)
 
     def needs_copy(self, key: ShardKey, length: int) -> bool:
         """Return whether this rank must copy the shard that its generator has just yielded."""
@@ -106,6 +112,8 @@ class HolderElection:
                 lambda: self._is_finished or self._undecided_bytes >= MAX_UNDECIDED_BYTES,
                 ROUND_SECONDS,
             )
+            if self._generator_error is not None:
+                raise self._generator_error
             if not (self._is_finished or self._request.remaining_seconds):
                 raise self._request.create_timeout_error("the generator of weights has not ended")
             shards, self._unreported_shards = self._unreported_shards, []
