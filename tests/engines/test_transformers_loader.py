@@ -191,3 +191,18 @@ def test_generation_config_supplies_only_the_end_tokens(tmp_path):
     config = {"temperature": 0.1, "top_k": 1, "eos_token_id": [expected[5]]}
     (tmp_path / "generation_config.json").write_text(json.dumps(config))
     assert generate_token_ids() == expected[: expected.index(expected[5]) + 1]
+
+
+def test_longrope_output_that_crosses_the_original_length_has_the_models_logprobs(tmp_path):
+    rope = {"rope_type": "longrope", "rope_theta": 1e4, "original_max_position_embeddings": 8}
+    rope |= {"short_factor": [1.0] * 8, "long_factor": [4.0] * 8}
+    options = {"original_max_position_embeddings": 8, "pad_token_id": 0, "eos_token_id": 0}
+    save_network(tmp_path, "phi3", rope_parameters=rope, **options)
+    model = ModelLoader().load_model(tmp_path)
+    request = GenerationRequest(PROMPT_IDS, 10, parameters={"logprobs": 0, "ignore_eos": True})
+    token_ids = list(PROMPT_IDS)
+    for step in generate_steps(model, request, PROMPT_IDS):
+        with torch.inference_mode():
+            logits = model.network(torch.tensor([token_ids]), use_cache=False).logits[0, -1]
+        assert step.logprob == pytest.approx(float(logits.log_softmax(-1)[step.token_id]), abs=1e-3)
+        token_ids.append(step.token_id)

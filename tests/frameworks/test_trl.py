@@ -1,8 +1,10 @@
 """TRL's real trainer and rollout process, on a cluster with the transformers engine."""
 
+import asyncio
 import json
 import os
 from collections import defaultdict
+from concurrent.futures import Future
 
 import pytest
 import torch
@@ -46,6 +48,21 @@ class TwoTurnLoop(WeightcastRolloutLoop):
 
 class TwoTurnTrainer(WeightcastGRPOTrainer):
     loop_cls = TwoTurnLoop
+
+
+class ExecutorLoop(WeightcastRolloutLoop):
+    async def generate_one(self, prompt, tools, group_id=0):
+        loop = asyncio.get_running_loop()
+
+        def run_turn():
+            return asyncio.run_coroutine_threadsafe(self.generate_one_turn([1]), loop).result(60)
+
+        turn = await loop.run_in_executor(None, run_turn)
+        return Rollout([{"role": "assistant", "content": ""}], turn.output_ids, [turn])
+
+
+class ExecutorTrainer(WeightcastGRPOTrainer):
+    loop_cls = ExecutorLoop
 
 
 def create_trainer(model_directory, trainer_class=WeightcastGRPOTrainer, config=(), **options):
@@ -174,6 +191,28 @@ def test_version_of_another_run_is_never_sampled(start_fleet, model_directory, t
             trainer.train()
     assert "the fleet serves version=2" in f"{raised.value} {raised.value.__cause__}"
     assert not (tmp_path / "audit.jsonl").exists()
+
+
+def test_completion_outside_the_session_of_its_group_fails_the_run(start_fleet, model_directory):
+    start_fleet()
+    with pytest.raises(RuntimeError) as raised:
+        create_trainer(model_directory, ExecutorTrainer).train()
+    assert "could mix versions" in str(raised.value.__cause__)
+
+
+def test_failed_sync_ends_a_run_whose_samples_are_all_stale(start_fleet, model_directory):
+    class FailingPublisher(weightcast.Publisher):
+        def publish_async(self, tensors, metadata, **options):
+            if not metadata["global_step"]:
+                return super().publish_async(tensors, metadata, **options)
+            (future := Future()).set_exception(weightcast.OperationTimeoutError("the sync failed"))
+            return future
+
+    start_fleet()
+    with FailingPublisher() as publisher:
+        trainer = create_trainer(model_directory, config={"max_staleness": 0}, publisher=publisher)
+        with pytest.raises(weightcast.OperationTimeoutError, match="the sync failed"):
+            trainer.train()
 
 
 def test_settings_are_checked_before_training(start_fleet, model_directory, monkeypatch):

@@ -26,6 +26,7 @@ KEPT_NAME = "model.norm.weight"
 def create_config(agent, model_directory):
     options = {
         "agent_directory": str(agent.data_directory),
+        "allow_mixed_versions": True,
         "dtype": "bfloat16",
         "keep_dtype": [KEPT_NAME],
         "extra_files": str(model_directory),
@@ -38,6 +39,7 @@ def create_config(agent, model_directory):
 
 
 def create_receiver(agent, **options):
+    options["allow_mixed_versions"] = True
     engine = WeightcastCheckpointEngine(1 << 20, agent_directory=agent.data_directory, **options)
     engine.init_process_group(sync_id="expected")
     return engine.receive_weights(global_steps=7)
@@ -118,3 +120,8 @@ async def test_receiver_refuses_a_partition(start_cluster):
         publisher.publish({"a": torch.ones(4), "b": torch.ones(4)}, {"sync_id": "expected"})
     with pytest.raises(weightcast.ConfigurationError, match="partition=0/2"):
         await anext(create_receiver(cluster.agents[0]))
+
+
+def test_mixed_versions_must_be_accepted(tmp_path):
+    with pytest.raises(weightcast.ConfigurationError, match="allow_mixed_versions=true"):
+        WeightcastCheckpointEngine(1 << 20, agent_directory=tmp_path)

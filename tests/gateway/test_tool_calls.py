@@ -52,11 +52,24 @@ def test_each_format_is_parsed(text, expected_content, call_count):
         JSON_CALL + '<tool_call>{"name": 1}</tool_call>',
         "<tool_call><function=search><parameter=query>7</function></tool_call>",
         '<tool_call>{"name": "search", "arguments": {"query": ' + "[" * 5000,
+        '<tool_call>{"name": "search", "args": {"query": "7"}}</tool_call>',
+        '<tool_call>{"name": "search", "query": "7"}</tool_call>',
+        "<tool_call><function=search><parameter=query>7<parameter=limit>7</parameter></function>",
+        "<tool_call>search<arg_key>query</arg_key><arg_value>7</arg_value>",
     ],
-    ids=range(4),
+    ids=range(8),
 )
 def test_text_with_a_malformed_call_stays_content(text):
     assert extract_tool_calls(text, TOOLS, is_whole=True) == (text, [])
+
+
+def test_end_of_reasoning_within_an_argument_is_text():
+    arguments = '{"query":"</think>"}'
+    text = (
+        f'<tool_call></think><tool_call>{{"name": "search", "arguments": {arguments}}}</tool_call>'
+    )
+    expected = ("<tool_call></think>", [("search", arguments)])
+    assert extract_tool_calls(text, TOOLS, is_whole=True) == expected
 
 
 @settings(derandomize=True, deadline=None, database=None, max_examples=200)

@@ -11,6 +11,7 @@ import torch
 import transformers
 from safetensors.torch import load_file, save_file
 
+import weightcast
 from tests.support.cluster import wait_until_async
 from tests.support.tiny_model import write_tiny_model
 from tests.support.vllm_fleet import FAULT_ARGUMENT, VLLM_ARGUMENTS, VLLM_COMMAND, open_vllm_fleet
@@ -193,3 +194,16 @@ async def test_adapter_runs_on_a_verified_base_model(fleet, learner, tmp_path):
     await fleet.publish_directory(directory)
     await wait_for_log(worker, "would not apply.*self_attn.o_proj")
     await learner.check_logprobs(fleet)
+
+
+async def test_chat_template_gets_the_reasoning_content(fleet, learner):
+    template = "{% for message in messages %}{{ message.reasoning_content }}{% endfor %}."
+    (learner.directory / "chat_template.jinja").write_text(template)
+    await fleet.add_reloading_worker()
+    await fleet.serve_directory(learner.save_step(0.02))
+    messages = [{"role": "assistant", "content": "a", "reasoning_content": "plan"}]
+    async with weightcast.Client() as client:
+        token_ids = await client.tokenize([*messages, {"role": "user", "content": "b"}])
+    assert (
+        transformers.AutoTokenizer.from_pretrained(learner.directory).decode(token_ids) == "plan."
+    )

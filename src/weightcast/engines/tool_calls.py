@@ -3,7 +3,7 @@
 import contextlib
 import re
 from collections.abc import Mapping
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 
@@ -14,6 +14,9 @@ _CLOSING_TAG = "</tool_call>"
 _REASONING_END = "</think>"
 # How a chat template tells the model to call a tool: in tags, or as the bare JSON of Llama 3.
 _FORMAT_INSTRUCTIONS = (OPENING_TAG, '{"name": function name, "parameters": dictionary')
+_CALL_OR_REASONING_END = re.compile(
+    f"{OPENING_TAG}(?:(?!</?tool_call>).)*+{_CLOSING_TAG}|{_REASONING_END}", re.DOTALL
+)
 _FUNCTION_ELEMENT = re.compile(r"<function=([^>\s]+)>(.*)</function>", re.DOTALL)
 _PARAMETER_START = re.compile(r"\s*<parameter=([^>\s]+)>\n?(.*?)\n?", re.DOTALL)
 _NAME_AND_PAIRS = re.compile(r"([\w.-]+)\s*(<arg_key>.*)?", re.DOTALL)
@@ -26,8 +29,10 @@ class ToolCall(NamedTuple):
     arguments: str  # A JSON object.
 
 
-class _JsonCall(msgspec.Struct):
+class _JsonCall(msgspec.Struct, forbid_unknown_fields=True):  # Those may be its arguments.
     name: str
+    id: Any = None
+    type: Literal["function"] = "function"
     arguments: dict[str, Any] | None = None
     parameters: dict[str, Any] | None = None
 
@@ -59,21 +64,27 @@ def extract_tool_calls(text: str, tools: Any, *, is_whole: bool) -> tuple[str, l
 
     If any call is malformed, all of `text` is content. Calls within reasoning are content too.
     """
-    reasoning, separator, answer = text.rpartition(_REASONING_END)
-    content, *blocks = answer.split(OPENING_TAG)
+    end = _find_reasoning_end(text)
+    reasoning, (content, *blocks) = text[:end], text[end:].split(OPENING_TAG)
     try:
         functions = _index_functions(tools)
-        if is_whole and not blocks and not separator:
+        if is_whole and not blocks and not reasoning:
             call = _parse_json_call(text)
             return ("", [call]) if call.name in functions else (text, [])
         calls = []
         for block in blocks:
-            body, _, following_text = block.partition(_CLOSING_TAG)  # It may be a stop string.
-            calls.append(_parse_call(body.strip(), functions))
+            body, closing_tag, following_text = block.partition(_CLOSING_TAG)
+            calls.append(_parse_call(body.strip(), functions, is_closed=bool(closing_tag)))
             content += following_text if following_text.strip() else ""
     except (ValueError, RecursionError):
         return text, []
-    return reasoning + separator + content, calls
+    return reasoning + content, calls
+
+
+def _find_reasoning_end(text: str) -> int:
+    """Return the index after the last end of reasoning that is not within a call."""
+    matches = _CALL_OR_REASONING_END.finditer(text)
+    return max((match.end() for match in matches if match[0] == _REASONING_END), default=0)
 
 
 def _index_functions(tools: Any) -> dict[str, _Function]:
@@ -85,6 +96,8 @@ def _index_functions(tools: Any) -> dict[str, _Function]:
 
 def _parse_json_call(body: str) -> ToolCall:
     call = msgspec.json.decode(body, type=_JsonCall)
+    if call.arguments and call.parameters:
+        raise ValueError(f"function={call.name!r} has both `arguments` and `parameters`")
     return _create_call(call.name, call.arguments or call.parameters or {})
 
 
@@ -92,16 +105,20 @@ def _create_call(name: str, arguments: dict[str, Any]) -> ToolCall:
     return ToolCall(name, msgspec.json.encode(arguments).decode())
 
 
-def _parse_call(body: str, functions: Mapping[str, _Function]) -> ToolCall:
+def _parse_call(body: str, functions: Mapping[str, _Function], *, is_closed: bool) -> ToolCall:
+    """The closing tag may have been a stop string. Only a call of pairs has no other end."""
     if match := _FUNCTION_ELEMENT.fullmatch(body):
-        pattern, closing_tag = _PARAMETER_START, "</parameter>"
+        pattern, opening_tag, closing_tag = _PARAMETER_START, "<parameter=", "</parameter>"
     elif (match := _NAME_AND_PAIRS.fullmatch(body)) and (match[2] or match[1] in functions):
-        pattern, closing_tag = _PAIR_START, "</arg_value>"
+        if not is_closed:
+            raise ValueError(f"the call of function={match[1]!r} may lack further arguments")
+        pattern, opening_tag, closing_tag = _PAIR_START, "<arg_key>", "</arg_value>"
     else:
         return _parse_json_call(body)
     *elements, remainder = (match[2] or "").split(closing_tag)
     pairs = [pair.groups() for pair in map(pattern.fullmatch, elements) if pair]
-    if remainder.strip() or len(pairs) != len(elements):
+    is_unterminated = any(opening_tag in value for _, value in pairs)
+    if remainder.strip() or is_unterminated or len({name for name, _ in pairs}) != len(elements):
         raise ValueError(f"an argument of function={match[1]!r} is malformed")
     properties = (functions.get(match[1], _Function()).parameters or _Schema()).properties
     arguments = {name: _convert_value(value, properties.get(name)) for name, value in pairs}

@@ -72,6 +72,16 @@ def _sample_token(logits: torch.Tensor, options: _SamplingOptions, uniform: floa
     return index if token_ids is None else int(token_ids[index])
 
 
+def _list_rope_switch_lengths(config: Any) -> list[int]:
+    """Return the lengths above which LongRoPE rotates every position with other factors."""
+    settings = getattr(config.get_text_config(), "rope_parameters", None) or {}
+    return [
+        item["original_max_position_embeddings"]
+        for item in (settings, *settings.values())  # The latter are by layer type.
+        if isinstance(item, dict) and item.get("rope_type") == "longrope"
+    ]
+
+
 class _SequenceState:
     """Computes each next token's logits, with whichever cache the architecture returns."""
 
@@ -83,6 +93,7 @@ class _SequenceState:
         is_rotary = getattr(network.config, "rope_parameters", None) is not None
         self._needs_positions = is_rotary and "position_ids" in arguments
         self._needs_cache_position = "cache_position" in arguments  # In older releases.
+        self._rope_switch_lengths = _list_rope_switch_lengths(network.config)
         self._cache: Any = None
         self._token_ids: list[int] = []
 
@@ -90,6 +101,8 @@ class _SequenceState:
         return copy.deepcopy(self, {id(self._network): self._network})
 
     def compute_logits(self, new_token_ids: list[int]) -> torch.Tensor:
+        if len(self._token_ids) in self._rope_switch_lengths:
+            self._cache = None
         self._token_ids += new_token_ids
         # Without a cache that this object holds, only a pass over the whole sequence is correct.
         input_ids = self._token_ids if self._cache is None else new_token_ids

@@ -5,6 +5,7 @@ import copy
 import os
 import tempfile
 import uuid
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -59,7 +60,7 @@ class WeightcastGRPOTrainer(async_grpo_trainer.AsyncGRPOTrainer):  # type: ignor
             audit_path = Path(audit_path).absolute()
             audit_path.parent.mkdir(parents=True, exist_ok=True)
         self._rollout_loop_kwargs = {**self._rollout_loop_kwargs, "audit_path": audit_path}
-        transfer = _WeightTransfer(self, publisher, publish_dtype)
+        self._transfer = transfer = _WeightTransfer(self, publisher, publish_dtype)
         # TRL has no argument for this object, and its own class cannot be created without vLLM.
         with mock.patch.object(async_grpo_trainer, "WeightTransferClient", lambda **_: transfer):
             super().__init__(*arguments, **options)
@@ -72,6 +73,17 @@ class WeightcastGRPOTrainer(async_grpo_trainer.AsyncGRPOTrainer):  # type: ignor
         self.args.vllm_server_base_url = gateway_url
         if self.args.token_budget is None:  # TRL would ask vLLM, whose default this is.
             self.args.token_budget = self.model.config.get_text_config().max_position_embeddings
+
+    def get_train_dataloader(self) -> Any:
+        dataloader = super().get_train_dataloader()
+        if self._rollout_dataset is not None:
+            self._rollout_dataset.model_version_fn = self._get_published_model_version
+        return dataloader
+
+    def _get_published_model_version(self) -> int:
+        """TRL calls it for each sample. After a failed sync, no other may follow."""
+        self._transfer.raise_if_failed()
+        return int(self.model_version)
 
     def _init_lora_sync(self, model: object) -> bool:
         """Publish the merged model instead of loading an adapter through vLLM's routes."""
@@ -86,6 +98,7 @@ class _WeightTransfer:
         self._given_publisher = publisher
         self._dtype = parse_dtype(dtype)
         self._resources = contextlib.ExitStack()
+        self._future: Future[Any] | None = None  # Of the last sync.
 
     def init_weight_transfer(self) -> None:
         """Start a run: one call of `train`."""
@@ -114,12 +127,19 @@ class _WeightTransfer:
             "model_version": trainer.model_version,
         }
         tensors = cast_tensors(iterator, self._dtype, self._keep_patterns)
-        future = self._publisher.publish_async(tensors, metadata, extra_files=self._model_files)
+        self._future = future = self._publisher.publish_async(
+            tensors, metadata, extra_files=self._model_files
+        )
         if not self._has_published:
             self._publisher.wait_for_fleet(
                 future.result().version, START_FLEET_FRACTION, trainer.args.vllm_server_timeout
             )
             self._has_published = True
+
+    def raise_if_failed(self) -> None:
+        if self._future is not None and self._future.done():
+            future, self._future = self._future, None
+            future.result()
 
     def pause(self) -> None:
         """Requests in flight continue on their own version."""

@@ -16,7 +16,12 @@ from trl.trainer.async_grpo_trainer import AsyncRolloutLoop, Rollout
 
 from weightcast.api.server import SESSION_HEADER
 from weightcast.config import load_config
-from weightcast.errors import ErrorCode, OperationTimeoutError, RequestAbortedError
+from weightcast.errors import (
+    ConfigurationError,
+    ErrorCode,
+    OperationTimeoutError,
+    RequestAbortedError,
+)
 from weightcast.log.client import LogClient
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.persistent import OriginConnections
@@ -122,6 +127,11 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
     async def _post(
         self, path: str, payload: dict[str, Any], timeout: float, max_retries: int = 3
     ) -> Any:
+        if path.endswith("/completions") and _session_id.get() is None:
+            raise ConfigurationError(
+                "a completion outside its rollout's context has no session, so its group could mix "
+                "versions: start its thread with asyncio.to_thread or copy_context().run"
+            )
         response = await self._retry(
             lambda: self._send_request("POST", path, payload, timeout), f"POST {path}", max_retries
         )

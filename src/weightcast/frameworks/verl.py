@@ -36,11 +36,17 @@ class WeightcastCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         is_master: bool = False,
         *,
         agent_directory: str,
+        allow_mixed_versions: bool = False,
         dtype: str | None = None,
         keep_dtype: str | Sequence[str] = (),
         extra_files: str | None = None,
         timeout_seconds: float = 600.0,
     ) -> None:
+        if allow_mixed_versions is not True:
+            raise ConfigurationError(
+                "verl continues a trajectory on the new weights after each sync, so one output can "
+                "mix versions: accept that with engine_kwargs.weightcast.allow_mixed_versions=true"
+            )
         self._agent_directory = agent_directory
         self._dtype = parse_dtype(dtype)
         self._keep_patterns = [keep_dtype] if isinstance(keep_dtype, str) else list(keep_dtype)

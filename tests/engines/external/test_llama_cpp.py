@@ -19,6 +19,7 @@ from tests.support.external_engine import (
 from tests.support.host import install_version, open_host, wait_for_serving_version
 from tests.support.http_api import get_token_ids, open_http_api
 from tests.support.tiny_gguf import find_llama_server, write_tiny_gguf
+from weightcast.engines.external import llama_cpp
 from weightcast.errors import InvalidRequestError
 
 LLAMA_SERVER = find_llama_server()
@@ -196,6 +197,41 @@ async def test_tokens_that_the_stream_omits_are_recovered(tmp_path, host, execut
     for token_count in range(1, 8):  # Some of these end inside a character.
         sink = await complete_request(executor, PROMPT, token_count)
         assert (sink.token_ids, sink.outcome) == (expected_token_ids[:token_count], "length")
+
+
+async def test_omitted_tokens_do_not_depend_on_a_repeatable_server(
+    tmp_path, host, executor, monkeypatch
+):
+    text = "\u00e9ab.c"
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1, repeated_text=text))
+    penalized = await complete_request(executor, PROMPT, 120, stop=".", presence_penalty=0.01)
+    assert (penalized.token_ids, penalized.text) == (
+        [3 + b for b in "\u00e9ab.".encode()],
+        text[:3],
+    )
+    create_body, positions = llama_cpp._create_body, set()
+
+    def create_unrepeatable_body(completion):
+        is_repeated = len(completion.prompt_ids) in positions
+        positions.add(len(completion.prompt_ids))
+        return create_body(completion) | {"logit_bias": {"270": 100} if is_repeated else {}}
+
+    monkeypatch.setattr(llama_cpp, "_create_body", create_unrepeatable_body)
+    sink = await complete_request(executor, PROMPT, 12)
+    assert (sink.token_ids, sink.outcome) == ([3 + b for b in 2 * text.encode()], "length")
+
+
+async def test_requests_that_together_exceed_a_shared_context_finish(tmp_path, host, list_servers):
+    command = SOCKET_COMMAND.replace("--ctx-size 8192", "--ctx-size 512 --kv-unified")
+    options = {"server_type": "llama.cpp", "command": command}
+    async with run_external_executor(tmp_path / "agent", **options) as executor:
+        await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+        server_ids = list_servers()
+        sinks = await asyncio.gather(
+            *(complete_request(executor, [1, 260 + index], 450) for index in range(4))
+        )
+        assert [(sink.outcome, len(sink.token_ids)) for sink in sinks] == [("length", 450)] * 4
+        assert list_servers() == server_ids
 
 
 async def test_killed_server_is_replaced(tmp_path, host, executor, list_servers):

@@ -8,7 +8,7 @@ from tests.support.host import RecordingSink
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.output import OutputBuffer
 from weightcast.engines.external.request import ParsedRequest
-from weightcast.engines.external.server_api import Delta
+from weightcast.engines.external.server_api import Delta, ServerApi
 
 
 def create_buffer(stop_texts=(), has_logprobs=False, max_tokens=100, **parameters):
@@ -53,6 +53,33 @@ def test_token_inside_a_character_waits_for_its_text():
     assert sink.token_ids == [1]
     output.add_deltas([Delta([3], "\u00e9")])
     assert (sink.token_ids, sink.text) == ([1, 2, 3], "a\u00e9")
+
+
+class ByteApi(ServerApi):
+    async def detokenize_prompt(self, prompt_ids):
+        return bytes(prompt_ids).decode(errors="replace")
+
+
+async def test_merged_event_that_ends_inside_a_character_waits():
+    api, (output, sink) = ByteApi(None), create_buffer()
+    for data, text, expected in (
+        (b"ab", "ab", b"ab"),
+        (b"c\xc3", "c", b"ab"),
+        (b"\xa9d", "\u00e9d", b"abc\xc3\xa9d"),
+    ):
+        await api.mark_partial_endings(deltas := [Delta(list(data), text)])
+        output.add_deltas(deltas)
+        assert (bytes(sink.token_ids), sink.text) == (expected, expected.decode())
+
+
+@pytest.mark.parametrize("texts", [["a..b.c"], ["a.", ".b.c"], ["a", ".."]])
+async def test_tokens_of_a_merged_event_end_at_the_stop_string(texts):
+    output, sink = create_buffer([".."], has_logprobs=True)
+    for text in texts:
+        output.add_deltas([Delta(list(text.encode()), text, [-1.0] * len(text))])
+    await output.remove_tokens_after_stop(list(b"."), ByteApi(None).detokenize_prompt)
+    output.finish(1)
+    assert (bytes(sink.token_ids), sink.text, len(sink.logprobs)) == (b"a..", "a", 3)
 
 
 def test_stop_string_within_min_tokens_does_not_end_the_output():

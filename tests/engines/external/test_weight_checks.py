@@ -199,6 +199,7 @@ def encode_configuration(**settings) -> dict[str, bytes]:
         (encode_configuration(rope_parameters={"rope_type": "yarn"}), " in rope_type,"),
         ({"generation_config.json": b'{"eos_token_id": [2, 3]}'}, " in eos_token_id,"),
         ({"chat_template.jinja": b"{{ messages }}"}, " in chat template,"),
+        ({"additional_chat_templates/tool_use.jinja": b"{{ tools }}"}, " in chat template,"),
         ({"tokenizer.json": b'{"model": {"vocab": {"a": 0}}}'}, " in vocabulary,"),
     ],
 )

@@ -20,8 +20,10 @@ _CONFIGURATION_PATTERNS = (
     "*config.json",
     "*token*.json",
     "*.model",
+    "additional_chat_templates/*",
     "chat_template*",
     "merges.txt",
+    "tekken.json",
     "vocab*",
 )
 _BLOCK_BYTES = 1 << 16

@@ -72,6 +72,18 @@ def _read_settings(directory: Path) -> Settings:
     return settings | _read_tokenizer_settings(directory, tokenizer)
 
 
+def _read_chat_templates(directory: Path, configuration: dict[str, Any]) -> dict[str, Any]:
+    """Return them by name. As in transformers, files replace those of the configuration."""
+    paths = {path.stem: path for path in directory.glob("additional_chat_templates/*.jinja")}
+    if (path := directory / "chat_template.jinja").exists():
+        paths["default"] = path
+    if paths:
+        return {name: path.read_text(errors="replace") for name, path in paths.items()}
+    if isinstance(templates := configuration.get("chat_template") or {}, list):
+        return {item.get("name"): item.get("template") for item in templates}
+    return templates if isinstance(templates, dict) else {"default": templates}
+
+
 def _read_tokenizer_settings(directory: Path, tokenizer: dict[str, Any]) -> Settings:
     configuration = _read_object(directory / "tokenizer_config.json")
     settings: Settings = {
@@ -79,15 +91,19 @@ def _read_tokenizer_settings(directory: Path, tokenizer: dict[str, Any]) -> Sett
         for name in ("bos_token", "eos_token", "add_bos_token", "add_eos_token")
         if (token := configuration.get(name)) is not None
     }
-    if (path := directory / "chat_template.jinja").exists():
-        settings["chat template"] = path.read_text(errors="replace")
-    elif template := configuration.get("chat_template"):
-        settings["chat template"] = template
+    if templates := _read_chat_templates(directory, configuration):
+        settings["chat template"] = templates
+    for name in ("chat_template.json", "tekken.json"):
+        if content := _read_object(directory / name):
+            settings[name] = content
     if not tokenizer:
         paths = [path for name in ("*.model", "vocab*", "merges*") for path in directory.glob(name)]
         return settings | {path.name: path.read_bytes() for path in paths}
     model = tokenizer.get("model", {})
-    added_tokens = {t.get("id"): t.get("content") for t in tokenizer.get("added_tokens", ())}
+    added_tokens = {
+        token.get("id"): (token.get("content"), bool(token.get("special")))
+        for token in tokenizer.get("added_tokens", ())
+    }
     merges = [pair if isinstance(pair, str) else " ".join(pair) for pair in model.get("merges", ())]
     settings["vocabulary"] = (model.get("vocab"), added_tokens, merges)
     post_processor = tokenizer.get("post_processor") or {}

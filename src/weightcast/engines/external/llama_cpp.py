@@ -1,7 +1,7 @@
 """llama.cpp's routes. Its OpenAI route reports token IDs only with logprobs, so this uses its own.
 
 A stream has no event for a token that ends inside a UTF-8 character. `tokens_predicted` reveals
-the omission, and the tokens are then recovered from the same request without streaming.
+the omission.
 """
 
 import contextlib
@@ -12,7 +12,9 @@ from typing import Any
 
 import msgspec
 
-from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.client import ServerClient, ServerError
+from weightcast.engines.external.llama_cpp_context import OVERFLOW_MESSAGE, ContextBudget
+from weightcast.engines.external.llama_cpp_omissions import Omission, OmissionResolver
 from weightcast.engines.external.request import derive_seed
 from weightcast.engines.external.server_api import (
     NEUTRAL_SAMPLING,
@@ -24,7 +26,6 @@ from weightcast.engines.external.server_api import (
 )
 from weightcast.engines.external.tensor_names import refuse_unused_weights
 from weightcast.engines.interface import TopLogprobs
-from weightcast.engines.logprobs import select_top_logprobs
 from weightcast.errors import InvalidRequestError
 
 # The command line and the model file can enable more samplers, and temperature is last by default.
@@ -36,7 +37,7 @@ _SAMPLER_SETTINGS = {
 }
 _WEIGHT_SUFFIXES = (".gguf", ".safetensors")
 _SHARD_INDEX = re.compile(r"-\d{5}(?=-of-\d{5}\.gguf$)")
-_CANDIDATE_COUNTS = (256, 1 << 20)  # The server clamps the second to its vocabulary.
+_MAX_OVERFLOW_COUNT = 3  # Of one request. Only the first precedes the limit on the context.
 
 
 class _Candidate(msgspec.Struct, gc=False):
@@ -52,8 +53,6 @@ class _Position(_Candidate, gc=False):
 
 
 class _Event(msgspec.Struct, gc=False):
-    """Also the reply to a request that is not streamed."""
-
     content: str = ""
     tokens: list[int] = []
     tokens_predicted: int = 0
@@ -66,9 +65,17 @@ class _Event(msgspec.Struct, gc=False):
     def finish_reason(self) -> str:
         return "length" if self.stop_type == "limit" else "stop"
 
+    def count_omitted_tokens(self, streamed: Delta) -> int:
+        return self.tokens_predicted - len(streamed.token_ids) - len(self.tokens)
+
+
+class _SlotSettings(msgspec.Struct):
+    n_ctx: int
+
 
 class _Properties(msgspec.Struct):
     model_path: str
+    default_generation_settings: _SlotSettings
 
 
 class _Adapter(msgspec.Struct):
@@ -102,6 +109,11 @@ class LlamaCppApi(ServerApi):
     server_name = "llama.cpp"
     grammar_fields = frozenset({"grammar", "json_schema"})
     passed_fields = ServerApi.passed_fields | grammar_fields
+
+    def __init__(self, client: ServerClient) -> None:
+        super().__init__(client)
+        self._context = ContextBudget()
+        self._omissions = OmissionResolver(client)
 
     async def check_files(self, directory: Path, ignored_patterns: Sequence[str]) -> None:
         """Require that the server has loaded every weight file. It fails on an unused tensor."""
@@ -142,39 +154,30 @@ class LlamaCppApi(ServerApi):
         # A grammar's state would not survive a new request.
         is_stateful = bool(parameters.keys() & (self.stateful_fields | self.grammar_fields))
         ignores_eos = "ignore_eos" in parameters and not parameters.keys() & self.grammar_fields
+        overflow_count = 0
         while True:
             streamed = Delta([], "")
-            omission = None
-            body = _create_body(completion) | {"stream": True}
-            stream = self.client.stream_events(
-                "/completion", body, _event_decoder, confirm_identity
-            )
-            async with contextlib.aclosing(stream):
-                async for events in stream:
-                    deltas, omission = _convert_events(events, streamed)
-                    yield deltas
-                    if omission is not None:
-                        break
+            try:
+                batches = self._run_attempt(completion, streamed, is_stateful, confirm_identity)
+                token_count = len(completion.prompt_ids) + completion.max_tokens
+                async with self._context.reserve_tokens(token_count), contextlib.aclosing(batches):
+                    async for deltas in batches:
+                        yield deltas
+            except ServerError as error:
+                if OVERFLOW_MESSAGE not in str(error):
+                    raise
+                properties = await self.client.get("/props", _Properties)
+                self._context.max_token_count = properties.default_generation_settings.n_ctx
+                overflow_count += 1
+                if overflow_count > _MAX_OVERFLOW_COUNT or (is_stateful and streamed.token_ids):
+                    raise
             token_ids, finish_reason = streamed.token_ids, streamed.finish_reason
-            last_delta = Delta([], "")
-            if omission is not None:
-                token_count = completion.max_tokens if is_stateful else omission.tokens_predicted
-                last_delta = await self._recover_tokens(completion, streamed, token_count)
-                await confirm_identity()
-                token_ids, finish_reason = (
-                    token_ids + last_delta.token_ids,
-                    last_delta.finish_reason,
-                )
-                is_cut_short = len(token_ids) == token_count < completion.max_tokens
-                if is_cut_short and finish_reason == "length":
-                    finish_reason = None
-            elif finish_reason is None:
-                return  # The stream was truncated.
             if finish_reason == "stop" and ignores_eos and token_ids:
-                finish_reason = "length" if len(token_ids) == completion.max_tokens else None
-            last_delta.finish_reason = finish_reason
-            yield [last_delta]
+                finish_reason = None
+            if len(token_ids) == completion.max_tokens:
+                finish_reason = finish_reason or "length"
             if finish_reason:
+                yield [Delta([], "", None, finish_reason)]
                 return
             completion = msgspec.structs.replace(
                 completion,
@@ -183,54 +186,55 @@ class LlamaCppApi(ServerApi):
                 seed=derive_seed(completion.seed, len(token_ids)),
             )
 
-    async def _recover_tokens(
-        self, completion: ServerRequest, streamed: Delta, token_count: int
-    ) -> Delta:
-        """Repeat the first `token_count` tokens with the same seed; return those not streamed."""
-        body = _create_body(completion) | {"n_predict": token_count}
-        reply = await self.client.post("/completion", body, _Event, has_timeout=False)
-        start_index = len(streamed.token_ids)
-        if reply.tokens[:start_index] != streamed.token_ids:
-            raise ServerError("the server omitted a token and did not reproduce its output")
-        text = reply.content[len(streamed.text) :]
-        token_ids, logprobs, top_logprobs = reply.tokens[start_index:], [], []
-        for index, token_id in enumerate(token_ids if completion.has_logprobs else (), start_index):
-            context_ids = completion.prompt_ids + reply.tokens[:index]
-            candidates = await self._read_candidates(context_ids, token_id)
-            logprobs.append(candidates[token_id])
-            top_logprobs.append(
-                select_top_logprobs(candidates.items(), completion.top_logprob_count)
-            )
-        return Delta(token_ids, text, logprobs, reply.finish_reason, top_logprobs)
+    async def _run_attempt(
+        self,
+        completion: ServerRequest,
+        streamed: Delta,
+        is_stateful: bool,
+        confirm_identity: Callable[[], Awaitable[None]],
+    ) -> AsyncGenerator[list[Delta], None]:
+        """Yield the tokens of one request to the server, and append them to `streamed`.
 
-    async def _read_candidates(self, prompt_ids: list[int], token_id: int) -> TopLogprobs:
-        """The grammar forces a token that the server reports, along with the alternatives."""
-        for candidate_count in _CANDIDATE_COUNTS:
-            body = {
-                "prompt": prompt_ids,
-                "n_predict": 1,
-                "n_probs": candidate_count,
-                "grammar": 'root ::= "a"',
-            }
-            reply = await self.client.post("/completion", body, _Event, has_timeout=False)
-            for position in reply.completion_probabilities:
-                if token_id in (candidates := position.get_candidates()):
-                    return candidates
-        raise ServerError(f"the server reports no logprob for {token_id=}")
+        Recovering an omission needs a free slot. So a stateless request ends at the first one,
+        and a stateful one is read to its end before that.
+        """
+        pending_events: list[_Event] = []
+        body = _create_body(completion) | {"stream": True}
+        stream = self.client.stream_events("/completion", body, _event_decoder, confirm_identity)
+        async with contextlib.aclosing(stream):
+            async for events in stream:
+                deltas = []
+                for event in events:
+                    if pending_events or event.error or event.count_omitted_tokens(streamed):
+                        pending_events.append(event)
+                    else:
+                        deltas.append(_append_event(streamed, event))
+                yield deltas
+                if pending_events and not is_stateful:
+                    del pending_events[1:]
+                    break
+        for event in pending_events:
+            if event.error is not None:
+                raise create_stream_error(event.error)
+            deltas = []
+            if token_count := event.count_omitted_tokens(streamed):
+                if token_count < 0 or (event.stop and event.finish_reason != "length"):
+                    raise ServerError("the server omitted tokens that are not valid UTF-8")
+                omission = Omission(
+                    token_count, next(iter(event.tokens), None), event.content.encode()
+                )
+                context_ids = completion.prompt_ids + streamed.token_ids
+                deltas = await self._omissions.recover_tokens(completion, context_ids, omission)
+                await confirm_identity()
+                streamed.token_ids += (delta.token_ids[0] for delta in deltas)
+            yield [*deltas, _append_event(streamed, event)]
+        if streamed.finish_reason is None and (is_stateful or not pending_events):
+            raise ServerError("the stream ended without a finish_reason")
 
 
-def _convert_events(events: list[_Event], streamed: Delta) -> tuple[list[Delta], _Event | None]:
-    """Convert `events` up to the first that follows an omission, and append them to `streamed`."""
-    deltas: list[Delta] = []
-    for event in events:
-        if event.error is not None:
-            raise create_stream_error(event.error)
-        if event.tokens_predicted != len(streamed.token_ids) + len(event.tokens):
-            return deltas, event
-        streamed.token_ids += event.tokens
-        streamed.text += event.content
-        logprobs = [candidate.logprob for candidate in event.completion_probabilities] or None
-        streamed.finish_reason = event.finish_reason if event.stop else None
-        top_logprobs = [position.get_candidates() for position in event.completion_probabilities]
-        deltas.append(Delta(event.tokens, event.content, logprobs, None, top_logprobs))
-    return deltas, None
+def _append_event(streamed: Delta, event: _Event) -> Delta:
+    streamed.token_ids += event.tokens
+    streamed.finish_reason = event.finish_reason if event.stop else None
+    logprobs = [candidate.logprob for candidate in event.completion_probabilities] or None
+    top_logprobs = [position.get_candidates() for position in event.completion_probabilities]
+    return Delta(event.tokens, event.content, logprobs, None, top_logprobs)

@@ -231,7 +231,10 @@ class ExternalModel(Model):
                 if is_report_due:  # Only now has the server's identity been confirmed.
                     sink.set_prompt_details(PromptDetails(prompt_ids))
                     is_report_due = False
+                await self.api.mark_partial_endings(deltas)
                 output.add_deltas(deltas)
                 if output.has_stop_text:
                     break
+        if output.has_stop_text:
+            await output.remove_tokens_after_stop(completion.prompt_ids, self.api.detokenize_prompt)
         output.finish(len(prompt_ids))

@@ -5,6 +5,8 @@ token is held while its text is incomplete, or may be the start of a stop string
 reason stop strings are matched here: a server would report a token and withhold its text.
 """
 
+from collections.abc import Awaitable, Callable
+
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.request import ParsedRequest
 from weightcast.engines.external.server_api import Delta
@@ -31,6 +33,9 @@ class OutputBuffer:
         self._logprobs: list[float] = []
         self._top_logprobs: list[TopLogprobs] = []
         self._text = ""
+        self._stop_text = ""
+        self._last_delta_token_count = 0
+        self._last_forwarded_ids: list[int] = []
 
     def add_deltas(self, deltas: list[Delta]) -> None:
         """Forward what is final. The last tokens wait for `finish`, so that they travel with it."""
@@ -40,10 +45,30 @@ class OutputBuffer:
             self._append_delta(delta)
             if self._request.stop_texts and self._apply_stop_texts(previous_length):
                 return
-            if delta.text and not (self._finish_reason or self._text.endswith(self._stop_prefixes)):
+            is_held = self._finish_reason or self._text.endswith(self._stop_prefixes)
+            if delta.text and not (is_held or delta.may_end_inside_character):
                 final_count, final_length = len(self._token_ids), len(self._text)
         if final_count:
             self._forward_tokens(final_count, final_length)
+
+    async def remove_tokens_after_stop(
+        self, context_ids: list[int], detokenize: Callable[[list[int]], Awaitable[str]]
+    ) -> None:
+        """A merged event may continue past the stop string. `context_ids` precede the output."""
+        if self._last_delta_token_count < 2:
+            return
+        # A tokenizer may strip the leading space of a text, so one more token precedes it.
+        previous_ids = self._last_forwarded_ids or context_ids[-1:]
+
+        async def count_stops(token_count: int) -> int:
+            text = await detokenize(previous_ids + self._token_ids[:token_count])
+            return text.count(self._stop_text)
+
+        start = len(self._token_ids) - self._last_delta_token_count
+        previous_stop_count, end = await count_stops(start), len(self._token_ids)
+        while end - 1 > start and await count_stops(end - 1) > previous_stop_count:
+            end -= 1
+        del self._token_ids[end:], self._logprobs[end:], self._top_logprobs[end:]
 
     def finish(self, prompt_token_count: int) -> None:
         if self._finish_reason is None:
@@ -58,6 +83,7 @@ class OutputBuffer:
                 raise ServerError(f"the server ended the request with {finish_reason=}")
             self._finish_reason = _FINISH_REASONS[finish_reason]
         self._token_ids += delta.token_ids
+        self._last_delta_token_count = len(delta.token_ids)
         self._text += delta.text
         self._remaining_count -= len(delta.token_ids)
         if self._remaining_count < 0:
@@ -83,6 +109,7 @@ class OutputBuffer:
             if (index := text.find(stop, max(0, previous_length - len(stop) + 1))) >= 0
         ]:
             index, length = min(matches)
+            self._stop_text = text[index : index + length]
             self._text = text[: index + length * self._request.includes_stop_text]
             self._finish_reason, self.has_stop_text = "stop", True
         return self.has_stop_text
@@ -93,4 +120,5 @@ class OutputBuffer:
         text, self._text = self._text[:text_length], self._text[text_length:]
         top_logprobs = self._top_logprobs[:token_count]
         del self._top_logprobs[:token_count]
+        self._last_forwarded_ids = token_ids[-1:]
         self._sink.add_tokens(token_ids, text, logprobs or None, top_logprobs)

@@ -49,6 +49,7 @@ class Delta(msgspec.Struct, gc=False):
     logprobs: list[float] | None = None
     finish_reason: str | None = None
     top_logprobs: Sequence[TopLogprobs] = ()  # At least the requested ones, in any order.
+    may_end_inside_character: bool = False  # Although it has text.
 
 
 class _DetokenizeReply(msgspec.Struct):
@@ -121,6 +122,8 @@ class ServerApi:
     logprobs_setting: ClassVar[str] = "its default settings"
     # Its API key does not protect the routes that replace weights, so it needs a private socket.
     has_unprotected_routes: ClassVar[bool] = False
+    # It reports the first part of the text of a token that ends inside a character.
+    splits_token_text: ClassVar[bool] = False
 
     def __init__(self, client: ServerClient) -> None:
         if self.has_unprotected_routes and not client.socket_path:
@@ -129,6 +132,7 @@ class ServerApi:
                 "start it with --uds PATH in a private directory, and pass --server-url unix:PATH"
             )
         self.client = client
+        self._is_partial_token: dict[int, bool] = {}  # At most the vocabulary.
 
     async def list_models(self) -> list[str]:
         return [card.id for card in (await self.client.get("/v1/models", _ModelList)).data]
@@ -140,6 +144,17 @@ class ServerApi:
     async def detokenize_prompt(self, prompt_ids: list[int]) -> str:
         reply = await self.client.post("/detokenize", {"tokens": prompt_ids}, _DetokenizeReply)
         return reply.prompt or reply.text or reply.content
+
+    async def mark_partial_endings(self, deltas: list[Delta]) -> None:
+        """A busy server merges tokens into one event, whose text omits an incomplete character."""
+        for delta in deltas:
+            min_token_count = 1 if self.splits_token_text else 2
+            if delta.text and not delta.finish_reason and len(delta.token_ids) >= min_token_count:
+                token_id = delta.token_ids[-1]
+                if token_id not in self._is_partial_token and delta is deltas[-1]:
+                    text = await self.detokenize_prompt([token_id])
+                    self._is_partial_token[token_id] = not text or text.endswith("\ufffd")
+                delta.may_end_inside_character = self._is_partial_token.get(token_id, True)
 
     def adapt_chat(self, chat: dict[str, Any], ends_with_reply: bool) -> dict[str, Any]:
         """Return the body for `tokenize_chat`, or raise InvalidRequestError.
@@ -158,7 +173,7 @@ class ServerApi:
     ) -> dict[str, Any]:
         """Return fields that end a stream at a stop string and keep its text, if any can.
 
-        A busy server merges tokens into one event, in which the engine can only cut the text.
+        A busy server merges tokens into one event, which the engine must otherwise detokenize.
         """
         return {}
 

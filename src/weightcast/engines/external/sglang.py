@@ -53,6 +53,7 @@ class _ChecksumReply(msgspec.Struct):
 class SglangApi(ReloadableServerApi):
     server_name = "SGLang"
     minimum_release = (1, 0, 1)
+    splits_token_text = True
     adapter_route_prefix = ""
     logprobs_setting = "SGLANG_RETURN_ORIGINAL_LOGPROB=1"
     grammar_fields = frozenset({"ebnf", "json_schema", "regex", "response_format"})

@@ -86,6 +86,12 @@ class VllmApi(ReloadableServerApi):
     def create_weight_control(self) -> VllmWeightControl:
         return VllmWeightControl(self.client)
 
+    def adapt_chat(self, chat: dict[str, Any], ends_with_reply: bool) -> dict[str, Any]:
+        for message in chat["messages"]:  # Only the chat route renames it, not /tokenize.
+            if "reasoning_content" in message:
+                message.setdefault("reasoning", message["reasoning_content"])
+        return super().adapt_chat(chat, ends_with_reply)
+
     def create_stop_fields(
         self, stop_texts: list[str], parameters: dict[str, Any]
     ) -> dict[str, Any]:

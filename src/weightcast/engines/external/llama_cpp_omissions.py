@@ -1,0 +1,167 @@
+"""Finds the tokens that llama.cpp's stream omits: those that end inside a UTF-8 character.
+
+The next event has their bytes, their number and the token that completes the character, which
+nearly always determine them. Generating them again would not: logits depend on the batch.
+"""
+
+import codecs
+import math
+import random
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import msgspec
+
+from weightcast.engines.external.client import ServerClient, ServerError
+from weightcast.engines.external.server_api import Delta, ServerRequest
+from weightcast.engines.logprobs import select_top_logprobs
+
+_ALL_CANDIDATES = 1 << 20  # The server clamps it to its vocabulary.
+_CANDIDATE_COUNTS = (256, _ALL_CANDIDATES)
+_MIN_TEMPERATURE = 1e-5
+
+
+class _Candidate(msgspec.Struct, gc=False):
+    id: int
+    logprob: float
+    bytes: list[int]
+
+
+class _Position(msgspec.Struct, gc=False):
+    top_logprobs: list[_Candidate]
+
+
+class _CandidateReply(msgspec.Struct):
+    completion_probabilities: tuple[_Position]
+
+
+class Omission(NamedTuple):
+    token_count: int
+    next_token_id: int | None  # None at the end of the output, where the bytes are unknown too.
+    data: bytes  # Of the omitted tokens and the next one.
+
+
+def _ends_inside_character(data: bytes) -> bool:
+    decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
+    decoder.decode(data)
+    return bool(decoder.getstate()[0])
+
+
+class OmissionResolver:
+    def __init__(self, client: ServerClient) -> None:
+        self._client = client
+        self._pieces: dict[int, bytes] = {}  # The bytes of each token that is no valid text.
+        self._token_ids: dict[bytes, list[int]] = {}
+
+    async def recover_tokens(
+        self, completion: ServerRequest, context_ids: list[int], omission: Omission
+    ) -> list[Delta]:
+        """Return one delta for each omitted token."""
+        if not self._pieces:
+            await self._read_pieces(context_ids)
+        generator = random.Random(f"{completion.seed} {len(context_ids)}")
+        if omission.next_token_id is None:
+            return await self._sample_ending(completion, context_ids, omission, generator)
+        data = omission.data.removesuffix(self._pieces.get(omission.next_token_id, b""))
+        sequences = list(self._list_sequences(data, 0, omission.token_count))
+        if not sequences:
+            raise ServerError(f"the server omitted tokens that are not valid UTF-8: {omission}")
+        if len(sequences) == 1 and not completion.has_logprobs:
+            return [Delta([token_id], "") for token_id in sequences[0]]
+        scored_ids = [omission.next_token_id] * (len(sequences) > 1)
+        outputs = [
+            await self._score_tokens(completion, context_ids, [*token_ids, *scored_ids])
+            for token_ids in sequences
+        ]
+        return _select_output(completion, outputs, generator)[: omission.token_count]
+
+    def _list_sequences(self, data: bytes, start: int, token_count: int) -> Iterator[list[int]]:
+        """Yield each sequence of `token_count` omitted tokens with the bytes `data[start:]`."""
+        if not token_count:
+            yield from [[]] * (start == len(data))
+            return
+        for end in range(start + 1, len(data) + 1):
+            token_ids = self._token_ids.get(data[start:end], ())
+            for token_id in token_ids if token_ids and _ends_inside_character(data[:end]) else ():
+                for rest in self._list_sequences(data, end, token_count - 1):
+                    yield [token_id, *rest]
+
+    async def _sample_ending(
+        self,
+        completion: ServerRequest,
+        context_ids: list[int],
+        omission: Omission,
+        generator: random.Random,
+    ) -> list[Delta]:
+        """Sample the last tokens again, from those that end inside a character."""
+        deltas: list[Delta] = []
+        data = b""
+        for _ in range(omission.token_count):
+            allowed_ids = {
+                token_id
+                for token_id, piece in self._pieces.items()
+                if _ends_inside_character(data + piece)
+            }
+            logprobs = await self._read_logprobs(context_ids, allowed_ids)
+            outputs = [
+                [_create_delta(completion, token_id, logprobs)]
+                for token_id in logprobs
+                if token_id in allowed_ids
+            ]
+            deltas += _select_output(completion, outputs, generator)
+            context_ids = context_ids + deltas[-1].token_ids
+            data += self._pieces[context_ids[-1]]
+        deltas[-1].text = data.decode(errors="replace")
+        return deltas
+
+    async def _score_tokens(
+        self, completion: ServerRequest, context_ids: list[int], token_ids: list[int]
+    ) -> list[Delta]:
+        deltas = []
+        for index, token_id in enumerate(token_ids):
+            logprobs = await self._read_logprobs(context_ids + token_ids[:index], {token_id})
+            deltas.append(_create_delta(completion, token_id, logprobs))
+        return deltas
+
+    async def _read_pieces(self, context_ids: list[int]) -> None:
+        pieces, token_ids = {}, dict[bytes, list[int]]()
+        for candidate in await self._read_candidates(context_ids, _ALL_CANDIDATES):
+            piece = bytes(candidate.bytes)
+            if piece.decode(errors="ignore").encode() != piece:
+                pieces[candidate.id] = piece
+                token_ids.setdefault(piece, []).append(candidate.id)
+        self._pieces, self._token_ids = pieces, token_ids
+
+    async def _read_logprobs(self, context_ids: list[int], token_ids: set[int]) -> dict[int, float]:
+        """Return the logprobs of the most probable next tokens, and at least one of `token_ids`."""
+        for candidate_count in _CANDIDATE_COUNTS:
+            candidates = await self._read_candidates(context_ids, candidate_count)
+            if not token_ids.isdisjoint(logprobs := {item.id: item.logprob for item in candidates}):
+                return logprobs
+        raise ServerError(f"the server reports no logprob for {token_ids=!s:.100}")
+
+    async def _read_candidates(self, context_ids: list[int], count: int) -> list[_Candidate]:
+        """The grammar forces a token that the server reports, along with the alternatives."""
+        body = {"prompt": context_ids, "n_predict": 1, "n_probs": count, "grammar": 'root ::= "a"'}
+        reply = await self._client.post("/completion", body, _CandidateReply, has_timeout=False)
+        return reply.completion_probabilities[0].top_logprobs
+
+
+def _create_delta(completion: ServerRequest, token_id: int, logprobs: dict[int, float]) -> Delta:
+    top_logprobs = select_top_logprobs(logprobs.items(), completion.top_logprob_count)
+    return Delta([token_id], "", [logprobs[token_id]], None, [top_logprobs])
+
+
+def _select_output(
+    completion: ServerRequest, outputs: list[list[Delta]], generator: random.Random
+) -> list[Delta]:
+    """Draw one by its probability under the request's temperature and `logit_bias`."""
+    temperature = max(completion.parameters.get("temperature", 1.0), _MIN_TEMPERATURE)
+    biases = completion.parameters.get("logit_bias", {})
+    scores = [
+        sum(sum(item.logprobs or ()) + biases.get(str(item.token_ids[0]), 0) for item in output)
+        for output in outputs
+    ]
+    max_score = max(scores)
+    weights = [math.exp((score - max_score) / temperature) for score in scores]
+    return generator.choices(outputs, weights)[0]
