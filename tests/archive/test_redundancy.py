@@ -226,3 +226,23 @@ def test_origin_is_not_healthy_while_only_a_silent_peer_may_have_a_version(start
     holder.start()
     archive.wait_for_origins()
     assert [list_stored_versions(archive, origin) for origin in others] == [[1, 2], [1, 2]]
+
+
+@pytest.mark.parametrize("corrupt_version", [1, 2])
+def test_chain_that_is_corrupt_on_every_origin_is_repaired_from_a_host(
+    start_archive, corrupt_version
+):
+    archive = start_archive()
+    host = archive.add_host()
+    archive.publish_dense()
+    archive.publish_sparse()
+    archive.wait_for_packs()
+    archive.wait_for_hosts(2)
+    for origin in archive.origins:
+        archive.corrupt_chunk(origin, corrupt_version, 0)
+
+    archive.assert_fetchable(2)
+
+    wait_until(lambda: all(archive.is_pack_intact(origin, 2) for origin in archive.origins))
+    host.kill()
+    archive.assert_fetchable(2)

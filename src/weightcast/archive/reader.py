@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
-from collections.abc import Awaitable, Callable, Collection, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
 from functools import partial
 
 import msgspec
@@ -68,10 +68,17 @@ class ArchiveReader:
         *,
         timeout_seconds: float = 10.0,
         pacer: Pacer | None = None,
+        host_addresses: Sequence[str] = (),
     ) -> None:
+        """With `host_addresses`, the chunks come from those agents' slots."""
+        self._host_addresses = host_addresses
         self._config = origins.config
         # A learner may have no fleet token.
-        self._kind = NodeKind.PUBLISHER if origins.role is Role.PUBLISH else NodeKind.AGENT
+        self._kind = (
+            NodeKind.PUBLISHER
+            if origins.role is Role.PUBLISH and not host_addresses
+            else NodeKind.AGENT
+        )
         self._client = ArchiveClient(origins)
         self._timeout_seconds = timeout_seconds
         self._pacer = pacer
@@ -95,7 +102,7 @@ class ArchiveReader:
         config = dataclasses.replace(self._config, origins=origins)
         node = BroadcastNode(config, self._kind, pacer=self._pacer)
         with contextlib.closing(node):
-            node.set_parents([ORIGINS], LinkPurpose.ARCHIVE_READ)
+            node.set_parents(self._host_addresses or [ORIGINS], LinkPurpose.ARCHIVE_READ)
             yield node
 
     async def read_manifest(self, update_id: str) -> Manifest:

@@ -1,4 +1,4 @@
-"""Copies the packs that this origin lacks, or holds corrupt, from the other origins."""
+"""Copies the packs that this origin lacks, or holds corrupt, from its peers or from hosts."""
 
 import asyncio
 import contextlib
@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 from collections import deque
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -58,10 +58,13 @@ class ArchiveRefill:
         store: ArchiveStore,
         retention: ArchiveRetention,
         progress: PeerProgress,
+        find_holder_addresses: Callable[[int], list[str]],
     ) -> None:
         self.wakeup = asyncio.Event()
         self._address = address
+        self._peers = peers
         self._progress = progress
+        self._find_holder_addresses = find_holder_addresses
         self._client = ArchiveClient(peers)
         self._reader = ArchiveReader(peers, timeout_seconds=PEER_TIMEOUT_SECONDS)
         # It also reads from this origin, whose corrupt pack may hold the only copy of a chunk.
@@ -276,6 +279,28 @@ class ArchiveRefill:
             )
 
     async def _refill(self, entry: _MissingEntry) -> None:
+        try:
+            await self._copy_from_peers(entry)
+        except VersionUnavailableError as error:
+            pack = self._store.packs.get(entry.update_id)
+            # Without a table digest, nothing verifies a host's compressed payload.
+            if pack is None or not pack.summary.table_digest:
+                raise
+            if not (addresses := self._find_holder_addresses(entry.version)):
+                raise
+            try:
+                await self._copy_from_hosts(pack.summary, addresses)
+            except WeightcastError as host_error:
+                raise VersionUnavailableError(f"{error}; {addresses=}: {host_error}") from error
+
+    async def _copy_from_hosts(self, pack: PackSummary, addresses: list[str]) -> None:
+        """Replace a pack whose chain is damaged on every origin with a full copy."""
+        reader = ArchiveReader(
+            self._peers, timeout_seconds=PEER_TIMEOUT_SECONDS, host_addresses=addresses
+        )
+        await copy_pack(self._store, reader, msgspec.structs.replace(pack, base_update_id=None))
+
+    async def _copy_from_peers(self, entry: _MissingEntry) -> None:
         chain, address = await self._client.read_chain(
             entry.update_id, PEER_TIMEOUT_SECONDS, [self._address]
         )

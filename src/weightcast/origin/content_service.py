@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
@@ -31,6 +31,7 @@ from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.log_service import LogService
 from weightcast.origin.messages import OriginProgress, ReadProgress
 from weightcast.origin.peer_progress import PeerProgress
+from weightcast.origin.pinned_versions import PinnedVersions
 from weightcast.origin.storage_service import StorageService
 from weightcast.origin.upload_announcer import UploadAnnouncer
 from weightcast.origin.upload_receiver import UploadReceiver
@@ -74,7 +75,7 @@ class ContentService:
         server: Server,
         peers: OriginConnections,
         log_service: LogService,
-        get_pinned_versions: Callable[[], Iterable[int]],
+        pinned_versions: PinnedVersions,
         archive_limit_bytes: int | None = None,
     ) -> None:
         self.node = BroadcastNode(config, NodeKind.ORIGIN, address, open_source=self._open_source)
@@ -87,12 +88,18 @@ class ContentService:
             on_corruption=lambda: self._refill.handle_corruption(),
         )
         self._retention = ArchiveRetention(log_service, self._store, lambda: self._receiver.uploads)
-        self._retention.get_pinned_versions = get_pinned_versions
+        self._retention.get_pinned_versions = pinned_versions.find_versions
         self._progress = PeerProgress(address, peers, log_service)
         self._progress.on_progress = self._retention.adopt_progress
         self._copied_head_version = 0  # The head at the last check for a due full copy.
         self._refill: ArchiveRefill = ArchiveRefill(
-            address, peers, log_service, self._store, self._retention, self._progress
+            address,
+            peers,
+            log_service,
+            self._store,
+            self._retention,
+            self._progress,
+            pinned_versions.find_holder_addresses,
         )
         self._announcer = UploadAnnouncer(server.router, log_service)
         self._receiver: UploadReceiver = UploadReceiver(

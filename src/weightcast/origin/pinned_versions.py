@@ -1,6 +1,7 @@
-"""The versions that the fleet's requests and sessions pin, which the archive must keep."""
+"""The fleet as the archive needs it: the versions that it pins, and the hosts that hold them."""
 
 import math
+import random
 
 from weightcast.origin.fleet_service import FleetService
 from weightcast.system.runtime import get_boot_seconds
@@ -20,6 +21,17 @@ class PinnedVersions:
             self._host_versions = self._scan_roster()
         fleet = self._fleet
         return self._host_versions.union(fleet.sessions.get_open_counts(), fleet.requested_versions)
+
+    def find_holder_addresses(self, version: int) -> list[str]:
+        """Return a random agent for each partition of `version` that any holds."""
+        reports = list(self._fleet.roster.reports.values())
+        random.shuffle(reports)
+        addresses = {
+            report.state.partition: report.address
+            for report in reports
+            if any(item.version == version for item in report.state.versions)
+        }
+        return list(addresses.values())
 
     def _scan_roster(self) -> set[int]:
         versions: set[int] = set()

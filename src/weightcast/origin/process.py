@@ -60,7 +60,7 @@ async def serve_origin(
             server,
             peers,
             log_service,
-            PinnedVersions(fleet_service).find_versions,
+            PinnedVersions(fleet_service),
             archive_limit_bytes,
         )
         services = log_service, content_service, fleet_service

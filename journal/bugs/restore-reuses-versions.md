@@ -1,0 +1,11 @@
+# A restore of every origin reuses version numbers and loses revocations (open)
+
+- **Found by:** a model-run reader of the manual, which calls it a limit.
+- **Symptom:** without an archive URL, a restore of all origins loses the later versions, revocations, request IDs and session deletions. Numbers are used again, and a host that is cut off admits on a lost version until its lease ends.
+- **Why no fix is possible:** take two runs that agree up to a backup. In one nothing else happens. In the other the cluster publishes and revokes, those clients and hosts then stop or are cut off, and every disk is restored. The origins and all that they can reach have the same state in both, and the first run must go on with the next number. So the second does too. Likewise, the cut-off host sees the same as in an outage of the origins, through which it must admit.
+- **Options that were considered:**
+  - Hosts as witnesses. They have only the fleet token, which must not change the log, and they may be the ones that are gone.
+  - Skipping numbers after a restore. Origins cannot know how many, and the log has no gaps.
+  - Treating a missing lease marker as a restore. A crash or a reboot looks the same.
+- **What was fixed around it:** a rolled-back lease table is no longer trusted ([saved-leases.md](saved-leases.md)), so from version 5 on, no number is reused while a cut-off host still admits. A disk from before the restore cannot fork the log ([abandoned-disk-forks-log.md](abandoned-disk-forks-log.md)). State outside the origins prevents the loss of versions and revocations: use an archive URL.
+- **Tests:** `test_restore_of_every_origin_reuses_no_version_number`, `test_restore_of_every_origin_keeps_a_revocation` and `test_host_that_is_cut_off_stops_admitting_at_a_restore`, as expected failures.
