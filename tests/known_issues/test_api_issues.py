@@ -2,12 +2,13 @@
 
 import asyncio
 
+import openai
 import pytest
 
 import weightcast
-from tests.gateway.test_connections import API_KEY, ScriptedServer
+from tests.gateway.test_connections import API_KEY, MESSAGES, ScriptedServer
 from tests.support.http_api import get_token_ids, open_http_api
-from weightcast.api import resume_token
+from weightcast.api import connections, resume_token
 from weightcast.config import parse_address
 
 
@@ -44,3 +45,17 @@ async def test_default_server_does_not_answer_in_clear_text():
         status_line = await reader.readline()
         writer.close()
     assert b" 200 " not in status_line
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server cannot detect the proxy")
+async def test_openai_client_does_not_repeat_a_request_behind_a_proxy(monkeypatch):
+    monkeypatch.setattr(connections, "INTERIM_RESPONSE_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(connections, "_CONTINUE_RESPONSE", b"")  # As if a proxy dropped it.
+    server = ScriptedServer()
+    async with (
+        server.api.listen(server.address),
+        server.create_client(timeout=2, max_retries=1) as client,
+    ):
+        with pytest.raises(openai.APIError):
+            await client.chat.completions.create(model="m", messages=MESSAGES)
+    assert server.trajectories.qsize() == 1
