@@ -30,6 +30,19 @@ for name in FLEET_TOKEN PUBLISH_TOKEN API_KEY; do
     export "WEIGHTCAST_$name=$(openssl rand -hex 16)"
 done
 mkdir -p "$run_directory"
+export CLUSTER_STATE_FILE=$run_directory/state-$start_id
+echo running >"$CLUSTER_STATE_FILE"
+# Each job writes its own state before it reads the others', so two never both continue.
+for path in "$run_directory"/state-*; do
+    job_id=${path##*/state-} && job_id=${job_id%.*}
+    [[ $job_id != "$SLURM_JOB_ID" && $(<"$path") == running ]] || continue
+    running_ids=$(squeue --all --noheader --format=%A --states=RUNNING,SUSPENDED,STOPPED)
+    if grep --quiet --line-regexp --fixed-strings "$job_id" <<<"$running_ids"; then
+        echo stopping >"$CLUSTER_STATE_FILE"
+        echo "job $job_id is still running in RUN_DIRECTORY=$run_directory" >&2
+        exit 1
+    fi
+done
 tls_variables=$(weightcast certificates "$run_directory/tls" "${nodes[@]}")
 eval "$tls_variables"
 if [[ ! -v ORIGIN_DIRECTORY ]] && ! flock --nonblock "$run_directory/flock.test" true; then
@@ -39,8 +52,6 @@ fi
 rm -f "$run_directory"/{flock.test,cluster.env} # An existing file would keep its mode.
 # For `source cluster.env; weightcast status`.
 (umask 077 && export -p | grep '^declare -x WEIGHTCAST_' >"$run_directory/cluster.env")
-export CLUSTER_STATE_FILE=$run_directory/state-$start_id
-echo running >"$CLUSTER_STATE_FILE"
 
 # usage: run_server AGENT_DIRECTORY ROLE PORT [ARGUMENT...]
 # Slurm does not restart a task, so this restarts the server until the task gets SIGTERM.

@@ -5,6 +5,7 @@ import signal
 import struct
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -82,6 +83,31 @@ async def test_overwrite_refuses_a_conflict_before_any_change(
 
     assert list(tmp_path.iterdir()) == [output_directory]
     assert list(output_directory.iterdir()) == [output_directory / name]
+
+
+@pytest.mark.parametrize("rename_count", [0, 1])
+async def test_interrupted_overwrite_leaves_files_of_one_version(
+    cluster, tmp_path, monkeypatch, rename_count
+):
+    (tmp_path / "nested").mkdir()
+    paths = [tmp_path / "model.safetensors", tmp_path / "nested" / "config.json"]
+    for path in paths:
+        path.write_bytes(b"old")
+    synced_inodes, renamed_inodes, replace_path = [], [], Path.replace
+
+    def replace_until_failure(source, destination):
+        if len(renamed_inodes) == rename_count:
+            raise OSError("interrupted")
+        renamed_inodes.append(source.stat().st_ino)
+        return replace_path(source, destination)
+
+    monkeypatch.setattr(Path, "replace", replace_until_failure)
+    monkeypatch.setattr(os, "fsync", lambda fd: synced_inodes.append(os.fstat(fd).st_ino))
+    with pytest.raises(OSError, match="interrupted"):
+        await fetch_version(cluster.config, 1, tmp_path, overwrite=True)
+
+    assert [path.read_bytes() for path in paths if path.exists()] == [(b"old", b"{}")[rename_count]]
+    assert {*renamed_inodes, tmp_path.stat().st_ino} <= set(synced_inodes)
 
 
 async def test_file_that_appears_during_the_download_is_kept(cluster, tmp_path):

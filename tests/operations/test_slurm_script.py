@@ -21,6 +21,7 @@ COMMANDS = {
     "srun": "[ ! -e ending ] || exit 1; while [[ $1 == --* ]]; do shift; done; "
     'echo $$ >> steps; exec setsid "$@"',
     "scancel": '[ ! -e ending ] && kill -TERM -- $(sed "s/^/-/" steps) && rm steps',
+    "squeue": "cat running_job_ids",
     # The run directory is like a Lustre mount without the `flock` option.
     "flock": f'[[ $2 != "$RUN_DIRECTORY"/* ]] && exec {shutil.which("flock")} "$@"',
 }
@@ -57,7 +58,7 @@ def start_job(tmp_path):
         (tmp_path / "bin" / name).write_text(f"#!/usr/bin/env bash\n{script}\n")
         (tmp_path / "bin" / name).chmod(0o755)
 
-    def start(node, *learner_command, **variables):
+    def start(node, *learner_command, is_expected_to_start=True, **variables):
         environment = (
             os.environ
             | variables
@@ -74,7 +75,8 @@ def start_job(tmp_path):
             [*command, *learner_command], cwd=tmp_path, env=environment, process_group=0
         )
         ports = {7000, 7001, 7200, *range(7100, 7100 + int(variables.get("WORKER_COUNT", 1)))}
-        wait_until(lambda: all(find_server_command(tmp_path, port) for port in ports))
+        if is_expected_to_start:
+            wait_until(lambda: all(find_server_command(tmp_path, port) for port in ports))
         return job
 
     yield start
@@ -100,6 +102,22 @@ def test_job_without_flock_on_its_run_directory_leaves_no_slots_at_its_time_limi
     assert (tmp_path / "local/weightcast-7/origin-127.0.0.1-7.0").is_dir()
     assert (tmp_path / "run/cluster.env").stat().st_mode & 0o777 == 0o600
     assert "WEIGHTCAST_TLS_KEY_FILE" in (tmp_path / "run/cluster.env").read_text()
+
+
+def test_second_job_leaves_the_run_directory_of_a_running_one_unchanged(start_job, tmp_path):
+    (run_directory := tmp_path / "run").mkdir()
+    (run_directory / "state-6.0").write_text("running\n")
+    (run_directory / "cluster.env").write_text("job 6")
+    (tmp_path / "running_job_ids").write_text("6\n7\n")
+    job = start_job("127.0.0.1", "true", is_expected_to_start=False)
+    assert job.wait(60) == 1
+    assert (run_directory / "cluster.env").read_text() == "job 6"
+    assert not (run_directory / "tls").exists()
+
+    (tmp_path / "running_job_ids").write_text("66\n7\n")  # Job 6 ended with SIGKILL.
+    job = start_job("127.0.0.1", "sleep", "200")
+    job.kill()
+    job.wait(60)
 
 
 def test_a_preempted_learner_publishes_and_its_requeue_continues_the_archive(start_job, tmp_path):

@@ -15,6 +15,7 @@ from weightcast.errors import ConfigurationError, VersionUnavailableError
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
+from weightcast.system.directories import sync_directory, sync_file
 from weightcast.system.mapped_file import MappedFile, close_files
 from weightcast.system.parallel import get_thread_pool
 from weightcast.system.reaper import create_temporary_directory
@@ -87,9 +88,8 @@ def _read_acl(path: Path) -> bytes | None:
         raise
 
 
-def _move_file(source: Path, destination: Path) -> None:
-    """Replace `destination`, without permitting an access that it did not permit."""
-    destination.parent.mkdir(parents=True, exist_ok=True)
+def _restrict_permissions(source: Path, destination: Path) -> None:
+    """Let `source` permit no access that `destination` does not permit."""
     with contextlib.suppress(FileNotFoundError):
         old, new = destination.stat(), source.stat()
         mode = stat.S_IMODE(old.st_mode & new.st_mode)
@@ -105,7 +105,25 @@ def _move_file(source: Path, destination: Path) -> None:
             os.removexattr(source, _ACL_ATTRIBUTE)
         if mode != stat.S_IMODE(source.stat().st_mode):  # Some file systems refuse every chmod.
             source.chmod(mode)
-    source.replace(destination)
+
+
+def _install_files(manifest: Manifest, staging_directory: Path, directory: Path) -> None:
+    """Leave files of only one version wherever this is interrupted, even by a power loss.
+
+    The largest file is removed first and added last, so that no loader accepts a subset.
+    """
+    names = [Path(file.name) for file in sorted(manifest.files, key=lambda file: file.size)]
+    for name in names:
+        sync_file(staging_directory / name)
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        _restrict_permissions(staging_directory / name, directory / name)
+    for name in reversed(names[1:]):  # A version's only file is replaced atomically.
+        (directory / name).unlink(missing_ok=True)
+    for next_names in (names[:1], names[1:-1], names[1:][-1:], []):
+        for parent in {parent for name in names for parent in name.parents}:
+            sync_directory(directory / parent)
+        for name in next_names:
+            (staging_directory / name).replace(directory / name)
 
 
 async def fetch_version(
@@ -138,8 +156,10 @@ async def fetch_version(
                 # Another program may have written to the directory during the download.
                 _check_output_directory(output_directory, overwrite)
                 _check_destinations(output_directory, manifest)
-                for file in manifest.files:
-                    _move_file(staging_directory / file.name, output_directory / file.name)
+                install_files = partial(
+                    _install_files, manifest, staging_directory, output_directory
+                )
+                await run_in_thread(get_thread_pool(), install_files)
         except BaseException:
             if is_created:
                 with contextlib.suppress(OSError):
