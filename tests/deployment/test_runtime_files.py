@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 import tempfile
 
@@ -12,6 +13,7 @@ from tests.support.host import install_version, open_host
 from weightcast import ConfigurationError, LocalVersions
 from weightcast.system import directories
 from weightcast.system.tasks import cancel_tasks
+from weightcast.versions.admission import read_admission_record
 
 
 @contextlib.asynccontextmanager
@@ -53,6 +55,23 @@ async def test_version_that_cannot_be_pinned_is_revoked(tmp_path, name):
         (tmp_path / "versions/1" / name).unlink()
         await wait_until_async(lambda: not host.get_versions())
         assert f"{name!r} was deleted" in host.get_state().update_error
+
+
+@pytest.mark.parametrize("name", ["record", "manifest.json", "partition"])
+@pytest.mark.parametrize("is_truncated", [True, False])
+async def test_version_with_damaged_metadata_is_revoked(tmp_path, name, is_truncated):
+    async with run_host(tmp_path) as host:
+        path = tmp_path / "versions/1" / name
+        path.write_bytes(b"" if is_truncated else path.read_bytes()[:-1] + b"?")
+        os.utime(path, (1, 1))  # The write may be in the same clock tick as the file's creation.
+        await wait_until_async(lambda: not host.get_versions())
+        assert f"{name!r} was changed" in host.get_state().update_error
+
+
+async def test_damaged_admission_file_is_written_again(tmp_path):
+    async with run_host(tmp_path):
+        os.truncate(tmp_path / "admission", 0)
+        await wait_until_async(lambda: read_admission_record(tmp_path).current_version == 1)
 
 
 def test_long_temporary_directory_is_used_only_where_it_fits(tmp_path, monkeypatch):

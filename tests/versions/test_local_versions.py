@@ -1,6 +1,9 @@
 """The public pin API."""
 
 import asyncio
+import contextlib
+import os
+import resource
 import shutil
 import signal
 import sys
@@ -19,6 +22,7 @@ from tests.support.host import (
 from weightcast.format.safetensors import encode_header
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.admission import REVOCATION_CACHE_SECONDS
+from weightcast.versions.revocation_check import RevocationCheck
 
 
 @pytest.fixture
@@ -278,3 +282,81 @@ async def test_pin_ends_on_a_host_that_may_have_missed_a_revocation(directory, v
 
         with pytest.raises(weightcast.PinRevokedError, match="no lease within max_pin_seconds"):
             pin.check()
+
+
+async def test_pin_ends_when_its_path_names_the_slot_of_another_agent(directory, versions):
+    async with open_host(directory) as host:
+        await install_version(host, 1)
+        await wait_for_version(versions, 1)
+        pin = versions.pin_current_version()
+    shutil.rmtree(directory)
+    async with open_host(directory) as host:
+        await install_version(host, 1, create_files(seed=2))
+        await wait_for_version(versions, 1)
+
+        with pytest.raises(weightcast.PinRevokedError):
+            pin.load_tensors()
+        assert not pin.is_valid()
+        assert pin.get_eviction().is_urgent
+        assert get_refusal_code(pin.duplicate) == "version_unavailable"
+
+
+@contextlib.contextmanager
+def exhaust_descriptors():
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+@pytest.mark.parametrize("fault", ["no_descriptor", "deleted_file"])
+async def test_revocation_is_seen_when_the_admission_file_cannot_be_opened(directory, fault):
+    async with open_host(directory) as host:
+        await install_version(host, 2)
+        revocations = RevocationCheck(directory)
+        assert revocations.find_error(1) is None
+        if fault == "deleted_file":
+            (directory / "admission").unlink()
+        host.apply_revocations({1}, is_complete=True)
+
+        with exhaust_descriptors() if fault == "no_descriptor" else contextlib.nullcontext():
+            revocations.read_record()
+            assert revocations.is_revoked(1)
+            assert revocations.find_error(2) is None
+        revocations.close()
+
+
+@pytest.mark.parametrize("fault", ["truncated_file", "deleted_file", "other_format"])
+async def test_no_token_is_valid_while_revocations_are_unreadable(directory, fault):
+    path, revocations = directory / "admission", RevocationCheck(directory)
+    async with open_host(directory) as host:
+        await install_version(host, 1)
+        assert revocations.find_error(1) is None
+    content = path.read_bytes()
+    if fault == "deleted_file":
+        path.unlink()
+    elif fault == "truncated_file":
+        os.truncate(path, 10)
+    else:
+        path.write_bytes(b"\xff" + content[1:])
+
+    revocations.read_record()
+    assert "cannot check for revocations" in str(revocations.find_error(1))
+    path.write_bytes(content)
+    revocations.read_record()
+    assert revocations.find_error(1) is None
+    revocations.close()
+
+
+async def test_link_reconnects_after_the_process_had_no_free_descriptor(directory, versions):
+    link = versions._link
+    with exhaust_descriptors():
+        for _ in range(3):  # An attempt in progress may have its socket already.
+            link.last_error = ""
+            await wait_until_async(lambda: link.last_error or not link._thread.is_alive())
+    assert link._thread.is_alive()
+    async with open_host(directory) as host:
+        await install_version(host, 1)
+        await wait_for_version(versions, 1)

@@ -1,16 +1,21 @@
 """The agent's side of the admission record: the current version, and the one that is leased."""
 
+import contextlib
 import uuid
 from collections.abc import Callable
 from typing import Any
 
 from msgspec.structs import replace
 
-from weightcast.errors import ErrorCode
+from weightcast.errors import ConfigurationError, ErrorCode
 from weightcast.format.partition import Partition
 from weightcast.log.lease_table import exceeds_lag
 from weightcast.system.runtime import get_boot_seconds
-from weightcast.versions.admission import AdmissionRecord, write_admission_record
+from weightcast.versions.admission import (
+    AdmissionRecord,
+    read_admission_file,
+    write_admission_record,
+)
 from weightcast.versions.link import WorkerReport
 
 
@@ -87,6 +92,15 @@ class AdmissionWriter:
                 callback(record.lease_version)
         if has_changed or record.current_version != previous.current_version:
             self._on_change()
+
+    def repair_file(self) -> None:
+        """Write the record again if another process has changed the file."""
+        with contextlib.suppress(ConfigurationError):  # The format version has been changed.
+            if read_admission_file(self.descriptor) == self.record:
+                return
+        with contextlib.suppress(OSError):  # The file system is full; the next call retries.
+            write_admission_record(self.descriptor, self.record)
+            self._on_write()
 
     def _update_fallback_versions(self) -> None:
         versions = self.fallback_versions

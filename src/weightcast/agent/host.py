@@ -23,7 +23,11 @@ from weightcast.log.entry import ClusterSettings, LogEntry
 from weightcast.system.directories import LOCK_FILE, lock_directory
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.system.tasks import cancel_tasks, run_all, start_task
-from weightcast.versions.admission import read_admission_record, write_admission_record
+from weightcast.versions.admission import (
+    open_admission_file,
+    read_admission_record,
+    write_admission_record,
+)
 from weightcast.versions.layout import (
     ADMISSION_FILE,
     SLOTS_DIRECTORY,
@@ -58,10 +62,6 @@ class _Resident:
     eviction: asyncio.Task[None] | None = None
     eviction_boot_seconds: float = math.inf
     revocation_boot_seconds: float = math.inf
-
-
-def _open_admission_file(directory: Path) -> int:
-    return os.open(directory / ADMISSION_FILE, os.O_RDWR | os.O_CREAT, 0o644)
 
 
 class Host:
@@ -118,7 +118,7 @@ class Host:
         with contextlib.suppress(ConfigurationError):  # The record has another format.
             revoked_versions = read_admission_record(self._directory).revoked_versions
         try:
-            self._admission.descriptor = _open_admission_file(self._directory)
+            self._admission.descriptor = open_admission_file(self._directory)
             self._admission.reset(revoked_versions=revoked_versions)
             versions = await asyncio.to_thread(self._pool.recover_versions)
             self._open_link()
@@ -175,8 +175,9 @@ class Host:
                 self._recreate_files(missing_names)
             previous_names = missing_names
             for resident in list(self._residents.values()):
-                if not resident.eviction and (name := resident.slot.find_missing_metadata()):
-                    self.revoke_corrupt_version(resident.data, f"file {name!r} was deleted")
+                if not resident.eviction and (cause := resident.slot.describe_metadata_damage()):
+                    self.revoke_corrupt_version(resident.data, cause)
+            self._admission.repair_file()
 
     def _recreate_files(self, missing_names: list[str]) -> None:
         if not os.fstat(self._lock_descriptor).st_nlink:  # Raises if another agent has started.
@@ -184,7 +185,7 @@ class Host:
             os.close(self._lock_descriptor)
             self._lock_descriptor = lock_descriptor
         if ADMISSION_FILE in missing_names:
-            descriptor = _open_admission_file(self._directory)
+            descriptor = open_admission_file(self._directory)
             write_admission_record(descriptor, self._admission.record)
             os.close(self._admission.descriptor)
             self._admission.descriptor = descriptor

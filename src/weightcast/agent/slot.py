@@ -30,6 +30,7 @@ from weightcast.versions.layout import RecordHeader, SlotState
 
 _RESERVED_RECORD_BYTES = 128 * KIB  # So that a commit succeeds on a full file system.
 _MIN_FREE_SLOT_COUNT = 4  # The free space, in slots, below which no mapped page is removed.
+_METADATA_FILES = layout.RECORD_FILE, layout.MANIFEST_FILE, layout.PARTITION_FILE
 _READ_ONLY_MODE = 0o440  # The agent writes through the mapping that it made before.
 _TIMESTAMP_RESOLUTION_SECONDS = 1.0  # The coarsest of Linux's own file systems.
 
@@ -56,6 +57,8 @@ class Slot:
         self._files: dict[FileSpec, LazyMappedFile] = {}
         self._pending_steps: list[tuple[LazyMappedFile, int]] = []  # Each with its offset.
         self._statuses: dict[str, FileStatus] = {}  # Of `_files`, by name.
+        self._metadata_statuses: dict[str, FileStatus] = {}  # By name, at the commit.
+        self._record_content = b""  # At the commit.
         self._record_descriptor = -1
         self._lock = threading.Lock()
         self._may_have_readers = False
@@ -78,11 +81,17 @@ class Slot:
     def get_committed_files(self) -> CommittedFiles:
         return CommittedFiles(self._files_path, self._statuses.copy())
 
-    def find_missing_metadata(self) -> str | None:
-        """Return the name of a deleted file that a pin needs, beside the version's own."""
-        names = layout.RECORD_FILE, layout.MANIFEST_FILE
-        partition_names = () if self._partition.is_whole else (layout.PARTITION_FILE,)
-        return next((n for n in (*names, *partition_names) if not (self._path / n).exists()), None)
+    def describe_metadata_damage(self) -> str:
+        """Name a changed file that a pin needs, beside the version's own. Not during eviction."""
+        statuses = self._read_metadata_statuses()
+        for name in _METADATA_FILES:
+            if name not in statuses:
+                if name != layout.PARTITION_FILE or not self._partition.is_whole:
+                    return f"file {name!r} was deleted"
+            elif statuses[name] != self._metadata_statuses.get(name):
+                return f"file {name!r} was changed"
+        content = os.pread(self._record_descriptor, len(self._record_content), 0)
+        return "" if content == self._record_content else f"file {layout.RECORD_FILE!r} was changed"
 
     def load(self, path: Path) -> tuple[LogEntry, VersionData]:
         """Map the version that an earlier agent left in `path`. The caller verifies its content."""
@@ -102,7 +111,7 @@ class Slot:
             raise ChecksumMismatchError(difference)
         data = self._map_files(manifest)
         self._record_modification_times()
-        self.set_header(RecordHeader(SlotState.RESIDENT))
+        self._mark_resident()
         return entry, data
 
     def create_files(
@@ -168,7 +177,7 @@ class Slot:
         self._record_modification_times()
         self.committed_update_id = entry.update_id
         layout.write_entry(self._record_descriptor, entry)
-        self.set_header(RecordHeader(SlotState.RESIDENT))
+        self._mark_resident()
         self._move_to(layout.get_version_directory(self._data_directory, entry.version))
 
     def set_header(self, header: RecordHeader) -> None:
@@ -204,6 +213,22 @@ class Slot:
             self._close_record()
             while self._files:
                 self._files.popitem()[1].close()
+
+    def _mark_resident(self) -> None:
+        self.set_header(RecordHeader(SlotState.RESIDENT))
+        self._metadata_statuses = self._read_metadata_statuses()
+        size = os.fstat(self._record_descriptor).st_size
+        self._record_content = os.pread(self._record_descriptor, size, 0)
+
+    def _read_metadata_statuses(self) -> dict[str, FileStatus]:
+        statuses = {}
+        for name in _METADATA_FILES:
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                status = (self._path / name).stat()
+                # A cancelled eviction has written the record, so its content is compared instead.
+                nanoseconds = 0 if name == layout.RECORD_FILE else status.st_mtime_ns
+                statuses[name] = FileStatus(status.st_size, status.st_ino, nanoseconds)
+        return statuses
 
     def _map_files(self, manifest: Manifest) -> VersionData:
         self.copy_id = (self._path / layout.MANIFEST_FILE).stat().st_mtime_ns

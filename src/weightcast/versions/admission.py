@@ -4,6 +4,8 @@ The agent writes it and every worker evaluates it against the clock itself, so a
 agent cannot keep its workers admitting past the lease.
 """
 
+import contextlib
+import fcntl
 import os
 import struct
 import zlib
@@ -62,6 +64,23 @@ _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(AdmissionRecord)
 
 
+def open_admission_file(directory: Path) -> int:
+    """For the agent. Its lock tells readers that the file is up to date even if it is unlinked."""
+    descriptor = os.open(directory / ADMISSION_FILE, os.O_RDWR | os.O_CREAT, 0o644)
+    with contextlib.suppress(BlockingIOError):  # Readers then rely on it only while it is linked.
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    return descriptor
+
+
+def has_admission_writer(descriptor: int) -> bool:
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    fcntl.flock(descriptor, fcntl.LOCK_UN)
+    return False
+
+
 def write_admission_record(descriptor: int, record: AdmissionRecord) -> None:
     payload = _encoder.encode(record)
     header = _HEADER.pack(LAYOUT_FORMAT_VERSION, len(payload), zlib.crc32(payload))
@@ -76,14 +95,19 @@ def read_admission_record(directory: Path) -> AdmissionRecord:
     except OSError:
         return AdmissionRecord()
     try:
-        for _ in range(_READ_ATTEMPT_COUNT):
-            content = os.pread(descriptor, _MAX_RECORD_SIZE, 0)
-            if len(content) > _HEADER.size:
-                format_version, length, checksum = _HEADER.unpack_from(content)
-                payload = content[_HEADER.size : _HEADER.size + length]
-                if payload and zlib.crc32(payload) == checksum:
-                    check_format_version(format_version)
-                    return _decoder.decode(payload)
-        return AdmissionRecord()
+        return read_admission_file(descriptor) or AdmissionRecord()
     finally:
         os.close(descriptor)
+
+
+def read_admission_file(descriptor: int) -> AdmissionRecord | None:
+    """Return None if the record is damaged. Raises ConfigurationError for another format."""
+    for _ in range(_READ_ATTEMPT_COUNT):
+        content = os.pread(descriptor, _MAX_RECORD_SIZE, 0)
+        if len(content) > _HEADER.size:
+            format_version, length, checksum = _HEADER.unpack_from(content)
+            payload = content[_HEADER.size : _HEADER.size + length]
+            if payload and zlib.crc32(payload) == checksum:
+                check_format_version(format_version)
+                return _decoder.decode(payload)
+    return None

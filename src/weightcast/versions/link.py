@@ -250,17 +250,22 @@ class LinkClient:
 
     def _run(self) -> None:
         while not self._stop.is_set():
-            with _create_socket() as connection:
-                try:
-                    with _open_socket_path(self._directory) as path:
-                        connection.connect(path)
-                    self._connection, self._sent_report, self.last_error = connection, None, ""
-                    self._receive_notices(connection)
-                except OSError as error:
-                    self.last_error = error.strerror or str(error)
+            try:
+                self._run_connection()
+            except OSError as error:
+                self.last_error = error.strerror or str(error)
+            self._stop.wait(_RECONNECT_INTERVAL_SECONDS)
+
+    def _run_connection(self) -> None:
+        with _create_socket() as connection:
+            with _open_socket_path(self._directory) as path:
+                connection.connect(path)
+            self._connection, self._sent_report, self.last_error = connection, None, ""
+            try:
+                self._receive_notices(connection)
+            finally:
                 with self._lock:
                     self._connection = None
-            self._stop.wait(_RECONNECT_INTERVAL_SECONDS)
 
     def _receive_notices(self, connection: socket.socket) -> None:
         poller = select.poll()

@@ -48,9 +48,7 @@ class LocalVersions:
     def __init__(self, agent_directory: str | os.PathLike[str]) -> None:
         self._directory = Path(agent_directory).absolute()
         self._condition = threading.Condition()
-        self._revocations = (
-            RevocationCheck(self._directory) if self._pins_check_revocations else None
-        )
+        self.revocations = RevocationCheck(self._directory)
         self._pins: dict[VersionPin, Eviction | None] = {}  # With the last eviction announced.
         # A record counts only if it is from an agent that was seen alive and is not older than one
         # already read. That rejects a directory left from before a reboot or restored from a copy.
@@ -80,6 +78,7 @@ class LocalVersions:
             pins = list(self._pins)
         for pin in pins:
             pin.release()
+        self.revocations.close()
 
     def add_activation_callback(self, callback: Callable[[int], object]) -> None:
         """Call `callback(version)` when the host's current version changes; some may be skipped.
@@ -128,7 +127,7 @@ class LocalVersions:
     def pin_version(self, version: int, digest: str | None = None) -> VersionPin:
         """Pin a resident version for work that already runs on it, or raise RequestRefusedError."""
         pin = self._create_pin(version)
-        pin.revocations = self._revocations
+        pin.revocations = self.revocations if self._pins_check_revocations else None
         with self._condition:
             self._pins[pin] = None
         try:
@@ -224,7 +223,7 @@ class LocalVersions:
         return record
 
     def _check_not_revoked(self, version: int, code: str) -> None:
-        if self._revocations and (error := self._revocations.find_error(version)):
+        if self._pins_check_revocations and (error := self.revocations.find_error(version)):
             raise RequestRefusedError(str(error), code)
 
     def _remove_pin(self, pin: VersionPin) -> None:
@@ -253,8 +252,7 @@ class LocalVersions:
     def announce_changes(self) -> None:
         """Run the callbacks for what has changed since the last call."""
         evictions = {}
-        if self._revocations:  # It must see each lease: a restarted agent's record has none.
-            self._revocations.read_record()
+        self.revocations.read_record()  # It must see each lease: a new agent's record has none.
         with self._condition:
             record = self.read_admission_record()
             for pin, announced_eviction in self._pins.items():

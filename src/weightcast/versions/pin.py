@@ -18,7 +18,7 @@ from weightcast.versions.layout import SlotState
 from weightcast.versions.revocation_check import RevocationCheck
 from weightcast.versions.tensors import TensorView, map_tensors
 
-# A pin outside the agent's directory is safe, but its memory is not counted in the host's bound.
+# A copy stays valid when its slot leaves the agent's directory, but no agent manages it any more.
 _ORPHAN_WINDOW_SECONDS = 5.0
 
 
@@ -38,7 +38,8 @@ class VersionPin:
     """One complete, verified version. Its files and tensors are valid only while the pin is.
 
     The host revokes a pin whose slot it urgently needs, whose files have changed, or whose version
-    the log has lost or revoked. So call `check()` after computing a result and before using it.
+    the log has lost or revoked. A pin also ends if its slot is deleted, because `directory` may
+    then name other files. So call `check()` after computing a result and before using it.
     Leaving a `with` block does that, then releases the pin.
     """
 
@@ -52,8 +53,9 @@ class VersionPin:
         self.is_copied = False
         self.revocations: RevocationCheck | None = None
         self._is_detached = False  # The slot was given up, and the pin stands for the copy alone.
+        self._is_orphaned = False  # `directory` has ceased to name the pinned slot.
         self._agent_directory = agent_directory
-        self._record_path = path / layout.RECORD_FILE
+        self._record_path = str(path / layout.RECORD_FILE)
         self._on_release = on_release
         self._orphan_eviction: Eviction | None = None
         self._lock = threading.Lock()  # Keeps `release` from closing a descriptor in use.
@@ -64,6 +66,7 @@ class VersionPin:
             raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE) from None
         try:
             fcntl.flock(self._descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            self._record_status = os.fstat(self._descriptor)
             # The part of the version whose files are in `directory`. `digest` is of the whole.
             self.partition = layout.read_partition(path)
             if layout.read_header(self._descriptor).state != SlotState.RESIDENT:
@@ -85,7 +88,8 @@ class VersionPin:
         with self._lock:
             if self._descriptor < 0:
                 return self._is_detached
-            return layout.is_content_intact(self._descriptor)
+            is_intact = layout.is_content_intact(self._descriptor)
+            return is_intact and (self.is_copied or self._is_in_agent_directory())
 
     def check(self) -> None:
         if error := self._find_revocation():
@@ -146,8 +150,8 @@ class VersionPin:
             if state != SlotState.RESIDENT:
                 return Eviction(self.version, deadline, is_urgent=state != SlotState.EVICTING)
             if self._orphan_eviction is None and not self._is_in_agent_directory():
-                deadline = get_boot_seconds() + _ORPHAN_WINDOW_SECONDS
-                self._orphan_eviction = Eviction(self.version, deadline, is_urgent=False)
+                deadline = get_boot_seconds() + _ORPHAN_WINDOW_SECONDS if self.is_copied else 0.0
+                self._orphan_eviction = Eviction(self.version, deadline, not self.is_copied)
             return self._orphan_eviction
 
     def load_tensors(self) -> dict[str, TensorView]:
@@ -159,7 +163,12 @@ class VersionPin:
 
     def duplicate(self) -> "VersionPin":
         """Return a pin on the same version that is released separately and is not reported."""
-        return VersionPin(self._agent_directory, self.version, lambda _: None)
+        pin = VersionPin(self._agent_directory, self.version, lambda _: None)
+        if (pin.digest, pin.partition) != (self.digest, self.partition):
+            pin.release()
+            message = f"version={self.version} has been replaced on this host: digest={pin.digest}"
+            raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
+        return pin
 
     def release(self) -> None:
         with self._lock:
@@ -192,8 +201,10 @@ class VersionPin:
         os.close(descriptor)
 
     def _is_in_agent_directory(self) -> bool:
-        """False if the directory was deleted or replaced, so that no agent manages this copy."""
+        """False once the directory was deleted or replaced, so that no agent manages this slot."""
         try:
-            return os.path.samestat(os.stat(self._record_path), os.fstat(self._descriptor))
+            is_same_file = os.path.samestat(os.stat(self._record_path), self._record_status)
         except OSError:
-            return False
+            is_same_file = False
+        self._is_orphaned |= not is_same_file
+        return not self._is_orphaned

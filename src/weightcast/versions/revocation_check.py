@@ -1,7 +1,8 @@
 """Stops tokens on revoked versions, and on a host that may have missed a revocation."""
 
+import os
 import threading
-from contextlib import suppress
+import time
 from pathlib import Path
 
 from weightcast.errors import (
@@ -12,14 +13,30 @@ from weightcast.errors import (
     VersionRevokedError,
 )
 from weightcast.system.runtime import get_boot_seconds
-from weightcast.versions.admission import REVOCATION_CACHE_SECONDS, read_admission_record
+from weightcast.versions.admission import (
+    REVOCATION_CACHE_SECONDS,
+    AdmissionRecord,
+    has_admission_writer,
+    read_admission_file,
+)
+from weightcast.versions.layout import ADMISSION_FILE
+
+# A failed read ends requests, so it first waits for an agent that was preempted within a write.
+_RETRY_DELAYS_SECONDS = (0.001, 0.004, 0.015, 0.0)
 
 
 class RevocationCheck:
-    """It needs only the admission file and the clock, so it holds after any pause of a process."""
+    """It needs only the admission file and the clock, so it holds after any pause of a process.
+
+    An agent confirms a revocation once it has written that file, so no token is valid while the
+    file is unreadable. It stays open, so that reading it needs no free descriptor.
+    """
 
     def __init__(self, agent_directory: Path) -> None:
-        self._agent_directory = agent_directory
+        self._path = agent_directory / ADMISSION_FILE
+        self._descriptor = -1
+        self._is_closed = False
+        self._read_error = ""
         self._lock = threading.Lock()  # An older record must not replace a newer one.
         self._revoked_versions: set[int] = set()
         self._cache_deadline_seconds = self._generation_deadline_seconds = 0.0
@@ -31,6 +48,9 @@ class RevocationCheck:
             self.read_record()
         if version in self._revoked_versions:
             return VersionRevokedError(f"version {version} has been revoked")
+        if cause := self._read_error:
+            message = f"cannot check for revocations in {self._path}: {cause}"
+            return RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
         if now_seconds > self._generation_deadline_seconds:
             message = "the host has had no lease within max_pin_seconds"
             return RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
@@ -41,9 +61,14 @@ class RevocationCheck:
 
     def read_record(self) -> None:
         with self._lock:
+            if self._is_closed:
+                return
             now_seconds = get_boot_seconds()
-            with suppress(ConfigurationError):  # An incompatible agent extends no deadline.
-                record = read_admission_record(self._agent_directory)
+            try:
+                record = self._read_file()
+            except (OSError, ConfigurationError) as error:
+                self._read_error = str(error)
+            else:
                 versions = set(record.revoked_versions)
                 # With a lease the record is complete, and a restored log may have lost some.
                 has_lease = now_seconds < record.deadline_boot_seconds
@@ -53,6 +78,36 @@ class RevocationCheck:
                 if record.deadline_boot_seconds:
                     pin_seconds = record.max_pin_seconds or 0.0
                     self._generation_deadline_seconds = record.deadline_boot_seconds + pin_seconds
+                self._read_error = ""
             self._cache_deadline_seconds = min(
                 now_seconds + REVOCATION_CACHE_SECONDS, self._generation_deadline_seconds
             )
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed, self._read_error = True, "this process has closed the file"
+            self._close_file()
+
+    def _read_file(self) -> AdmissionRecord:
+        if self._descriptor < 0 or self._is_outdated():
+            self._close_file()
+            self._descriptor = os.open(self._path, os.O_RDONLY)
+        for delay_seconds in _RETRY_DELAYS_SECONDS:
+            if (record := read_admission_file(self._descriptor)) is not None:
+                return record
+            if self._read_error:
+                break
+            time.sleep(delay_seconds)
+        raise OSError("the record is damaged")
+
+    def _is_outdated(self) -> bool:
+        """The agent writes a deleted file until it has created another."""
+        try:
+            return not os.path.samestat(os.stat(self._path), os.fstat(self._descriptor))
+        except OSError:
+            return not has_admission_writer(self._descriptor)
+
+    def _close_file(self) -> None:
+        descriptor, self._descriptor = self._descriptor, -1
+        if descriptor >= 0:
+            os.close(descriptor)

@@ -28,7 +28,6 @@ from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.link import REPORT_INTERVAL_SECONDS
 from weightcast.versions.pin import VersionPin
-from weightcast.versions.revocation_check import RevocationCheck
 from weightcast.versions.state import WorkerState, truncate_cause
 from weightcast.worker.fallback_file import Fallback, FallbackFile
 from weightcast.worker.generation import Generation, GenerationCounters
@@ -74,7 +73,6 @@ class Executor:
         self._queue = RequestQueue(capacity, lambda: self.active_count)
         self._counters = GenerationCounters()
         self._served: list[ServedVersion] = []  # Includes those that are retiring.
-        self._revocations = RevocationCheck(agent_directory)
         self._failures = LoadFailures()
         self._rotation = VersionRotation()
         # The last that new requests got. No other old version can return to service (P3).
@@ -98,6 +96,7 @@ class Executor:
         self._change_callbacks: list[Callable[[], None]] = []
         self._wakeup = asyncio.Event()
         self._versions = GroupVersions(agent_directory, partial(open_partition, engine))
+        self._revocations = self._versions.revocations
 
     @property
     def versions(self) -> GroupVersions:
