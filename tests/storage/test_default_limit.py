@@ -1,6 +1,6 @@
 """The default limit of an archive in a shared directory."""
 
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import weightcast
 from tests.support.storage import StoredArchive
@@ -23,7 +23,9 @@ async def test_files_of_other_programs_do_not_shrink_the_archive(start_cluster, 
     log = Mock(head=entries[-1], find_version={e.update_id: e.version for e in entries}.get)
     archive.bucket.measure_free_bytes = lambda: 0
     (horizon := PinHorizon()).raise_to(VERSION_COUNT - 3)
-    retention = ObjectRetention(log, ObjectCatalog(archive.bucket), horizon, None, "token")
+    retention = ObjectRetention(
+        log, ObjectCatalog(archive.bucket), horizon, None, "token", AsyncMock(return_value=set())
+    )
 
     for _ in range(5):
         await retention.apply_removals(await retention.plan_removals())

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from tests.support import s3
 from tests.support.cluster import wait_until
 from tests.support.operations import send_request
 from weightcast.archive.retention_marks import read_marks, write_marks
@@ -33,6 +34,29 @@ def test_a_version_that_an_evaluation_pins_stays_archived(start_archive):
 
     wait_until(lambda: len(archive.list_objects("indexes")) == 6)
     archive.assert_fetchable(1)
+
+
+def test_an_origin_without_a_majority_removes_no_version(start_archive, origin_proxy):
+    def count_scans():
+        return sum("segments%2F&" in f"{request.path}&" for request, _ in origin_proxy.exchanges)
+
+    archive = start_archive(
+        "--max-pin-seconds=0.5", "--lease-seconds=1", origin_arguments=["--archive-limit-bytes=1"]
+    )
+    origin_proxy.fault = lambda request, forward: (
+        s3.SLOW_DOWN if "/removals/" in request.path else forward()
+    )
+    archive.publish_dense(5)
+    wait_until(lambda: archive.read_state(archive.origins[0]).first_protected_version == 2)
+    for origin in archive.origins[1:]:
+        origin.pause()
+    origin_proxy.fault = s3.forward_request
+    scan_count = count_scans()
+    wait_until(lambda: count_scans() >= scan_count + 2)
+    assert len(archive.list_objects("indexes")) == 5
+    for origin in archive.origins[1:]:
+        origin.resume()
+    wait_until(lambda: len(archive.list_objects("indexes")) == 4)
 
 
 def test_a_restart_does_not_protect_old_versions_again(start_archive):

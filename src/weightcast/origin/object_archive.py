@@ -32,6 +32,7 @@ from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest
 from weightcast.origin.host_reader import HostReader
 from weightcast.origin.log_archiver import LogArchiver
 from weightcast.origin.log_service import LogService
+from weightcast.origin.majority_pins import read_pinned_versions
 from weightcast.origin.object_repair import ObjectRepair
 from weightcast.origin.object_retention import ObjectRetention
 from weightcast.origin.object_scrubber import ObjectScrubber
@@ -73,6 +74,7 @@ class ObjectArchive:
             horizon,
             limit_bytes,
             removal_token=f"{settings.cluster_id}.{origin_index}",
+            read_pinned_versions=partial(read_pinned_versions, peers, settings.cluster_id),
         )
         self._scrubber = ObjectScrubber(log, self.catalog, origin_index / settings.origin_count)
         self._repair = ObjectRepair(log, self.catalog, HostReader(peers, origin_index, log))

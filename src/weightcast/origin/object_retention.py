@@ -1,11 +1,12 @@
 """Which objects leave the archive's storage. Every origin decides alone, from its own log.
 
-One that is behind only keeps more: no rule depends on an upload's age, or on knowing every entry.
-It learns of a rollback from its hold in the storage.
+One whose log is behind only keeps more: no rule depends on an upload's age, or on knowing every
+entry. It learns of a rollback from its hold in the storage, and of the pins from a majority.
 """
 
 import contextlib
 import logging
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from weightcast.archive.messages import ArchiveState
@@ -14,7 +15,7 @@ from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.retention import PinHorizon, find_required_packs, select_packs_to_drop
 from weightcast.config import GIB
-from weightcast.errors import InsufficientSpaceError
+from weightcast.errors import InsufficientSpaceError, WeightcastError
 from weightcast.log.entry import get_version
 from weightcast.origin.log_service import LogService
 
@@ -38,6 +39,7 @@ class ObjectRetention:
         horizon: PinHorizon,
         limit_bytes: int | None,
         removal_token: str,
+        read_pinned_versions: Callable[[], Awaitable[set[int]]],
     ) -> None:
         """`removal_token` is that of the origin's earlier processes, and of no other origin."""
         self.latest_order = (0, 0)  # Of the uploads that have begun.
@@ -51,6 +53,7 @@ class ObjectRetention:
         self._first_kept_version = 1
         self._held_versions: dict[str, int] = {}  # By update ID, as of the last removal.
         self._removal_token = removal_token
+        self._read_pinned_versions = read_pinned_versions
         self._has_removal_markers = True  # Maybe of a process that was killed.
 
     def get_state(self) -> ArchiveState:
@@ -89,8 +92,8 @@ class ObjectRetention:
         catalog = self._catalog
         for name in removals.unfinished_packs:
             await catalog.call_storage(packs.remove_unfinished_pack, catalog.bucket, name)
-        if removals.packs:
-            await self._remove_unless_held(removals.packs)
+        if names := await self._select_unpinned_packs(removals.packs):
+            await self._remove_unless_held(names)
         if self._has_removal_markers:
             await self._end_removals()
 
@@ -117,10 +120,27 @@ class ObjectRetention:
     async def _remove_packs(self, names: list[PackName]) -> None:
         catalog = self._catalog
         for name in names:
+            if not await self._select_unpinned_packs([name]):
+                return  # The remaining packs may be its bases.
             version = self._versions.get(name.update_id)
             logger.info("dropping pack: version=%s update_id=%s", version, name.update_id)
             catalog.forget_pack(name)
             await catalog.call_storage(packs.remove_pack, catalog.bucket, name)
+
+    async def _select_unpinned_packs(self, names: list[PackName]) -> list[PackName]:
+        """The plan's pins may be outdated: this origin may be cut off, or have been paused."""
+        try:
+            versions = await self._read_pinned_versions() if names else set()
+        except WeightcastError as error:
+            logger.warning("postponing removals: error=%r", str(error))
+            return []
+        head_version = get_version(self._log.head)
+        pinned_ids = [self._log.get_update_id(v) for v in versions if 1 <= v <= head_version]
+        required_ids = find_required_packs(self._get_bases(), pinned_ids)
+        return [name for name in names if name.update_id not in required_ids]
+
+    def _get_bases(self) -> dict[str, str | None]:
+        return {key: pack.summary.base_update_id for key, pack in self._catalog.packs.items()}
 
     def _count_used_bytes(self) -> int:
         return sum(pack.size for pack in self._catalog.stored_packs.values())
@@ -186,7 +206,7 @@ class ObjectRetention:
         sizes = dict.fromkeys(catalog.packs, 0)
         for name, pack in catalog.stored_packs.items():
             sizes[name.update_id] += pack.size
-        bases = {key: pack.summary.base_update_id for key, pack in catalog.packs.items()}
+        bases = self._get_bases()
         first_version = self._horizon.first_protected_version
         committed_ids = {key for key, version in self._versions.items() if version >= first_version}
         if find_required_packs(bases, committed_ids) - bases.keys():
