@@ -19,6 +19,10 @@ beside the segment. Indexes are rewritten from the origins' caches.
 | Divide the scrub and report damage to the peers | The finder repairs alone, and passes that begin at different chunks find damage as early |
 | Let hosts write | They have no credentials. The origin downloads from them, and trusts only the digest |
 
+A model-run checker of that fix changed a byte on MinIO's own disk. MinIO then breaks off the response, which the scrub took for an outage.
+A read that fails twice with a server or I/O error, while another object is readable after each attempt, now counts as damage. Throttling and timeouts do not.
+A wrong verdict costs one full copy or one raw chunk.
+
 Still lost: a chunk with no source, such as one of a dense version that no host holds. Only a second copy or parity would keep it.
 
 **Cost.** By arithmetic, each origin reads a chain once at 64 MiB/s, and then at most 9 MiB/s. Origins hash each payload that they send from the storage.

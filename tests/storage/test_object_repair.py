@@ -3,12 +3,16 @@
 import numpy as np
 import pytest
 
+from tests.support import s3
 from tests.support.cluster import wait_until
 from tests.support.weights import generate_bf16_words
 from weightcast.archive.objects import holds, packs
 from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.config import MIB
+from weightcast.errors import StorageUnavailableError
 from weightcast.fleet.messages import ReadRoster, RosterUpdate
+
+INTERNAL_ERROR = s3.Response(500, b"<Error><Code>InternalError</Code></Error>")
 
 
 def is_version_reported(archive, origin):
@@ -33,6 +37,43 @@ def test_the_scrub_finds_damage_and_a_host_repairs_it(start_archive, version, da
     archive.wait_for_hosts(7)
     damage_first_object(archive, "segments", version, damage)
     archive.wait_until_fetchable(1, 2, 7)
+
+
+def fail_reads(proxy, name):
+    """Fail each read of the object, as a storage with checksums does, until it is written."""
+
+    def fail_read(request, forward):
+        response = forward()
+        if request.path.endswith(name):
+            if request.method == "PUT" and response.status == 200:
+                proxy.fault = s3.forward_request
+            elif request.method == "GET":
+                return INTERNAL_ERROR
+        return response
+
+    proxy.fault = fail_read
+
+
+@pytest.mark.parametrize("prefix", ["segments", "indexes", "log"])
+def test_an_object_whose_reads_fail_is_repaired(start_archive, origin_proxy, prefix):
+    archive = start_archive("--max-pin-seconds=0.5", origin_count=1)
+    archive.restart_with_scrub_interval(0.1)
+    archive.add_host()
+    archive.publish({"w": np.arange(8)})
+    archive.wait_for_hosts(1)
+    fail_reads(origin_proxy, name := max(archive.list_objects(prefix)))
+    if prefix == "segments":
+        wait_until(lambda: f"{name}.raw" in archive.list_objects(prefix))
+    else:
+        wait_until(lambda: origin_proxy.fault is s3.forward_request)
+    archive.assert_fetchable()
+
+
+def test_failed_reads_of_every_object_are_an_outage(start_archive, proxy):
+    archive = start_archive(origin_count=1)
+    proxy.fault = lambda request, forward: forward() if "?" in request.path else INTERNAL_ERROR
+    with pytest.raises(StorageUnavailableError):
+        archive.bucket.read_object("log/000000000001")
 
 
 def test_a_read_through_the_origins_waits_for_the_repair_of_a_dense_version(start_archive):

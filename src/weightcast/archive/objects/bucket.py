@@ -10,12 +10,13 @@ import shutil
 import time
 from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 from urllib.parse import unquote, urlsplit
 
 from weightcast.errors import (
+    ChecksumMismatchError,
     ConfigurationError,
     InsufficientSpaceError,
     StorageUnavailableError,
@@ -32,6 +33,7 @@ ResultT = TypeVar("ResultT")
 
 URL_FORMS = "s3://BUCKET/PREFIX, gs://BUCKET/PREFIX, az://CONTAINER/PREFIX or file:///DIRECTORY"
 ROOT_PREFIX = "weightcast-archive/"  # Nothing outside it is listed, read, written or removed.
+REGISTRATION_PREFIX = "clusters"  # Every archive has a few small objects here.
 DEFAULT_REQUEST_TIMEOUT_SECONDS = 20.0
 LIBRARY_RETRY_SECONDS = 5.0  # The library retries throttling, server errors and lost connections.
 MIN_RETRY_DELAY_SECONDS = 0.2
@@ -47,6 +49,11 @@ _CREDENTIAL_ELEMENT = re.compile(
     r".*?(</\1>|$)"
 )
 _SPACE_CAUSE = re.compile(r"status code: 507|No space left|quota exceeded")
+# A storage with checksums of its own answers a read of changed bytes with one of these.
+_DAMAGE_CAUSE = re.compile(
+    r"status code: 500|SlowDownRead|response body error|Input/output error|Bad message"
+    r"|Structure needs cleaning"
+)
 _RANGE_CAUSE = re.compile(r"status code: 416|Requested range was invalid")
 
 
@@ -78,7 +85,8 @@ class Bucket:
     """Every method blocks, and is thread-safe. A write is atomic, and durable when it returns.
 
     Credentials and endpoints come from the provider's environment variables. A request that may
-    succeed later raises StorageUnavailableError, and a refused one ConfigurationError.
+    succeed later raises StorageUnavailableError, and a refused one ConfigurationError. An object
+    that cannot be read while others can raises ChecksumMismatchError.
     """
 
     def __init__(self, url: str, timeout_seconds: float = DEFAULT_REQUEST_TIMEOUT_SECONDS) -> None:
@@ -155,12 +163,18 @@ class Bucket:
 
     def read_object(self, name: str) -> bytes | None:
         """Return None if the object does not exist."""
+        return self._detect_unreadable_object(partial(self._read_object, name))
+
+    def _read_object(self, name: str) -> bytes | None:
         with self._convert_errors(f"read {name} from"), contextlib.suppress(FileNotFoundError):
             return bytes(self._store.get(ROOT_PREFIX + name).bytes())
         return None
 
     def read_range(self, name: str, offset: int, length: int) -> memoryview:
         """The result is shorter than `length` if the object is truncated or does not exist."""
+        return self._detect_unreadable_object(partial(self._read_range, name, offset, length))
+
+    def _read_range(self, name: str, offset: int, length: int) -> memoryview:
         try:
             with self._convert_errors(f"read {name} from"), contextlib.suppress(FileNotFoundError):
                 if length:
@@ -170,6 +184,21 @@ class Bucket:
             if not _RANGE_CAUSE.search(str(error)):
                 raise
         return memoryview(b"")
+
+    def _detect_unreadable_object(self, read: Callable[[], ResultT]) -> ResultT:
+        """It must fail twice, not by a timeout, and another read must succeed after each time."""
+        for _ in range(2):
+            start_seconds = time.monotonic()
+            try:
+                return read()
+            except StorageUnavailableError as error:
+                is_timeout = time.monotonic() - start_seconds >= self._timeout_seconds
+                if is_timeout or not _DAMAGE_CAUSE.search(cause := str(error)):
+                    raise
+                if not (names := self.list_objects(REGISTRATION_PREFIX)):
+                    raise
+                self._read_object(f"{REGISTRATION_PREFIX}/{min(names)}")
+        raise ChecksumMismatchError(f"{cause}; other objects are readable")
 
     def list_objects(self, prefix: str) -> dict[str, int]:
         """Return the size of each object under `prefix`, by the rest of its name."""

@@ -99,7 +99,7 @@ class ObjectCatalog(PackCatalog):
     async def load_full_copy(self, update_id: str) -> None:
         """Load the full copy of a loaded upload, if there is one by now."""
         name = self.names[update_id]._replace(is_full_copy=True)
-        if await self.call_storage(self.bucket.read_range, name.index_name, 0, 1):
+        if await self.call_storage(self._has_index, name):
             await self.load_packs([name])
 
     async def load_chain(self, update_id: str, names: Collection[PackName]) -> None:
@@ -130,8 +130,10 @@ class ObjectCatalog(PackCatalog):
         """Read the stored index, and return its size."""
         with self._detect_damage(name, self._get_stored_pack(name)):
             content = self._read_index(name).content
-            if self.bucket.read_object(name.index_name) != content:
-                self._replace_damaged_index(name)
+            with contextlib.suppress(ChecksumMismatchError):
+                if self.bucket.read_object(name.index_name) == content:
+                    return len(content)
+            self._replace_damaged_index(name)
         return len(content)
 
     def store_repaired_chunk(self, name: PackName, index: int, content: memoryview) -> None:
@@ -233,9 +235,14 @@ class ObjectCatalog(PackCatalog):
     def _is_being_removed(self, name: PackName) -> bool:
         """A removal takes the segments, the index and its marker, in this order."""
         return name.update_id in list_removals(self.bucket) or not (
-            self.bucket.read_range(name.index_name, 0, 1)
-            or list_pack_objects(self.bucket, name).names
+            self._has_index(name) or list_pack_objects(self.bucket, name).names
         )
+
+    def _has_index(self, name: PackName) -> bool:
+        """A damaged one counts, and a tombstone does not."""
+        with contextlib.suppress(ChecksumMismatchError):
+            return bool(self.bucket.read_range(name.index_name, 0, 1))
+        return True
 
     def _replace_damaged_index(self, name: PackName) -> None:
         if not (self._restores_indexes and self._restore_index(name)):

@@ -6,14 +6,13 @@ ending the publishing of a cluster that still runs.
 
 import secrets
 
-from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.bucket import REGISTRATION_PREFIX, Bucket
 from weightcast.archive.objects.log import ArchivedLog, LogRecord
 from weightcast.errors import ConfigurationError
 
 HEARTBEAT_INTERVAL_SECONDS = 3
 HEARTBEAT_TIMEOUT_SECONDS = 7
 _HEARTBEAT_PREFIX = "heartbeats"
-_REGISTRATION_PREFIX = "clusters"
 
 
 def write_heartbeat(bucket: Bucket, origin_index: int) -> None:
@@ -65,7 +64,7 @@ def list_claimants(bucket: Bucket, number: int) -> list[str]:
     """Return the clusters whose claim, if it has succeeded, is the record `number`."""
     return [
         cluster_id
-        for cluster_id in bucket.list_objects(_REGISTRATION_PREFIX)
+        for cluster_id in bucket.list_objects(REGISTRATION_PREFIX)
         if bucket.read_object(_get_registration_name(cluster_id)) == b"%d" % number
     ]
 
@@ -81,4 +80,4 @@ def _read_claim_number(bucket: Bucket, cluster_id: str) -> int:
 
 
 def _get_registration_name(cluster_id: str) -> str:
-    return f"{_REGISTRATION_PREFIX}/{cluster_id}"
+    return f"{REGISTRATION_PREFIX}/{cluster_id}"
