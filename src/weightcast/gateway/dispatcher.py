@@ -121,6 +121,7 @@ class Dispatcher:
     async def start(self, trajectory: Trajectory, session_id: str | None) -> Callable[[], object]:
         """Produce `trajectory` in the background; return the function that cancels it."""
         await self._clocks.date_trajectory(trajectory)
+        self._check_group_size(trajectory.request)
         if session_id is not None:
             await self._join_session(trajectory, session_id)
         elif trajectory.pin is None and (version := trajectory.request.constraint.weight_version):
@@ -200,6 +201,13 @@ class Dispatcher:
         if self.links.last_connection_error:
             causes.append(f"last link error: {self.links.last_connection_error}")
         return create_refusal(f"{message} ({'; '.join(causes)})", self.table.get_refusal_code())
+
+    def _check_group_size(self, request: CompletionRequest) -> None:
+        """Each choice counts as a request, so a retry of a larger group could never succeed."""
+        max_concurrent_requests = self._limits.max_concurrent_requests
+        if (len(request.resumes) or request.sample_count) > max(max_concurrent_requests, 1):
+            message = f"n={request.sample_count} exceeds {max_concurrent_requests=}"
+            raise InvalidRequestError(message)
 
     def _reserve_request(self) -> None:
         if self.is_draining:
