@@ -3,7 +3,8 @@
     python benchmarks/consecutive_updates.py --output result.json [BENCH OPTION...]
 
 Each update prints its kind's initial, its activation seconds, and for its worst second the
-throughput, the steal time and the control's throughput, in percent.
+throughput, the steal time and the control's throughput, in percent. Throughput is relative to the
+higher of the first and the last baseline. The exit status is 1 if an update fails or is undecided.
 """
 
 import argparse
@@ -43,17 +44,18 @@ def main() -> int:
     subprocess.run([*WEIGHTCAST_COMMAND, "bench", *options], stdout=sys.stderr, check=True)
     result = json.loads(arguments.output.read_text())
     versions, final_share = result["versions"], result["throughput"]["final_baseline_share"]
+    # Slot allocation lowers the first baseline, so the higher one is the steady state.
+    steady_share = max(final_share, 1.0)
     for version in versions:
         conditions = version["conditions"]
         shares = (
-            version["worst_window_share"],
+            version["worst_window_share"] / steady_share,
             conditions["steal_share"],
             conditions["control_share"],
         )
         cells = (f"{100 * share:.1f}" for share in shares)
         print(version["kind"][0], f"{version['activation_seconds']:.1f}", *cells)
-    # Slot allocation lowers the first baseline, so the higher one is the steady state.
-    min_share = MIN_THROUGHPUT_SHARE * max(final_share, 1.0)
+    min_share = MIN_THROUGHPUT_SHARE * steady_share
     decided_shares = [version["conditions"]["worst_decided_share"] for version in versions]
     failed_count = sum(s is not None and s < min_share for s in decided_shares)
     undecided_count = -failed_count + sum(
@@ -65,7 +67,7 @@ def main() -> int:
     print(f"{failed_count=} {undecided_count=} {slowest_seconds=:.1f}")
     steal_share = result["throughput"]["baseline_steal_share"]
     print(f"baseline: steal time {steal_share:.1%}; {final_share:.1%} after the last update")
-    return int(failed_count > 0 or slowest_seconds >= MAX_ACTIVATION_SECONDS)
+    return int(failed_count + undecided_count > 0 or slowest_seconds >= MAX_ACTIVATION_SECONDS)
 
 
 if __name__ == "__main__":

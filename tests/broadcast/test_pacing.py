@@ -17,6 +17,7 @@ from weightcast.broadcast.state.pacing import (
     DEADLINE_MARGIN_SECONDS,
     MAX_UPDATE_SECONDS,
     MIN_SPARE_SHARE,
+    RAMP_SECONDS,
     CostEstimator,
     TokenBucket,
     compute_deadline,
@@ -141,6 +142,29 @@ def test_passed_deadline_resumes_a_paused_thread_only_during_its_update(blocked_
             report_progress(0.5, time.monotonic())
             step.result(timeout=30)
         assert pacer.pause_end_seconds <= time.monotonic()
+
+
+def test_first_read_of_a_thread_waits_for_its_own_cost(blocked_pacer):
+    pacer, threads = blocked_pacer
+    pacer_module.time.thread_time = lambda: 0.0
+    threads.submit(pacer.wait_for_budget).result(timeout=30)
+    threads.submit(pacer.wait_for_budget, MIB)
+    wait_until(lambda: pacer.pause_end_seconds == math.inf)
+
+
+@pytest.mark.parametrize(
+    ("is_saturated", "expected_shares"), [(True, [0.2, 0.5, 1, 1]), (False, [1] * 4)]
+)
+def test_update_starts_slowly_only_on_a_saturated_host(monkeypatch, is_saturated, expected_shares):
+    monkeypatch.setattr(pacer_module, "time", SimpleNamespace(monotonic=lambda: now_seconds))
+    pacer, now_seconds, shares = Pacer(), 100.0, []
+    pacer.set_spare_rate(MIN_SPARE_SHARE, is_saturated=is_saturated)
+    with pacer.track_update(MIB) as report_progress:
+        for _ in expected_shares:
+            report_progress(0.0, 100.0 + MAX_UPDATE_SECONDS)
+            shares.append(pacer._bucket.rate / MIN_SPARE_SHARE)
+            now_seconds += RAMP_SECONDS / 2
+    assert shares == pytest.approx(expected_shares)
 
 
 def test_background_step_does_not_delay_a_transfer():

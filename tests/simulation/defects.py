@@ -273,7 +273,7 @@ SIMULATED_DEFECTS = {
     "streams_are_not_paced": SimulatedDefect(
         "returning_inference",
         "P7",
-        [Defect(ReceivingStream._receive_chunk, "self._pacer.wait_for_budget()", "pass")],
+        [Defect(ReceivingStream._receive_chunk, "self._pacer.wait_for_budget(len(part))", "pass")],
     ),
     "own_cpu_time_counts_as_idle_time": SimulatedDefect(
         "inference_during_update",

@@ -671,7 +671,7 @@ def update_at_pacing_deadline(world: World) -> None:
 
 
 @add_schedule("even_rate", host_core_count=1, saturated_host_count=1, model_bytes=28 * MIB)
-def spread_update_evenly(world: World) -> None:
+def spread_update_evenly(world: World, cpu_time_multiplier: float = 21.0) -> None:
     """A restarted agent allocates two slots. An update needs 5% of the core, with its pages."""
     agent = world.cluster.agents[0]
     with world.injector.kill(agent):
@@ -679,10 +679,16 @@ def spread_update_evenly(world: World) -> None:
     kernel.sleep(1.0)
     strict_machines.append(agent.machine)
     kernel.sleep(2.0)
-    agent.machine.cpu_time_multiplier, world.timeout_seconds = 21.0, 25.0
+    agent.machine.cpu_time_multiplier, world.timeout_seconds = cpu_time_multiplier, 25.0
     world.advance_fleet()
     agent.machine.cpu_time_multiplier = 0.0
     require_events(world, "paced_window")
+
+
+@add_schedule("costly_update", host_core_count=1, saturated_host_count=1, model_bytes=28 * MIB)
+def spread_costly_update_evenly(world: World) -> None:
+    """The update needs 7% of the core. It fails P7: see tests/known_issues."""
+    spread_update_evenly(world, cpu_time_multiplier=30.0)
 
 
 @add_schedule(

@@ -6,13 +6,20 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 
-from weightcast.broadcast.state.pacing import CostEstimator, TokenBucket, compute_required_rate
+from weightcast.broadcast.state.pacing import (
+    CostEstimator,
+    TokenBucket,
+    compute_ramp_share,
+    compute_required_rate,
+)
 from weightcast.config import MIB
 
 MIN_CHARGE_SECONDS = 0.001  # Of CPU time. A pause after less costs too much in proportion.
 MAX_CHARGE_SECONDS = 0.1  # More is not one step, but other work of a pool's thread.
 # The kernel transmits from a socket's buffer in interrupts, which no thread's CPU time includes.
 TRANSMIT_SECONDS_PER_BYTE = 0.0005 / MIB
+# Charged in advance, because all streams would otherwise take their first steps at the same time.
+ADVANCE_SECONDS_PER_BYTE = 0.0025 / MIB
 MIN_PAUSE_SECONDS = 0.0005
 # Paused threads compute their delay again once the rate has risen by this factor.
 WAKEUP_RATE_MULTIPLE = 1.5
@@ -21,7 +28,7 @@ ProgressReporter = Callable[[float, float], None]  # Takes `done_share` and `dea
 
 
 class _ThreadState(threading.local):
-    charged_seconds = 0.0  # The thread's CPU time at its last charge, less transmissions.
+    charged_seconds = 0.0  # Its CPU time and advance at its last charge, less transmissions.
 
 
 class Pacer:
@@ -34,6 +41,7 @@ class Pacer:
         self._bucket = TokenBucket()
         self._spare_rate = self._lowest_rate = math.inf  # The lowest since the last wake-up.
         self._required_rates: dict[ProgressReporter, float] = {}
+        self._ramp_start_seconds = -math.inf
         self._foreground_cpu_seconds = 0.0
         self._paused_thread_count = 0
         self._thread_state = _ThreadState()
@@ -47,6 +55,8 @@ class Pacer:
     def track_update(self, size_bytes: int) -> Iterator[ProgressReporter]:
         """Call the result several times a second, on the event loop, to meet its deadline."""
         start_cpu_seconds, estimator = self._foreground_cpu_seconds, CostEstimator(size_bytes)
+        if self.is_saturated and not self._required_rates:  # Later load may be the update's own.
+            self._ramp_start_seconds = time.monotonic()
 
         def report_progress(done_share: float, deadline_seconds: float) -> None:
             cpu_seconds = self._foreground_cpu_seconds - start_cpu_seconds
@@ -63,12 +73,13 @@ class Pacer:
             self._required_rates.pop(report_progress, None)
             self._update_rate()
 
-    def wait_for_budget(self) -> None:
-        """Call it on a thread before each few milliseconds of work.
+    def wait_for_budget(self, size_bytes: int = 0) -> None:
+        """Call it before each few milliseconds of work, with the size that it reads or allocates.
 
         Each thread waits for the CPU time of its own previous step, so threads resume one by one.
         """
-        if not (cpu_seconds := self._measure_step()):
+        advance_seconds = size_bytes * ADVANCE_SECONDS_PER_BYTE if self.is_saturated else 0.0
+        if not (cpu_seconds := self._measure_step(advance_seconds)):
             return
         with self._rate_increased:
             self._foreground_cpu_seconds += cpu_seconds
@@ -93,9 +104,9 @@ class Pacer:
                 self._wait_for_ticket(None)
                 self._wait_for_ticket(self._bucket.add_charge(time.monotonic(), cpu_seconds))
 
-    def _measure_step(self) -> float:
-        """Return the CPU time to charge to the calling thread."""
-        cpu_seconds = time.thread_time() - self._thread_state.charged_seconds
+    def _measure_step(self, advance_seconds: float = 0.0) -> float:
+        """Return the CPU time to charge to the calling thread. Its last advance is deducted."""
+        cpu_seconds = time.thread_time() + advance_seconds - self._thread_state.charged_seconds
         if cpu_seconds < MIN_CHARGE_SECONDS:
             return 0.0
         self._thread_state.charged_seconds += cpu_seconds
@@ -110,8 +121,10 @@ class Pacer:
             self._rate_increased.wait(pause_seconds)
 
     def _update_rate(self) -> None:
-        required_rate = sum(self._required_rates.values())
-        rate, self.is_overdue = max(self._spare_rate, required_rate), required_rate == math.inf
+        spare_rate, required_rate = self._spare_rate, sum(self._required_rates.values())
+        if self.is_saturated:
+            spare_rate *= compute_ramp_share(time.monotonic() - self._ramp_start_seconds)
+        rate, self.is_overdue = max(spare_rate, required_rate), required_rate == math.inf
         with self._rate_increased:
             self._bucket.set_rate(time.monotonic(), rate)
             self._lowest_rate = min(self._lowest_rate, rate)

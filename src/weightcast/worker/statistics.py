@@ -12,6 +12,8 @@ from weightcast.worker.executor import Executor
 
 SAMPLE_INTERVAL_SECONDS = 0.1
 IDLE_SAMPLE_INTERVAL_SECONDS = 0.5
+# A sample cannot tell when in the longer interval steps resumed, so a short gap must not start it.
+MIN_IDLE_SECONDS = 10.0
 MAX_SAMPLE_COUNT = 6000
 
 
@@ -28,7 +30,8 @@ class WorkerStatistics:
             if is_unchanged:
                 samples.pop()  # A period without steps keeps only its first and last sample.
             samples.append((get_boot_seconds(), step_count))
-            is_idle = is_unchanged and self._executor.active_count == 0
+            idle_seconds = samples[-1][0] - samples[-2][0] if is_unchanged else 0.0
+            is_idle = idle_seconds > MIN_IDLE_SECONDS and self._executor.active_count == 0
             await asyncio.sleep(
                 IDLE_SAMPLE_INTERVAL_SECONDS if is_idle else SAMPLE_INTERVAL_SECONDS
             )

@@ -24,11 +24,20 @@ MIN_SAMPLE_SHARE = 0.2
 MIN_SAMPLE_BYTES = 64 * MIB
 CHECKPOINT_SHARE = 0.01
 BURST_SECONDS = 0.1  # Unused budget expires after this time.
+# An update's first seconds have costs that no pause prevents: the kernel fills every socket's
+# buffer, and a learner on the same machine encodes. So the minimum spare rate rises over this time.
+RAMP_SECONDS = 2.0
+MIN_RAMP_SHARE = 0.2
 
 
 def compute_spare_rate(core_count: float, load_share: float) -> float:
     """`load_share` is the part of `core_count` that other processes have recently used."""
     return core_count * max(MIN_SPARE_SHARE, 1 - LOAD_MARGIN_MULTIPLE * load_share)
+
+
+def compute_ramp_share(update_age_seconds: float) -> float:
+    """Return the part of a saturated host's spare rate that an update of this age may use."""
+    return min(max(update_age_seconds / RAMP_SECONDS, MIN_RAMP_SHARE), 1.0)
 
 
 def compute_deadline(
