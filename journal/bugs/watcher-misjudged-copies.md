@@ -4,7 +4,8 @@
 - **Symptom.** The copy of a skipped checkpoint became the head once the original was deleted. A new checkpoint whose samples matched a deleted,
   published one was ignored.
 - **Cause.** Skipped checkpoints were forgotten with their directories, and samples alone decided about published ones.
-- **Fix.** The watcher keeps the samples of skipped checkpoints. If the samples match a published one, it compares the digest with the log's.
-- **Cost.** One more pass over a checkpoint whose samples match an earlier one's, as those of a mostly frozen model do.
+- **Fix.** The watcher keeps the samples of skipped checkpoints. The request ID of a published one also has a checksum of all its weight files.
+  A first fix compared the version's digest instead. A model-run checker showed that it let through a copy with another `generation_config.json`.
+- **Cost.** One more pass over the weights before each publish.
 - **Left.** A restarted watcher has no record of a checkpoint that was skipped and deleted, so its copy cannot be told from a new one.
-- **Test.** `tests/publisher/test_watch.py`, and `test_watcher_recognizes_a_copy_of_a_deleted_checkpoint_by_its_digest`.
+- **Test.** `tests/publisher/test_watch.py`, and `test_watcher_recognizes_a_copy_of_a_deleted_checkpoint_by_its_weights`.

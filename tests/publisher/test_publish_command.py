@@ -124,11 +124,12 @@ def test_watch_skips_a_bad_checkpoint_and_survives_a_restart(start_watcher, tmp_
     assert read_published(watcher) == (4, "step_5")
 
 
-def test_watcher_recognizes_a_copy_of_a_deleted_checkpoint_by_its_digest(start_watcher, tmp_path):
+def test_watcher_recognizes_a_copy_of_a_deleted_checkpoint_by_its_weights(start_watcher, tmp_path):
     watcher = start_watcher()
     for step in (1, 2):
         directory = write_checkpoint(tmp_path / f"step_{step}", step)
         assert watcher.stdout.readline()
         shutil.rmtree(directory)
-    write_checkpoint(tmp_path / "best", 1)
-    assert any("is a copy of checkpoint='step_1'" in line for line in watcher.stderr)
+    (write_checkpoint(tmp_path / ".best", 1) / "generation_config.json").write_text("{}")
+    (tmp_path / ".best").rename(tmp_path / "best")
+    assert "is a copy of checkpoint='step_1'" in watcher.stderr.readline()

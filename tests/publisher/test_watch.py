@@ -1,6 +1,5 @@
 """Which checkpoints a watcher publishes. The log is simulated by a list."""
 
-import hashlib
 import os
 import shutil
 import time
@@ -16,10 +15,6 @@ from weightcast.watcher.checkpoint_queue import CheckpointQueue
 from weightcast.watcher.watch import CheckpointWatcher
 
 
-def compute_digest(directory):
-    return hashlib.sha256((directory / "model.safetensors").read_bytes()).hexdigest()
-
-
 class Trainer:
     def __init__(self, directory):
         self.directory = directory
@@ -30,11 +25,10 @@ class Trainer:
     def restart_watcher(self):
         queue = CheckpointQueue(self.directory, "STABLE")
         queue.restore_history(self.entries)
-        self.watcher = CheckpointWatcher(queue, self.append_entry, compute_digest)
+        self.watcher = CheckpointWatcher(queue, self.append_entry)
 
     def append_entry(self, checkpoint, request_id):
         entry = SimpleNamespace(request_id=request_id, metadata={"checkpoint": checkpoint.name})
-        entry.digest = compute_digest(checkpoint.directory)
         if all(request_id != other.request_id for other in self.entries):
             self.entries.append(entry)
         return entry
@@ -137,6 +131,18 @@ def test_samples_do_not_decide_about_a_deleted_checkpoint_that_was_published(tra
     assert publish_step(6, 1, 6) == ["step_6"]
     assert publish_step(7, 0, 7) == ["step_7"]
     assert publish_step(8, 0, 5) == []  # A copy of step_5.
+
+
+def test_request_ids_without_a_checksum_are_recognized(trainer):
+    for entry in trainer.entries:  # As earlier releases wrote them.
+        start, _, marker_time = entry.request_id.rpartition("-")
+        entry.request_id = f"{start[:-32]}-{marker_time}"
+    copy_with_new_times(trainer.directory / "step_3", trainer.directory / ".best")
+    shutil.rmtree(trainer.directory / "step_3")
+    trainer.restart_watcher()
+    assert trainer.publish_pending() == []
+    os.rename(trainer.directory / ".best", trainer.directory / "best")
+    assert trainer.publish_pending() == []
 
 
 def test_marker_from_the_future_neither_blocks_nor_reorders(trainer):

@@ -5,7 +5,6 @@ import json
 import signal
 import sys
 from collections.abc import Iterable
-from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -123,8 +122,7 @@ def run_publish(
             queue = CheckpointQueue(Path(path), marker, patterns)
             if queue.restore_history(read_log_entries(load_config(origins))):
                 publisher.acquire_epoch()
-            compute_digest = partial(publisher.compute_digest, patterns=patterns, cast=cast)
-            results = CheckpointWatcher(queue, publish_checkpoint, compute_digest).publish_forever()
+            results = CheckpointWatcher(queue, publish_checkpoint).publish_forever()
         else:
             results = [publish_path(path, request_id)]
         for published in results:

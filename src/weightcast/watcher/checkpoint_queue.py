@@ -6,20 +6,23 @@ import logging
 import os
 import re
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
 from blake3 import blake3
+from xxhash import xxh3_128_digest
 
-from weightcast.config import KIB, MAX_VERSION_LAG
+from weightcast.config import KIB, MAX_VERSION_LAG, MIB
 from weightcast.errors import ConfigurationError, InvalidWeightsError, WeightcastError
 from weightcast.format.model_files import CONFIGURATION_NAME
 from weightcast.log.entry import LogEntry
+from weightcast.system.heap import allocate_buffer
+from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.tensors.file_selection import FilePatterns
 from weightcast.tensors.input_files import InputFiles
 from weightcast.tensors.model_directory import is_weight_file
-from weightcast.tensors.source import Source
+from weightcast.tensors.source import Source, SourceFile
 from weightcast.tensors.validation import check_model_layout
 
 logger = logging.getLogger(__name__)
@@ -28,6 +31,8 @@ QUIET_SECONDS = 1.0  # For how long files that are newer than their marker must 
 _SAMPLE_COUNT = 64
 _MIN_SAMPLES_PER_FILE = 4
 _SAMPLE_LENGTH = 16 * KIB
+_HASH_LENGTH = 32  # In hexadecimal digits.
+_BLOCK_SIZE = 4 * MIB  # It is part of the checksum's definition.
 
 
 class Checkpoint(NamedTuple):
@@ -42,18 +47,20 @@ class Checkpoint(NamedTuple):
 class _Weights(NamedTuple):
     file_names: list[str]
     fingerprint: str  # Of the files' names and sizes, and samples of their content.
+    checksum: str = ""  # Of all their content. Only a checkpoint to be published has one.
 
 
 class _Published(NamedTuple):
     name: str
-    digest: str
+    checksum: str  # Empty in the request IDs of earlier releases.
+    request_id: str
 
 
 class CheckpointQueue:
     """The subdirectories of `directory` that have a marker file, in order of its time.
 
-    The request ID of a checkpoint has its marker's time and its fingerprint, so the log tells a
-    restarted watcher what was published.
+    The request ID of a checkpoint has its fingerprint, its checksum and its marker's time, so the
+    log tells a restarted watcher what was published.
     """
 
     def __init__(
@@ -68,10 +75,9 @@ class CheckpointQueue:
         self._patterns = patterns
         self._request_prefix = f"watch-{blake3(os.fsencode(self._directory)).hexdigest(8)}-"
         self._weights: dict[Checkpoint, _Weights | None] = {}  # Of those in the directory.
-        self._names_by_fingerprint: dict[str, set[str]] = {}  # Of the published checkpoints.
+        self._published: dict[str, list[_Published]] = {}  # By fingerprint.
         self._superseded_names_by_fingerprint: dict[str, set[str]] = {}
-        self._names_by_digest: dict[str, str] = {}
-        self._last_published = _Published("", "")
+        self._last_published = _Published("", "", "")
         self._min_sort_key: tuple[int, list[int]] | None = None
         self._superseded: set[Checkpoint] = set()
         self._is_starting = True
@@ -81,8 +87,7 @@ class CheckpointQueue:
         """Return whether a watcher of this directory has published before."""
         for entry in entries:
             if entry.request_id.startswith(self._request_prefix):
-                name = str(entry.metadata.get("checkpoint"))
-                self._record_request(entry.request_id, name, entry.digest)
+                self._record_request(entry.request_id, str(entry.metadata.get("checkpoint")))
         return self._min_sort_key is not None
 
     def list_pending(self) -> list[Checkpoint]:
@@ -110,41 +115,42 @@ class CheckpointQueue:
 
     def create_request_id(self, checkpoint: Checkpoint) -> str:
         """Raise InvalidWeightsError if it is incomplete. A rename does not change the result."""
-        weights = self._weights[checkpoint] = self._read_weights(checkpoint, QUIET_SECONDS)
-        return f"{self._request_prefix}{weights.fingerprint}-{checkpoint.marker_time_ns}"
+        weights = self._weights[checkpoint] = self._read_weights(checkpoint, is_candidate=True)
+        start, end = self._request_prefix + weights.fingerprint, f"-{checkpoint.marker_time_ns}"
+        published = self._published.get(weights.fingerprint, [])
+        is_from_earlier_release = any(item.request_id == start + end for item in published)
+        return start + end if is_from_earlier_release else start + weights.checksum + end
 
-    def find_original(
-        self, checkpoint: Checkpoint, compute_digest: Callable[[Path], str]
-    ) -> str | None:
-        """Return the name of an older checkpoint to which this one would roll the fleet back.
-
-        `compute_digest` returns the digest that a directory would have as a version.
-        """
+    def find_original(self, checkpoint: Checkpoint) -> str | None:
+        """Return the name of an older checkpoint to which this one would roll the fleet back."""
         weights = self._weights[checkpoint]
         assert weights is not None, f"{checkpoint=} has no request ID"
-        published_names = self._names_by_fingerprint.get(weights.fingerprint, set())
-        if checkpoint.name in published_names:  # The trainer has written it again.
+        published = self._published.get(weights.fingerprint, [])
+        if any(item.name == checkpoint.name for item in published):  # It was written again.
+            return None
+        if weights.checksum == self._last_published.checksum:
             return None
         similar = [
             other
             for other in list(self._weights)
             if _get_sort_key(other) < _get_sort_key(checkpoint)
-            and self._get_weights(other) == weights
+            and (other_weights := self._get_weights(other))
+            and other_weights.fingerprint == weights.fingerprint
         ]
         for other in reversed(similar):
             paths = (checkpoint.directory, other.directory)
             if filecmp.cmpfiles(*paths, weights.file_names, shallow=False)[0] == weights.file_names:
                 return None if other.name == self._last_published.name else other.name
-        if published_names:  # The original may have been deleted.
-            digest = compute_digest(checkpoint.directory)
-            is_last = digest == self._last_published.digest
-            return None if is_last else self._names_by_digest.get(digest)
-        # Only samples remain of a skipped one. They prove nothing if different weights share them.
-        skipped_names = self._superseded_names_by_fingerprint.get(weights.fingerprint, set())
-        is_new = similar or checkpoint.name in skipped_names
-        return None if is_new else min(skipped_names, default=None)
+        if names := [item.name for item in published if item.checksum == weights.checksum]:
+            return names[0]
+        # Only samples remain of the others. They prove nothing if different weights share them.
+        if similar or self._last_published in published or any(p.checksum for p in published):
+            return None
+        names = [item.name for item in published]
+        names += self._superseded_names_by_fingerprint.get(weights.fingerprint, ())
+        return None if checkpoint.name in names else min(names, default=None)
 
-    def mark_published(self, checkpoint: Checkpoint, request_id: str, digest: str) -> None:
+    def mark_published(self, checkpoint: Checkpoint, request_id: str) -> None:
         sort_key = _get_sort_key(checkpoint)
         self._superseded &= self._weights.keys()
         self._superseded |= {other for other in self._weights if _get_sort_key(other) < sort_key}
@@ -153,13 +159,12 @@ class CheckpointQueue:
                 names = self._superseded_names_by_fingerprint.setdefault(weights.fingerprint, set())
                 names.add(other.name)
         self._is_starting = False
-        self._record_request(request_id, checkpoint.name, digest)
+        self._record_request(request_id, checkpoint.name)
 
-    def _record_request(self, request_id: str, name: str, digest: str) -> None:
-        fingerprint, _, marker_time = request_id.removeprefix(self._request_prefix).partition("-")
-        self._names_by_fingerprint.setdefault(fingerprint, set()).add(name)
-        self._names_by_digest[digest] = name
-        self._last_published = _Published(name, digest)
+    def _record_request(self, request_id: str, name: str) -> None:
+        hashes, _, marker_time = request_id.removeprefix(self._request_prefix).partition("-")
+        self._last_published = _Published(name, hashes[_HASH_LENGTH:], request_id)
+        self._published.setdefault(hashes[:_HASH_LENGTH], []).append(self._last_published)
         # A marker from the future must not block those that follow it.
         marker_time_ns = min(int(marker_time), time.time_ns())
         self._min_sort_key = _get_sort_key(Checkpoint(Path(name), marker_time_ns))
@@ -167,10 +172,10 @@ class CheckpointQueue:
     def _get_weights(self, checkpoint: Checkpoint) -> _Weights | None:
         if self._weights[checkpoint] is None:
             with contextlib.suppress(WeightcastError):
-                self._weights[checkpoint] = self._read_weights(checkpoint, 0)
+                self._weights[checkpoint] = self._read_weights(checkpoint, is_candidate=False)
         return self._weights[checkpoint]
 
-    def _read_weights(self, checkpoint: Checkpoint, quiet_seconds: float) -> _Weights:
+    def _read_weights(self, checkpoint: Checkpoint, *, is_candidate: bool) -> _Weights:
         with contextlib.closing(InputFiles(self._patterns)) as input_files:
             source = Source(input_files.open_files(checkpoint.directory))
             check_model_layout(source)
@@ -188,13 +193,16 @@ class CheckpointQueue:
                 for index in range(sample_count):
                     file.copy_to((file.length - len(sample)) * index // (sample_count - 1), sample)
                     hasher.update(sample)
-            if quiet_seconds and input_files.get_newest_time_ns() > checkpoint.marker_time_ns:
-                time.sleep(quiet_seconds)
+            if is_candidate and input_files.get_newest_time_ns() > checkpoint.marker_time_ns:
+                time.sleep(QUIET_SECONDS)
                 files_now = input_files.open_files(checkpoint.directory)
                 if Source(files_now).file_specs != source.file_specs:
                     raise InvalidWeightsError("its files are still being written")
             input_files.verify_unchanged()
-        return _Weights([file.name for file in files], hasher.hexdigest(16))
+            checksum = _compute_checksum(files) if is_candidate else ""
+        return _Weights(
+            [file.name for file in files], hasher.hexdigest(_HASH_LENGTH // 2), checksum
+        )
 
     def _list_checkpoints(self) -> list[Checkpoint]:
         """Ordered by the marker's time, because step numbers go backward after a restart."""
@@ -225,6 +233,18 @@ class CheckpointQueue:
         if path not in self._unreadable_paths:
             self._unreadable_paths.add(path)
             logger.warning("cannot read directory=%s error=%r", path, error.strerror)
+
+
+def _compute_checksum(files: list[SourceFile]) -> str:
+    def hash_block(index: int) -> None:
+        file, offset = blocks[index]
+        file.copy_to(offset, content := allocate_buffer(min(_BLOCK_SIZE, file.length - offset)))
+        checksums[index] = xxh3_128_digest(content)
+
+    blocks = [(file, offset) for file in files for offset in range(0, file.length, _BLOCK_SIZE)]
+    checksums = [b""] * len(blocks)
+    run_in_parallel(hash_block, range(len(blocks)), MAX_THREAD_COUNT)
+    return blake3(b"".join(checksums)).hexdigest(_HASH_LENGTH // 2)
 
 
 def _get_sort_key(checkpoint: Checkpoint) -> tuple[int, list[int]]:

@@ -1,11 +1,9 @@
 """Publishes each checkpoint directory in which a trainer has written a marker file."""
 
-import contextlib
 import logging
 import math
 import time
 from collections.abc import Callable, Iterator
-from pathlib import Path
 from typing import NamedTuple
 
 import uvloop
@@ -25,8 +23,6 @@ from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.publisher import Publisher
 from weightcast.publisher.request import PublishedVersion, PublishRequest
-from weightcast.tensors.cast import TensorCast
-from weightcast.tensors.file_selection import FilePatterns
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 from weightcast.watcher.checkpoint_queue import Checkpoint, CheckpointQueue
@@ -59,26 +55,13 @@ class WatchPublisher(Publisher):
             except WeightcastError as error:
                 _wait_to_retry(error)
 
-    def compute_digest(self, directory: Path, patterns: FilePatterns, cast: TensorCast) -> str:
-        """Return the digest that `directory` would have as a version."""
-        with contextlib.ExitStack() as cleanup:
-            snapshot = self._snapshots.create_snapshot(directory, None, patterns, cast)
-            cleanup.callback(snapshot.release)
-            snapshot.hash_all_chunks()
-            snapshot.detach_source()
-            return snapshot.data.table.compute_digests().digest
-
 
 class CheckpointWatcher:
     """`publish` takes a checkpoint and its request ID."""
 
     def __init__(
-        self,
-        queue: CheckpointQueue,
-        publish: Callable[[Checkpoint, str], PublishedVersion],
-        compute_digest: Callable[[Path], str],
+        self, queue: CheckpointQueue, publish: Callable[[Checkpoint, str], PublishedVersion]
     ) -> None:
-        self._compute_digest = compute_digest
         self._queue = queue
         self._publish = publish
         self._attempts: dict[Checkpoint, _Attempt] = {}
@@ -132,7 +115,7 @@ class CheckpointWatcher:
 
     def _publish_checkpoint(self, checkpoint: Checkpoint) -> PublishedVersion | None:
         request_id = self._queue.create_request_id(checkpoint)
-        if original_name := self._queue.find_original(checkpoint, self._compute_digest):
+        if (original_name := self._queue.find_original(checkpoint)) is not None:
             logger.warning(
                 "ignored: directory=%s is a copy of checkpoint=%r",
                 checkpoint.directory,
@@ -140,7 +123,7 @@ class CheckpointWatcher:
             )
             return None
         published = self._publish(checkpoint, request_id)
-        self._queue.mark_published(checkpoint, request_id, published.digest)
+        self._queue.mark_published(checkpoint, request_id)
         return published
 
 
