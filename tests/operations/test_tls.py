@@ -3,6 +3,7 @@ import random
 import socket
 import ssl
 
+import numpy
 import pytest
 import trustme
 
@@ -114,3 +115,12 @@ def test_peers_avoid_a_server_with_a_wrong_certificate(cluster, tmp_path, name):
         return any(cluster.workers[0].address in line and "verify failed" in line for line in lines)
 
     wait_until(has_rejected_worker)
+
+
+def test_publisher_reads_its_ca_file_only_at_the_start(cluster, tmp_path):
+    (ca_file := tmp_path / "learner-ca.pem").write_bytes((tmp_path / "ca.pem").read_bytes())
+    with weightcast.Publisher(tls=weightcast.TlsConfig(str(ca_file))) as publisher:
+        ca_file.unlink()
+        for origin in cluster.origins:
+            origin.restart()
+        assert publisher.publish({"weight": numpy.ones(9)}, timeout_seconds=60).version == 1
