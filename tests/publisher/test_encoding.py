@@ -96,6 +96,18 @@ def test_dense_update_is_compressed_only_on_a_slow_link(publish_model, monkeypat
         assert (publish_model(model) < 0.8 * get_size(model)) == is_link_slow
 
 
+def test_each_chunk_is_uploaded_once_to_a_single_origin(start_cluster):
+    """With several origins, the bytes depend on how fast they relay."""
+    start_cluster(origin_count=1, agent_count=0, gateway_count=0)
+    model = make_model()
+    with Publisher() as publisher:
+        for seed in range(3):
+            encoded_bytes, uploaded_bytes = publisher.encoded_bytes, publisher.uploaded_bytes
+            publisher.publish(model := apply_sparse_step(model, seed))
+            encoded_size = publisher.encoded_bytes - encoded_bytes
+            assert publisher.uploaded_bytes - uploaded_bytes < 1.02 * encoded_size
+
+
 def count_copies(size):
     sizes = {}
     for path in Path("/proc/self/fd").iterdir():

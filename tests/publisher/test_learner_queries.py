@@ -89,3 +89,12 @@ async def test_versions_are_found_by_metadata_inside_an_event_loop(start_cluster
     (record,) = json.loads(cluster.run_command(*arguments, "run=b", "--json").stdout)
     assert record["version"] == 3
     assert cluster.run_command(*arguments, "run=c").stdout == "No version has that metadata.\n"
+
+
+def test_find_versions_accepts_every_json_text_of_a_number(cluster):
+    with weightcast.Publisher() as publisher:
+        publisher.publish({"w": numpy.ones(1)}, {"lr": 1e-6, "step": 1, "betas": [0.9, 0.99]})
+    for items in ({"lr": "1e-6"}, {"lr": "0.000001"}, {"step": "1.0"}, {"betas": "[0.9,0.99]"}):
+        assert len(weightcast.find_versions(items)) == 1
+    for items in ({"lr": "1e-5"}, {"lr": "low"}, {"step": "true"}):
+        assert weightcast.find_versions(items) == []

@@ -40,6 +40,15 @@ def find_versions(
 
 def _has_items(metadata: Mapping[str, Any], expected: Mapping[str, Any]) -> bool:
     return all(
-        key in metadata and value in (metadata[key], json.dumps(metadata[key]))
+        key in metadata and (value == metadata[key] or _is_json_text_of(value, metadata[key]))
         for key, value in expected.items()
     )
+
+
+def _is_json_text_of(text: object, value: object) -> bool:
+    """A number has several texts: "1e-6", "1e-06" and "0.000001" are equal."""
+    try:
+        decoded = json.loads(text) if isinstance(text, str) else text
+    except (ValueError, RecursionError):
+        return False
+    return decoded == value and isinstance(decoded, bool) == isinstance(value, bool)
