@@ -8,9 +8,10 @@ import threading
 
 import numpy
 import pytest
+import torch
 
 import weightcast
-from weightcast import Publisher
+from weightcast import InvalidMetadataError, Publisher
 from weightcast.publisher.upload_buffer import UploadBuffer
 
 WEIGHTS = {"w": numpy.ones(1000)}
@@ -83,3 +84,8 @@ def test_failed_sending_thread_is_replaced(cluster, monkeypatch):
     monkeypatch.setattr(UploadBuffer, "read_payload", fail_three_times)
     with Publisher() as publisher:
         assert publisher.publish(WEIGHTS).version == 1
+
+
+def test_unreadable_tensor_in_metadata_is_invalid_metadata(cluster):
+    with Publisher() as publisher, pytest.raises(InvalidMetadataError, match="tensor in metadata"):
+        publisher.publish(WEIGHTS, {"loss": torch.ones(1, device="meta")})

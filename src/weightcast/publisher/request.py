@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import Any, Self
 
-from weightcast.errors import ConfigurationError, OperationTimeoutError
+from weightcast.errors import ConfigurationError, InvalidMetadataError, OperationTimeoutError
 from weightcast.log.entry import LogEntry, normalize_metadata, validate_request_id
 from weightcast.tensors.cast import NO_CAST, TensorCast
 from weightcast.tensors.file_selection import FilePatterns
@@ -100,7 +100,10 @@ class PublishRequest:
 
     def validate_arguments(self) -> None:
         """Raise unless the log can store them. Afterward `metadata` is a private copy."""
-        self.metadata = normalize_metadata(self.metadata)
+        try:
+            self.metadata = normalize_metadata(self.metadata)
+        except RuntimeError as error:  # From `tolist` of a DTensor, or of a tensor without data.
+            raise InvalidMetadataError(f"a tensor in metadata cannot be read: {error}") from error
         validate_request_id(self.request_id)
 
     def scale_default_timeout(self, total_size: int) -> None:
