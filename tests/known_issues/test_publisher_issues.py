@@ -1,0 +1,72 @@
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from tests.publisher.test_watch import copy_with_new_times, trainer  # noqa: F401
+
+RANK_PROGRAM = """
+import os, sys, torch, weightcast
+from torch import distributed
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.tensor import DTensor, Shard
+
+rank = int(sys.argv[1])
+distributed.init_process_group("gloo", init_method=sys.argv[2], rank=rank, world_size=2)
+columns = DTensor.from_local(torch.ones(4, 2), init_device_mesh("cpu", (2,)), [Shard(1)])
+publisher = weightcast.DistributedPublisher()
+try:
+    publisher.publish({} if rank else {"columns": columns}, timeout_seconds=1)
+except weightcast.WeightcastError:
+    print("failed", flush=True)
+if rank:
+    sys.stdin.read()
+os._exit(0)
+"""
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a restarted watcher has no record of a checkpoint that was skipped and deleted",
+)
+def test_restarted_watcher_ignores_the_copy_of_a_skipped_checkpoint(trainer):  # noqa: F811
+    copy_with_new_times(trainer.directory / "step_1", trainer.directory / "best")
+    shutil.rmtree(trainer.directory / "step_1")
+    trainer.restart_watcher()
+    assert trainer.publish_pending() == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="redistributing a DTensor has the timeout of its mesh's process group",
+)
+def test_publish_keeps_its_timeout_if_a_rank_skips_a_redistribution(tmp_path):
+    environment = os.environ | {
+        "GLOO_SOCKET_IFNAME": "lo",
+        "WEIGHTCAST_ORIGINS": "127.0.0.1:1",
+        "WEIGHTCAST_PUBLISH_TOKEN": 32 * "a",
+    }
+    ranks = [
+        subprocess.Popen(
+            [sys.executable, "-c", RANK_PROGRAM, str(rank), f"file://{tmp_path}/store"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env=environment,
+        )
+        for rank in range(2)
+    ]
+    try:
+        if ranks[1].stdout.readline() != b"failed\n":
+            raise RuntimeError("rank 1 did not reach its timeout")
+        try:
+            ranks[0].wait(5)
+        except subprocess.TimeoutExpired:
+            raise AssertionError("rank 0 is still in its call") from None
+    finally:
+        for process in ranks:
+            process.kill()
+            process.communicate()
