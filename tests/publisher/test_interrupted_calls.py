@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
-import itertools
 import logging
+import signal
 import sys
 import threading
 
@@ -17,12 +17,14 @@ from weightcast.publisher.log_writer import LogWriter
 
 
 def interrupt_call(function, call_index):
-    """Raise at the given one of those points on this thread. Return False if it had fewer."""
-    call_indexes = itertools.count()
+    """Raise at the given distinct point on this thread. Return False if it had fewer."""
+    points = set()
 
     def trace_call(frame, event, argument):
-        if event in ("call", "c_return") and next(call_indexes) == call_index:
-            raise KeyboardInterrupt
+        if event in ("call", "c_return"):
+            points.add((frame.f_code, frame.f_lasti, frame.f_back.f_code, frame.f_back.f_lasti))
+            if len(points) > call_index:
+                raise KeyboardInterrupt
 
     with contextlib.suppress(KeyboardInterrupt):
         try:
@@ -30,7 +32,7 @@ def interrupt_call(function, call_index):
             function()
         finally:
             sys.setprofile(None)
-    return next(call_indexes) > call_index
+    return len(points) > call_index
 
 
 @pytest.mark.parametrize("method_name", ["publish", "publish_async"])
@@ -95,3 +97,16 @@ def test_close_returns_in_a_handler_whose_thread_holds_a_lock_of_the_publish(
     assert future.result(60).version == 1
     publisher.close()
     assert len(find_versions()) == 1
+
+
+def test_handler_publishes_while_the_interrupted_call_holds_the_lock_of_the_log(cluster, caplog):
+    def publish_weights(*_):
+        versions.append(publisher.publish({"w": numpy.ones(9)}).version)
+
+    versions, previous_handler = [], signal.signal(signal.SIGUSR1, publish_weights)
+    caplog.set_level(logging.DEBUG, "weightcast.publisher.session")
+    with Publisher() as publisher, caplog.handler.lock:
+        signal.raise_signal(signal.SIGUSR1)
+    signal.signal(signal.SIGUSR1, previous_handler)
+    assert versions == [1]
+    assert "published: version=1" in caplog.text

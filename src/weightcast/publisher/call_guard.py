@@ -1,8 +1,6 @@
 """Calls that a signal handler makes while the same thread is in a call of the Publisher."""
 
-import logging
 import threading
-import traceback
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -40,8 +38,3 @@ class CallGuard:
         if is_in_call := (thread := threading.current_thread()) in self._is_close_deferred:
             self._is_close_deferred[thread] = True
         return is_in_call
-
-
-def is_in_logging_call() -> bool:
-    """If so, this thread may hold a lock that the publisher's threads need in order to log."""
-    return any(frame.f_globals is vars(logging) for frame, _ in traceback.walk_stack(None))

@@ -15,7 +15,7 @@ from weightcast.errors import ConfigurationError, OperationTimeoutError, Weightc
 from weightcast.fleet.readiness import wait_for_fleet
 from weightcast.format.manifest import Manifest
 from weightcast.kernels.loader import start_loading_kernels
-from weightcast.publisher.call_guard import CallGuard, is_in_logging_call
+from weightcast.publisher.call_guard import CallGuard
 from weightcast.publisher.comparison import Comparison
 from weightcast.publisher.metrics import PublisherMetrics
 from weightcast.publisher.publish_future import PublishFuture
@@ -25,7 +25,7 @@ from weightcast.publisher.reservation import PublishReservation
 from weightcast.publisher.session import PublishSession
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import SnapshotFactory
-from weightcast.system.interrupts import call_uninterrupted
+from weightcast.system.interrupts import call_uninterrupted, is_in_logging_call
 from weightcast.system.loop_thread import LoopThread
 from weightcast.tensors.cast import TensorCast
 from weightcast.tensors.file_selection import FilePatterns, Patterns

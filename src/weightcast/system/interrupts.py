@@ -6,10 +6,13 @@ primitives that are written in C.
 """
 
 import contextlib
+import logging
 import os
+import signal
 import threading
+import traceback
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from queue import SimpleQueue
 from typing import TypeVar
 
@@ -43,14 +46,33 @@ class InterruptibleCondition(threading.Condition):
     __exit__ = property(lambda self: self._lock.__exit__)
 
 
+def is_in_logging_call() -> bool:
+    """If so, this thread may hold a lock that other threads need in order to log."""
+    return any(frame.f_globals is vars(logging) for frame, _ in traceback.walk_stack(None))
+
+
+def _is_in_signal_handler() -> bool:
+    """It finds only a handler that is still installed."""
+    codes: set[object] = set()
+    for handler in filter(callable, map(signal.getsignal, range(1, signal.NSIG))):
+        function = handler.func if isinstance(handler, partial) else handler
+        codes.update(
+            getattr(item, "__code__", None) for item in (function, type(function).__call__)
+        )
+    return any(frame.f_code in codes for frame, _ in traceback.walk_stack(None))
+
+
 def call_uninterrupted(function: Callable[[], ResultT], cancel: Callable[[], object]) -> ResultT:
     """Return the result of `function`, which runs on another thread if this is the main one.
 
     After an interrupt, `function` either never starts, or is awaited; `cancel` must make it end
-    soon. A second interrupt ends that wait.
+    soon. A second interrupt ends that wait. A signal handler calls `function` itself, because the
+    call that it has interrupted may hold a lock, such as that of a log file.
     """
     calls = None
-    if threading.current_thread() is threading.main_thread():
+    if threading.current_thread() is threading.main_thread() and not (
+        is_in_logging_call() or _is_in_signal_handler()
+    ):
         with contextlib.suppress(ThreadLimitError):
             calls = _start_call_thread()
     if calls is None:
