@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
@@ -148,6 +149,39 @@ def test_a_restore_of_an_empty_log_assumes_that_hosts_have_leases(start_archive)
     archive.wait_for_origins()
     with pytest.raises(PublishOutcomeUnknownError, match="leases granted before"):
         archive.publisher.publish(archive.weights[1], timeout_seconds=8)
+
+
+def test_a_backup_at_other_addresses_starts_only_once_the_original_has_stopped(start_archive):
+    original = start_archive("--lease-seconds=1", origin_count=1)
+    original.publish_dense()
+    back_up_origins(original)
+    wait_until(lambda: original.list_objects("heartbeats"))
+    copy = start_archive(should_initialize=False, origin_count=1)
+    (origin,) = copy.origins
+    origin.kill()
+    shutil.rmtree(origin.data_directory)
+    shutil.copytree(f"{original.origins[0].data_directory}.backup", origin.data_directory)
+    origin.start()
+    wait_until(lambda: "stop one of" in origin.read_log() or "log recovered" in origin.read_log())
+    assert not read_replica_state(copy, 0).is_active
+    original.kill_cluster()
+    copy.wait_for_origins()
+
+
+def test_fetch_waits_while_a_restarted_origin_reads_the_indexes(start_archive, origin_proxy):
+    def stall_index(request, forward):
+        if "/indexes/" in request.path:
+            is_resumed.wait(60)
+        return forward()
+
+    archive, is_resumed = start_archive("--lease-seconds=1", origin_count=1), threading.Event()
+    archive.publish_dense()
+    archive.publisher.close()
+    origin_proxy.fault = stall_index
+    archive.origins[0].restart()
+    archive.read_update_id(1)
+    threading.Timer(2, is_resumed.set).start()
+    archive.fetch(1)
 
 
 def test_another_entry_of_the_same_version_is_not_confirmed(start_archive):

@@ -2,15 +2,24 @@
 
 import asyncio
 import random
+import time
 from collections.abc import Collection
 
 import msgspec
 
-from weightcast.archive.messages import PackChain, PackSummary, ReadChain
+from weightcast.archive.messages import (
+    PackChain,
+    PackSummary,
+    ReadChain,
+    ReadChunkTable,
+    ReadManifest,
+    ReadRange,
+)
 from weightcast.errors import (
     AuthenticationError,
     ChecksumMismatchError,
     ConnectionFailedError,
+    NotReadyError,
     PublisherFencedError,
     VersionUnavailableError,
     WeightcastError,
@@ -24,6 +33,24 @@ HEDGE_DELAY_SECONDS = 0.25
 
 def _describe_errors(errors: dict[str, WeightcastError]) -> str:
     return "; ".join(f"origin {address}: {error}" for address, error in errors.items())
+
+
+async def _call_origin(
+    origin: PersistentConnection,
+    message: msgspec.Struct,
+    reply_type: type[ReplyT],
+    timeout_seconds: float,
+) -> ReplyT:
+    """A read of a version waits while a restarted origin loads the archive's indexes."""
+    deadline = time.monotonic() + timeout_seconds
+    is_read = isinstance(message, ReadManifest | ReadChunkTable | ReadRange)
+    while True:
+        try:
+            return await origin.call(message, reply_type, timeout_seconds=timeout_seconds)
+        except NotReadyError:
+            if not is_read or time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(HEDGE_DELAY_SECONDS)
 
 
 class ArchiveClient:
@@ -51,7 +78,7 @@ class ArchiveClient:
             while waiting or calls:
                 if waiting:
                     origin = waiting.pop(0)
-                    call = origin.call(message, reply_type, timeout_seconds=timeout_seconds)
+                    call = _call_origin(origin, message, reply_type, timeout_seconds)
                     calls[asyncio.create_task(call)] = origin
                 elif unavailable_count + damaged_count >= self._config.majority_count and all(
                     origin.last_error for origin in calls.values()

@@ -13,7 +13,12 @@ from weightcast.archive.messages import FullCopyNeed
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.catalog import LOADING_CAUSE, ObjectCatalog
 from weightcast.archive.objects.holds import list_active_removers, write_hold
-from weightcast.archive.objects.ownership import HEARTBEAT_INTERVAL_SECONDS, write_heartbeat
+from weightcast.archive.objects.ownership import (
+    HEARTBEAT_INTERVAL_SECONDS,
+    HEARTBEAT_TIMEOUT_SECONDS,
+    read_heartbeat,
+    write_heartbeat,
+)
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.rebuild import PackSource
 from weightcast.archive.retention import PinHorizon, is_full_copy_due
@@ -67,6 +72,8 @@ class ObjectArchive:
         self._log = log
         self._announcer = announcer
         self._origin_index = origin_index
+        self._cluster_id = settings.cluster_id
+        self._addresses = ",".join(peers.config.origins)
         self._archiver = LogArchiver(log, self.catalog, settings.cluster_id)
         self._retention = ObjectRetention(
             log,
@@ -97,6 +104,7 @@ class ObjectArchive:
 
     async def import_archive(self) -> None:
         try:
+            await self._check_no_copy_runs()
             await self._archiver.import_log()
             await self._archiver.import_revocations()
         except WeightcastError as error:
@@ -235,6 +243,18 @@ class ObjectArchive:
                 self._record_error(error)
                 await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 
+    async def _check_no_copy_runs(self) -> None:
+        """A backup that is restored at other addresses has the original's cluster_id."""
+        read = partial(read_heartbeat, self.catalog.bucket, self._origin_index)
+        heartbeat = await self.catalog.call_storage(read)
+        if heartbeat.cluster_id == self._cluster_id and heartbeat.addresses != self._addresses:
+            await asyncio.sleep(HEARTBEAT_TIMEOUT_SECONDS)
+            if await self.catalog.call_storage(read) != heartbeat:
+                raise ConfigurationError(
+                    f"the origins {heartbeat.addresses!r:.300} run a copy of this cluster on the "
+                    f"archive {self.catalog.bucket.url}: stop one of the two"
+                )
+
     def _record_error(self, error: WeightcastError) -> None:
         if not self.catalog.storage_error:
             logger.error("cannot use the archive's storage: error=%r", str(error))
@@ -247,7 +267,13 @@ class ObjectArchive:
 
     async def _write_heartbeat(self) -> None:
         await self._archiver.import_log()
-        await self.catalog.call_storage(write_heartbeat, self.catalog.bucket, self._origin_index)
+        await self.catalog.call_storage(
+            write_heartbeat,
+            self.catalog.bucket,
+            self._origin_index,
+            self._cluster_id,
+            self._addresses,
+        )
         self.catalog.last_chunks.clear()
         await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 

@@ -4,20 +4,37 @@ Safety comes from the claim in the archived log. The heartbeats only keep a mist
 ending the publishing of a cluster that still runs.
 """
 
+import contextlib
 import secrets
+from typing import NamedTuple
 
 from weightcast.archive.objects.bucket import REGISTRATION_PREFIX, Bucket
 from weightcast.archive.objects.log import ArchivedLog, LogRecord
-from weightcast.errors import ConfigurationError
+from weightcast.errors import ChecksumMismatchError, ConfigurationError
 
 HEARTBEAT_INTERVAL_SECONDS = 3
 HEARTBEAT_TIMEOUT_SECONDS = 7
 _HEARTBEAT_PREFIX = "heartbeats"
 
 
-def write_heartbeat(bucket: Bucket, origin_index: int) -> None:
-    """Its content differs each time, so that no reader compares clocks."""
-    bucket.write_object(f"{_HEARTBEAT_PREFIX}/{origin_index}", [secrets.token_hex(8).encode()])
+class Heartbeat(NamedTuple):
+    """That of an earlier release has only `nonce`."""
+
+    nonce: str  # It differs each time, so that no reader compares clocks.
+    cluster_id: str = ""
+    addresses: str = ""  # Of the origins. They tell a restored copy of a cluster from the original.
+
+
+def write_heartbeat(bucket: Bucket, origin_index: int, cluster_id: str, addresses: str) -> None:
+    content = " ".join(Heartbeat(secrets.token_hex(8), cluster_id, addresses)).encode()
+    bucket.write_object(f"{_HEARTBEAT_PREFIX}/{origin_index}", [content])
+
+
+def read_heartbeat(bucket: Bucket, origin_index: int) -> Heartbeat:
+    content = b""
+    with contextlib.suppress(ChecksumMismatchError):
+        content = bucket.read_object(f"{_HEARTBEAT_PREFIX}/{origin_index}") or b""
+    return Heartbeat(*content.decode(errors="replace").split(" ", 2))
 
 
 def read_heartbeats(bucket: Bucket) -> dict[str, bytes | None]:
