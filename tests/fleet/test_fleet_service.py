@@ -25,7 +25,7 @@ class SimulatedAgent:
         self.parents = ()
         self.origins = OriginConnections(config, Role.FLEET)
         retention = RetentionController(self.host, self.host.reload_version)
-        reporter = FleetReporter(
+        self.reporter = reporter = FleetReporter(
             self.origins, self.host.address, "", self.host, self.set_parents, retention.set_plan
         )
         self.tasks = [asyncio.create_task(reporter.run()), asyncio.create_task(retention.run())]
@@ -179,3 +179,37 @@ async def test_planner_answers_that_no_host_can_hold_a_version(fleet):
 
     assert "no host has a slot" in await wait_until_async(lambda: fleet.view.request_version(5))
     assert await fleet.view.request_version(4) == ""
+
+
+async def test_host_that_cannot_reach_the_first_origin_is_in_its_roster(fleet):
+    await fleet.wait_for_settled_roster(0)
+    agent = fleet.agents[0]
+    agent.origins[0].close()
+    agent.host.add_version(10)
+
+    def get_reported_version():
+        report = fleet.view.hosts.get(agent.host.address)
+        return report and report.state.current_version
+
+    await wait_until_async(lambda: get_reported_version() == 10)
+    agent.origins.close()
+    await wait_until_async(lambda: get_reported_version() is None)
+
+
+async def test_gateway_that_cannot_reach_the_planner_gets_a_version_reloaded(fleet):
+    await fleet.wait_for_settled_roster(0)
+    await wait_until_async(
+        lambda: all(
+            summary and summary.is_settled
+            for agent in fleet.agents
+            for summary in agent.reporter._summaries
+        )
+    )
+    fleet.origins[0].close()
+    await wait_until_async(lambda: fleet.view._selected_index == 1)
+
+    async def request_until_held():
+        assert await fleet.view.request_version(3) == ""
+        return fleet.count_holders(3)
+
+    await wait_until_async(request_until_held)

@@ -79,6 +79,25 @@ def test_other_replica_reloads_the_version_of_one_that_lost_a_host_or_a_link():
         assert planner.get_plan("b1:1").reload_versions == (1,)
 
 
+def test_standby_does_not_preempt_the_leader_that_members_are_linked_to():
+    def create_client_report(index, suffix, *leader_addresses):
+        report = create_report("a", index, {1: 0}, suffix=suffix)
+        state = replace(
+            report.state,
+            workers=(),
+            client_addresses=(f"a{index}{suffix}:2",),
+            linked_leader_addresses=leader_addresses,
+        )
+        return replace(report, state=state)
+
+    serving_reports = create_client_report(0, "y", "a0y:2"), create_client_report(1, "", "a0y:2")
+    # A leader that continues after a pause reports its old links.
+    for standby in (create_client_report(0, "x"), create_client_report(0, "x", "a0x:2")):
+        planner = create_planner(standby, *serving_reports)
+        planner.update_plans(())
+        assert planner.get_leader_address("a1:1") == "a0y:2"
+
+
 def test_status_names_each_misconfiguration():
     reports = [
         create_report("a", i, {1: 0}, 5, s) for i, s in ((0, ""), (1, ""), (1, "x"), (3, ""))

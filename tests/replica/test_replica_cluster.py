@@ -1,9 +1,13 @@
 """Replicas as real processes, through the HTTP API, the commands and the Python API."""
 
 import json
+import signal
+import subprocess
+import sys
 import urllib.error
 import urllib.request
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from unittest import mock
 
 import numpy as np
@@ -12,6 +16,8 @@ import pytest
 import weightcast
 from tests.support.cluster import wait_until
 from tests.support.http_api import compute_tokens, create_weights
+from weightcast.replica import leader as leader_module
+from weightcast.replica.replica_versions import ReplicaPin
 
 TENSOR_BOUNDS = [1, 8, 5000, 90_000, 90_100, 180_000]
 
@@ -198,3 +204,120 @@ def test_python_api_pins_one_version_on_every_host(start_cluster):
         open_versions(cluster.agents[1])
         with leader.pin_current_version() as pin:
             assert pin.version == 2
+
+
+@pytest.fixture
+def replica_cluster(start_cluster):
+    """One replica of two hosts, without workers, at version 1."""
+    cluster = start_cluster(
+        origin_count=1, agent_count=2, partition_count=2, workers_per_agent=0, gateway_count=0
+    )
+    publish_partitions(1, 2, lambda index: index % 2)
+    return cluster
+
+
+@pytest.fixture
+def open_versions(replica_cluster):
+    with ExitStack() as stack:
+
+        def open_agent_versions(agent):
+            address = replica_cluster.network.allocate_address(agent.host)
+            return stack.enter_context(weightcast.ReplicaVersions(agent.data_directory, address))
+
+        yield open_agent_versions
+
+
+def try_pin_current_version(versions):
+    with suppress(weightcast.RequestRefusedError):
+        return versions.pin_current_version(timeout_seconds=0.5)
+
+
+def test_timeout_of_a_pin_covers_all_its_attempts(replica_cluster, open_versions):
+    leader = open_versions(replica_cluster.agents[0])
+    leader.wait_for_version()
+    with (
+        mock.patch.object(
+            ReplicaPin,
+            "wait_until_complete",
+            autospec=True,
+            side_effect=ReplicaPin.wait_until_complete,
+        ) as wait_until_complete,
+        pytest.raises(weightcast.RequestRefusedError, match="no link from partitions"),
+    ):
+        leader.pin_current_version(timeout_seconds=0.3)
+    assert sum(call.args[1] for call in wait_until_complete.call_args_list) < 0.4
+
+
+def test_pin_that_waits_for_a_slow_member_is_admitted_after_a_newer_publish(
+    replica_cluster, open_versions
+):
+    leader, member = map(open_versions, replica_cluster.agents)
+    leader.wait_for_version()
+    leader.pin_current_version().release()
+    replica_cluster.agents[1].pause()
+    for version in (2, 3):
+        publish_partitions(version, 2, lambda index: index % 2)
+        leader.wait_for_version(version)
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            pending_pin = pool.submit(leader.pin_current_version)
+            wait_until(lambda: member.member.leader_state.target_version == 3)
+            publish_partitions(4, 2, lambda index: index % 2)
+            leader.wait_for_version(4)
+            assert leader.read_admission_record().lease_version == 3
+        finally:
+            replica_cluster.agents[1].resume()
+        assert pending_pin.result().version in (3, 4)
+
+
+def test_standby_replaces_a_member_whose_agent_has_died(
+    replica_cluster, open_versions, monkeypatch
+):
+    monkeypatch.setattr(leader_module, "STANDBY_TAKEOVER_SECONDS", 0.5)
+    leader, _ = map(open_versions, replica_cluster.agents)
+    leader.wait_for_version()
+    old_pin = leader.pin_current_version()
+    replica_cluster.add_agent("--partition=1/2", "--replica=replica0")
+    standby = open_versions(replica_cluster.agents[2])
+    wait_until(lambda: "already serves" in standby.member.link_error)
+    old_pin.check()
+
+    replica_cluster.agents[1].kill()
+    publish_partitions(2, 2, lambda index: index % 2)
+    leader.wait_for_version(2)
+
+    pin = wait_until(lambda: try_pin_current_version(leader))
+    assert standby.get_pin(pin.pin_id).version == 2
+    assert not old_pin.is_valid()
+
+
+LEADER_SCRIPT = """
+import sys, weightcast
+with weightcast.ReplicaVersions(*sys.argv[1:]) as versions:
+    versions.wait_for_version()
+    print(versions.pin_current_version().version, flush=True)
+    input()
+"""
+
+
+def test_standby_replaces_a_hung_leader_and_remains_the_leader(replica_cluster, open_versions):
+    cluster = replica_cluster
+    member = open_versions(cluster.agents[1])
+    cluster.add_agent("--partition=0/2", "--replica=replica0")
+    first_agent, second_agent = sorted(cluster.agents[::2], key=lambda agent: agent.address)
+    address = cluster.network.allocate_address(first_agent.host)
+    command = [sys.executable, "-c", LEADER_SCRIPT, first_agent.data_directory, address]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline() == b"1\n"
+            standby = open_versions(second_agent)
+            process.send_signal(signal.SIGSTOP)
+            pin = wait_until(lambda: try_pin_current_version(standby))
+
+            process.send_signal(signal.SIGCONT)
+            wait_until(lambda: read_replicas(cluster)[0]["duplicate_partitions"] == [0])
+            assert read_replicas(cluster)[0]["leader_address"] != address
+            pin.check()
+            assert member.get_pin(pin.pin_id).version == 1
+        finally:
+            process.kill()

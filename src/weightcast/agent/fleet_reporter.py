@@ -15,7 +15,7 @@ from weightcast.fleet.messages import (
     RetentionPlan,
     RosterSummary,
 )
-from weightcast.fleet.origin_selection import select_origin
+from weightcast.fleet.origin_selection import list_unreachable_indexes, select_origin
 from weightcast.fleet.timing import (
     ORIGIN_REPLY_TIMEOUT_SECONDS,
     compute_heartbeat_interval,
@@ -131,6 +131,8 @@ class FleetReporter:
         return (
             state.current_version,
             state.refusal_code,
+            state.client_addresses,
+            state.linked_leader_addresses,
             self._newest_pinned_version,
             [
                 (v.version, v.is_evicting, v.version < state.current_version and v.pin_count > 0)
@@ -161,7 +163,9 @@ class FleetReporter:
         )
 
     def _build_heartbeat(self, report: HostReport, index: int) -> Heartbeat:
-        return Heartbeat(report, self._selection_id if index == self._selected_index else 0)
+        if index != self._selected_index:
+            return Heartbeat(report)
+        return Heartbeat(report, self._selection_id, list_unreachable_indexes(self._summaries))
 
     def _record_summary(self, index: int, summary: RosterSummary | None) -> None:
         self._summaries[index] = summary

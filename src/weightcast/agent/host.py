@@ -262,6 +262,7 @@ class Host:
             pin_counts.update(report.pin_counts)
         refusal_code = self._admission.record.get_refusal_code(get_boot_seconds())
         served_versions = {report.lease_version for report in reports}
+        served_versions.update(report.waiting_version for report in reports)
         served_versions.update(self._admission.fallback_versions.values())
         return HostState(
             current_version=self.current_version,
@@ -281,6 +282,7 @@ class Host:
             workers=tuple(report.state for report in reports if report.state is not None),
             update_error=self._update_error or self._admission.record.refusal_cause,
             client_addresses=tuple(filter(None, (report.listen_address for report in reports))),
+            linked_leader_addresses=tuple(filter(None, (r.linked_leader_address for r in reports))),
             target_version=self.target_version,
             local_client_count=sum(report.state is None for report in reports),
             partition=self.partition,

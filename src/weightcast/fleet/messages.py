@@ -55,12 +55,19 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     report: HostReport
     # 0 unless the host takes its assignments from this origin; then it changes with each selection.
     selection_id: int = 0
+    relay_indexes: tuple[int, ...] = ()  # The origins that the host cannot reach. This one relays.
+
+
+class RelayedHeartbeat(msgspec.Struct, frozen=True, array_like=True):
+    """Origin to origin, so that every roster has each host that reaches any origin."""
+
+    report: HostReport
 
 
 class RosterSummary(msgspec.Struct, frozen=True, array_like=True):
     """The reply to Heartbeat and ReadRosterSummary."""
 
-    host_count: int
+    host_count: int  # Without the hosts whose heartbeats are relayed.
     is_settled: bool  # False after a start, until every live host has had time to reconnect.
     cluster_id: str = ""  # Empty until the origin has been initialized or has recovered.
 
@@ -130,6 +137,7 @@ class RequestVersion(msgspec.Struct, frozen=True):
     version: int
     is_evaluation: bool = False
     engine_fingerprint: bytes = b""  # Of the output so far; empty if any engine can run it.
+    relay_indexes: tuple[int, ...] = ()  # The origins that the gateway cannot reach, likewise.
 
 
 class VersionPlacement(msgspec.Struct, frozen=True):

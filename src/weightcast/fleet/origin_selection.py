@@ -2,6 +2,7 @@
 
 There is no election. Every origin receives every heartbeat, and every client applies the same rule,
 so they normally agree. When they do not, each origin plans for the hosts that selected it.
+The selected origin relays a client's messages to the origins that the client cannot reach.
 """
 
 from collections import Counter
@@ -22,6 +23,10 @@ def find_cluster_id(summaries: Sequence[RosterSummary | None]) -> str:
 def is_other_cluster(cluster_id: str, other_id: str) -> bool:
     """An empty ID is unknown, and differs from none."""
     return bool(cluster_id and other_id) and cluster_id != other_id
+
+
+def list_unreachable_indexes(summaries: Sequence[RosterSummary | None]) -> tuple[int, ...]:
+    return tuple(index for index, summary in enumerate(summaries) if summary is None)
 
 
 def select_origin(summaries: Sequence[RosterSummary | None], cluster_id: str = "") -> int | None:

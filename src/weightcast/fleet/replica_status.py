@@ -49,7 +49,7 @@ def _summarize_replica(name: str, reports: list[HostReport]) -> ReplicaStatus:
     return ReplicaStatus(
         name=name,
         partition_count=count,
-        leader_address=find_leader_address(leader),
+        leader_address=find_leader_address(hosts),
         is_admitting=leader is not None and not leader.state.get_service_refusal_code(),
         missing_partitions=[index for index in range(count) if index not in states],
         duplicate_partitions=[index for index in range(count) if server_counts[index] > 1],

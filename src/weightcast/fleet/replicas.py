@@ -1,5 +1,6 @@
 """Folds the hosts of each replica into one holder for the planner, and finds its leader. No I/O."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 
@@ -10,23 +11,46 @@ from weightcast.fleet.engine_groups import EngineVersion
 from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.planner import PlanningResult, RetentionPlanner
 from weightcast.format.partition import Partition
-from weightcast.versions.state import WorkerState
 
 _UNACKNOWLEDGED_SEQUENCE = -1
 
 
-def _rank_worker(worker: WorkerState) -> tuple[bool, bool]:
-    """Among duplicates, the worker that is part of the serving group comes first."""
-    is_leaving = worker.is_draining or worker.refusal_code == ErrorCode.WORKER_LOST
-    return is_leaving, not worker.loaded_version
+_ProcessRank = tuple[bool, int, bool]
+_NO_PROCESS_RANK = True, 1, True
 
 
-def select_hosts(reports: Iterable[HostReport]) -> dict[Partition, HostReport]:
+def _count_links(reports: Iterable[HostReport]) -> Counter[str]:
+    return Counter(address for item in reports for address in item.state.linked_leader_addresses)
+
+
+def _rank_processes(report: HostReport, link_counts: Counter[str]) -> dict[str, _ProcessRank]:
+    """By address. Among duplicates, the process that is part of the serving group comes first.
+
+    Members count too, because a leader that continues after a pause still reports its old links.
+    """
+    state = report.state
+
+    def get_link_count(address: str) -> int:
+        return len(state.linked_leader_addresses) if state.partition.index else link_counts[address]
+
+    ranks = {
+        worker.address: (
+            worker.is_draining or worker.refusal_code == ErrorCode.WORKER_LOST,
+            -get_link_count(worker.address),
+            not worker.loaded_version,
+        )
+        for worker in state.workers
+    }
+    return ranks | {item: (False, -get_link_count(item), True) for item in state.client_addresses}
+
+
+def select_hosts(reports: Collection[HostReport]) -> dict[Partition, HostReport]:
     """Return one host for each partition of one replica."""
+    link_counts = _count_links(reports)
 
-    def rank_host(report: HostReport) -> tuple[tuple[bool, bool], str]:
-        default_rank = not report.state.client_addresses, True
-        return min(map(_rank_worker, report.state.workers), default=default_rank), report.address
+    def rank_host(report: HostReport) -> tuple[_ProcessRank, str]:
+        ranks = _rank_processes(report, link_counts).values()
+        return min(ranks, default=_NO_PROCESS_RANK), report.address
 
     hosts: dict[Partition, HostReport] = {}
     for report in sorted(reports, key=rank_host):
@@ -38,12 +62,12 @@ def find_leader(hosts: Mapping[Partition, HostReport]) -> HostReport | None:
     return next((report for partition, report in hosts.items() if not partition.index), None)
 
 
-def find_leader_address(leader: HostReport | None) -> str:
+def find_leader_address(hosts: Mapping[Partition, HostReport]) -> str:
     """Return where the members dial the process with partition 0, or an empty string."""
-    if leader is None:
+    if (leader := find_leader(hosts)) is None:
         return ""
-    workers = sorted(leader.state.workers, key=_rank_worker)
-    return next(iter([*(worker.address for worker in workers), *leader.state.client_addresses]), "")
+    ranks = _rank_processes(leader, _count_links(hosts.values()))
+    return min(ranks, key=ranks.__getitem__, default="")
 
 
 def _has_linked_worker(member: HostReport) -> bool:
@@ -191,7 +215,7 @@ class ReplicaPlanner:
             self._planner.remove_host(key)
             replica.is_planned, replica.plan = False, None
         replica.adopting_addresses.clear()
-        replica.leader_address = find_leader_address(leader)
+        replica.leader_address = find_leader_address(hosts)
         if not replica.reports:
             del self._replicas[key]
             return False

@@ -5,6 +5,8 @@ import logging
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from weightcast.errors import WeightcastError
 from weightcast.fleet.messages import (
     ChangeCursor,
@@ -16,7 +18,11 @@ from weightcast.fleet.messages import (
     RosterUpdate,
     VersionPlacement,
 )
-from weightcast.fleet.origin_selection import find_cluster_id, select_origin
+from weightcast.fleet.origin_selection import (
+    find_cluster_id,
+    list_unreachable_indexes,
+    select_origin,
+)
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS, compute_silence_timeout
 from weightcast.log.entry import ClusterSettings
 from weightcast.system.runtime import wait_for_event
@@ -87,6 +93,7 @@ class FleetView:
                 self._origins[index].send(message)
         if selected_index is None:
             return ""
+        message = replace(message, relay_indexes=list_unreachable_indexes(self._summaries))
         try:
             placement = await self._origins[selected_index].call(
                 message, VersionPlacement, timeout_seconds=ORIGIN_REPLY_TIMEOUT_SECONDS

@@ -9,7 +9,7 @@ import logging
 import math
 import time
 from collections import Counter, OrderedDict
-from collections.abc import Collection, Iterable
+from collections.abc import Awaitable, Collection, Iterable
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -25,6 +25,7 @@ from weightcast.fleet.messages import (
     HostReport,
     ReadRoster,
     ReadRosterSummary,
+    RelayedHeartbeat,
     RequestVersion,
     RosterSummary,
     RosterUpdate,
@@ -87,7 +88,9 @@ class FleetService:
         self.roster = Roster()
         self.departure_counts: Counter[str] = Counter(disconnected=0, silent=0)  # By reason.
         self._log = log_service
+        self._peers = peers
         self._other_origins = [peer for peer in peers if peer.address != address]
+        self._responsive_origins: set[PersistentConnection] = set()
         self._topology = Topology()
         self._root_announcer = RootAnnouncer(router, self._topology.list_roots)
         self._planner = ReplicaPlanner()
@@ -114,9 +117,10 @@ class FleetService:
             self._is_planning_due.set,
         )
         router.add(Heartbeat, self._handle_heartbeat)
+        router.add(RelayedHeartbeat, self._handle_relayed_heartbeat)
         router.add(ReadRosterSummary, lambda _connection, _message: self.get_summary())
         router.add(ReadRoster, self._read_roster)
-        router.add(RequestVersion, self._request_version)
+        router.add(RequestVersion, self._handle_version_request)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -125,6 +129,8 @@ class FleetService:
             tasks.create_task(self._sweep_forever())
             tasks.create_task(self._plan_forever())
             tasks.create_task(self._push_forever())
+            for origin in self._other_origins:
+                tasks.create_task(self._monitor_origin(origin))
 
     def get_summary(self) -> RosterSummary:
         is_settled = self._has_roster_settled and self._log.is_active
@@ -148,7 +154,11 @@ class FleetService:
             return self.get_summary()
         if self._is_address_shared(report.address, connection):
             report = replace(report, link_error=SHARED_ADDRESS_ERROR)
-        previous = self.roster.reports.get(report.address)
+        for origin in self._list_relay_targets(heartbeat.relay_indexes):
+            origin.send(RelayedHeartbeat(report))
+        previous = (
+            self.roster.reports.get(report.address) if report.address in self._links else None
+        )
         is_new_link = self._links.get(report.address) != link
         if is_new_link:
             self._link_host(report, link, previous)
@@ -159,6 +169,32 @@ class FleetService:
             self._is_planning_due.set()
             self._roster_changed.set()
         return self.get_summary()
+
+    def _handle_relayed_heartbeat(self, _: Connection, heartbeat: RelayedHeartbeat) -> None:
+        """Such a host leaves the roster when it is silent. Its own link takes precedence."""
+        report = heartbeat.report
+        if is_other_cluster(report.cluster_id, self._cluster_id) or report.address in self._links:
+            return
+        if self.roster.record_report(report, self._clock_seconds):
+            self._planner.update_host(report, is_follower=False, adopts_plan=True)
+            self._is_planning_due.set()
+            self._roster_changed.set()
+
+    def _list_relay_targets(self, indexes: Collection[int]) -> list[PersistentConnection]:
+        return [
+            origin
+            for index, origin in enumerate(self._peers)
+            if index in indexes and origin in self._responsive_origins
+        ]
+
+    async def _monitor_origin(self, origin: PersistentConnection) -> None:
+        """Nothing is relayed to an origin that hangs or belongs to another cluster."""
+        while True:
+            if await _read_summary(origin, self._cluster_id) is None:
+                self._responsive_origins.discard(origin)
+            else:
+                self._responsive_origins.add(origin)
+            await asyncio.sleep(MAX_WAIT_SECONDS)
 
     def _is_address_shared(self, address: str, connection: Connection) -> bool:
         """A restarted agent replaces its link once, whereas two agents keep doing so."""
@@ -193,11 +229,11 @@ class FleetService:
     def _remove_host(self, address: str, reason: str) -> None:
         logger.info("host left: address=%s reason=%s", address, reason)
         self.departure_counts[reason] += 1
-        del self._links[address]
+        if self._links.pop(address, None) is not None:
+            self._topology.remove_host(address)
         self._shared_address_deadlines.pop(address, None)
         self.roster.remove_host(address)
         self._planner.remove_host(address)
-        self._topology.remove_host(address)
         self._rebuild_trees()
         self._is_planning_due.set()
         self._roster_changed.set()
@@ -226,7 +262,24 @@ class FleetService:
             self._log.revoked_versions,
         )
 
-    def _request_version(self, _: Connection, message: RequestVersion) -> VersionPlacement:
+    def _handle_version_request(
+        self, _: Connection, message: RequestVersion
+    ) -> VersionPlacement | Awaitable[VersionPlacement]:
+        placement = self._request_version(message)
+        origins = self._list_relay_targets(message.relay_indexes)
+        message = replace(message, relay_indexes=())
+        # An origin without followers does not plan, so it passes on the answer of one that may.
+        planner = origins.pop(0) if origins and not self._has_followers() else None
+        for origin in origins:
+            origin.send(message)
+        if planner is None:
+            return placement
+        return planner.call(message, VersionPlacement, timeout_seconds=MAX_WAIT_SECONDS)
+
+    def _has_followers(self) -> bool:
+        return any(link.selection_id for link in self._links.values())
+
+    def _request_version(self, message: RequestVersion) -> VersionPlacement:
         version = message.version
         is_new = version not in self._request_deadlines
         max_count = MAX_REQUESTED_VERSION_COUNT // (2 if message.is_evaluation else 1)
@@ -293,9 +346,10 @@ class FleetService:
             host_counts = [len(self._links)]
             await asyncio.sleep(SETTLE_INTERVAL_SECONDS)
             is_growing = MIN_SETTLED_SHARE * len(self._links) > host_counts[0]
-            host_counts += await asyncio.gather(
-                *(_read_host_count(origin, self._cluster_id) for origin in self._other_origins)
+            summaries = await asyncio.gather(
+                *(_read_summary(origin, self._cluster_id) for origin in self._other_origins)
             )
+            host_counts += (summary.host_count for summary in summaries if summary)
             if not is_growing and len(self._links) >= MIN_SETTLED_SHARE * max(host_counts):
                 break
         self._has_roster_settled = True
@@ -309,7 +363,7 @@ class FleetService:
             if timer is not None:
                 timer.cancel()
             start_seconds = time.thread_time()
-            if any(link.selection_id for link in self._links.values()):
+            if self._has_followers():
                 result = self._planner.update_plans(
                     self._request_deadlines,
                     awaited_engines=self._engine_deadlines,
@@ -348,11 +402,11 @@ class FleetService:
             await asyncio.sleep(max(MIN_PUSH_GAP_SECONDS, cpu_seconds / MAX_PUSH_CPU_SHARE))
 
 
-async def _read_host_count(origin: PersistentConnection, cluster_id: str) -> int:
+async def _read_summary(origin: PersistentConnection, cluster_id: str) -> RosterSummary | None:
     try:
         summary = await origin.call(
             ReadRosterSummary(), RosterSummary, timeout_seconds=MAX_WAIT_SECONDS
         )
     except WeightcastError:
-        return 0
-    return 0 if is_other_cluster(summary.cluster_id, cluster_id) else summary.host_count
+        return None
+    return None if is_other_cluster(summary.cluster_id, cluster_id) else summary

@@ -43,6 +43,7 @@ class GroupPin(VersionPin):
         self._member_eviction_cause: tuple[str, str] | None = None
         # Members are about to receive the current version, but not an older one.
         self._was_current = version == leader.versions.read_admission_record().current_version
+        self.is_awaiting_admission = False  # The host's lease then covers its version.
 
     @property
     def is_complete(self) -> bool:

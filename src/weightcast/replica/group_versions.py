@@ -11,8 +11,9 @@ from weightcast.replica.group_pin import GroupPin
 from weightcast.replica.leader import Leader
 from weightcast.replica.link import DEFAULT_HOST_TIMEOUT_SECONDS, LeaderState
 from weightcast.replica.member import Member, Membership, OpenPartition
+from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import call_on_loop, cancel_tasks, start_task
-from weightcast.versions.link import WorkerReport
+from weightcast.versions.link import REPORT_INTERVAL_SECONDS, WorkerReport
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
 from weightcast.versions.state import WorkerState, truncate_cause
@@ -38,6 +39,7 @@ class GroupVersions(LocalVersions):
         self.leader = Leader(self, host_timeout_seconds)
         self.member = Member(self, open_partition, host_timeout_seconds, self._report_as_member)
         self._has_changed = asyncio.Event()
+        self._host_timeout_seconds = host_timeout_seconds
         self._listen_address = ""  # A worker has its address in its state instead.
         super().__init__(agent_directory)
         loop = asyncio.get_running_loop()
@@ -60,7 +62,8 @@ class GroupVersions(LocalVersions):
                 self.member.send_changed_state()
                 self.leader.update_pins()
                 self._link.send_report()
-                await self._has_changed.wait()
+                while not await wait_for_event(self._has_changed, REPORT_INTERVAL_SECONDS):
+                    self._link.send_report()  # A keepalive, which shows that this loop runs.
         finally:
             await self.leader.close_links()
             await cancel_tasks(tasks)
@@ -135,9 +138,16 @@ class GroupVersions(LocalVersions):
         return GroupPin(self._directory, version, self._remove_pin, self.leader)
 
     def _create_report(self) -> WorkerReport:
+        report = super()._create_report()
+        own_address = report.state.address if report.state else self._listen_address
         return replace(
-            super()._create_report(),
+            report,
             listen_address=self._listen_address,
+            linked_leader_address=(
+                own_address if self.leader.members else self.member.linked_leader_address
+            ),
+            silence_timeout_seconds=self._host_timeout_seconds if self._listen_address else 0.0,
+            waiting_version=self.leader.waiting_version,
             target_version=self.leader.target_version or self.member.leader_state.target_version,
         )
 

@@ -20,6 +20,7 @@ from weightcast.replica.link import (
     ReplicaLink,
     member_frame_decoder,
 )
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import call_on_loop
 from weightcast.transport.websocket import CONNECTION_ERRORS, LinkChannel
 from weightcast.versions.admission import AdmissionRecord
@@ -30,6 +31,9 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
+# A member that lacks a standby's version for this long is replaced, as when its agent has stopped.
+STANDBY_TAKEOVER_SECONDS = 10.0
+
 
 class MemberLink:
     def __init__(self, leader: "Leader", channel: LinkChannel) -> None:
@@ -38,6 +42,7 @@ class MemberLink:
             channel, member_frame_decoder, leader.create_state, self._handle_message
         )
         self.close_cause = ""
+        self._standby_version, self._standby_boot_seconds = 0, 0.0  # When a standby first had it.
         self._leader = leader
         self._call_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[bytes | None]] = {}
@@ -53,6 +58,13 @@ class MemberLink:
         if status := self.state.pins.get(pin_id):
             return status.phase is PinPhase.WAITING
         return version not in self.state.resident_versions
+
+    def compute_lag_seconds(self, standby_version: int) -> float:
+        """Record a standby's current version; return how long this member has been behind one."""
+        newest_version = max(self.state.resident_versions, default=0)
+        if newest_version >= min(self._standby_version, standby_version):
+            self._standby_version, self._standby_boot_seconds = standby_version, get_boot_seconds()
+        return get_boot_seconds() - self._standby_boot_seconds
 
     def fail_calls(self) -> None:
         for call_id in list(self._replies):
@@ -82,6 +94,12 @@ class Leader:
         self._loop = asyncio.get_running_loop()
         self._pins: dict[int, GroupPin] = {}
         self._channels: set[LinkChannel] = set()
+
+    @property
+    def waiting_version(self) -> int:
+        """The oldest version on which a new request waits to be admitted; 0 if there is none."""
+        pins = self._pins.copy().values()
+        return min((pin.version for pin in pins if pin.is_awaiting_admission), default=0)
 
     def add_pin(self, pin: "GroupPin") -> None:
         self._pins[pin.pin_id] = pin
@@ -129,7 +147,7 @@ class Leader:
     def update_member(self, member: MemberLink, state: MemberState) -> None:
         index = state.partition.index
         if self.members.get(index) is not member:
-            self._check_new_member(member, state)
+            self._accept_member(member, state)
             logger.info("member joined: partition=%s", state.partition)
         member.state = state
         self.members[index] = member
@@ -164,6 +182,8 @@ class Leader:
         complete_versions = (pin.version for pin in pins if pin.is_complete)
         self._complete_version = max(complete_versions, default=self._complete_version)
         version, head_version = self.target_version, record.head_version
+        if self._complete_version < (waiting_version := self.waiting_version):
+            version = waiting_version
         can_pin = record.current_version <= version or any(pin.version == version for pin in pins)
         is_useful = self._complete_version < version <= head_version
         if can_pin and is_useful and not exceeds_lag(version, head_version):
@@ -174,17 +194,25 @@ class Leader:
         for member in self.members.values():
             member.link.send_changed_state()
 
-    def _check_new_member(self, member: MemberLink, state: MemberState) -> None:
+    def _accept_member(self, member: MemberLink, state: MemberState) -> None:
+        """Raise ProtocolError unless `member` may serve its partition."""
         record, partition = self.versions.read_admission_record(), state.partition
         is_member = (
             (record.replica, record.partition.index) == (state.replica, 0)
             and 0 < partition.index < partition.count == record.partition.count
             and member not in self.members.values()
         )
+        if member.close_cause:
+            raise ProtocolError(member.close_cause)
         if not is_member:
             raise ProtocolError(
                 f"it has partition {record.partition} of replica {record.replica!r}, so it cannot "
                 f"lead partition {partition} of replica {state.replica!r}"
             )
-        if partition.index in self.members:
-            raise ProtocolError(f"another process already serves partition {partition}")
+        if (other := self.members.get(partition.index)) is not None:
+            if other.compute_lag_seconds(state.current_version) < STANDBY_TAKEOVER_SECONDS:
+                raise ProtocolError(f"another process already serves partition {partition}")
+            # Its next message ends its link.
+            other.close_cause = f"a standby replaced it: it lacks version={state.current_version}"
+            logger.warning("member lost: partition=%s cause=%r", partition, other.close_cause)
+            other.fail_calls()

@@ -88,9 +88,14 @@ class Member:
         self._host_timeout_seconds = host_timeout_seconds
         self._on_change = on_change
         self._link: ReplicaLink[LeaderMessage] | None = None
+        self._leader_address = ""
         self._pins: dict[int, _MemberPin] = {}  # By pin ID.
         self._closing_pins: list[_MemberPin] = []
         self._tasks: set[asyncio.Task[None]] = set()
+
+    @property
+    def linked_leader_address(self) -> str:
+        return "" if self.link_error else self._leader_address
 
     def send_changed_state(self) -> None:
         if self._link is not None:
@@ -103,6 +108,7 @@ class Member:
 
     async def follow_leader(self, config: ClusterConfig, membership: Membership) -> None:
         """Redial until cancelled."""
+        self._leader_address = membership.leader_address
         try:
             async with aiohttp.ClientSession(
                 connector=create_connector(), timeout=aiohttp.ClientTimeout()
@@ -192,7 +198,7 @@ class Member:
         if (held := self._pins.get(pin_id)) is None:
             try:
                 held = self._pins[pin_id] = _MemberPin(self._pin_partition(request, partition))
-            except RequestRefusedError as error:
+            except (RequestRefusedError, OSError) as error:  # No descriptor may be free.
                 return PinStatus(PinPhase.WAITING, str(error))
             start_task(self._tasks, self._hold_pin(held))
         if (eviction := held.pin.get_eviction()) is None:

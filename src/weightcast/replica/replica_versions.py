@@ -1,6 +1,7 @@
 """The group pin for an inference engine that runs on several hosts, as a synchronous API."""
 
 import asyncio
+import math
 import os
 from collections.abc import Awaitable
 from contextlib import AsyncExitStack
@@ -15,6 +16,7 @@ from weightcast.replica.group_versions import GroupVersions
 from weightcast.replica.link import DEFAULT_HOST_TIMEOUT_SECONDS, KEEPALIVE_SECONDS, PinPhase
 from weightcast.replica.member import PartitionModel
 from weightcast.system.loop_thread import LoopThread
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import cancel_tasks, create_logged_task
 from weightcast.transport.listener import open_listener
 from weightcast.transport.websocket import LinkCredentials, accept_link
@@ -46,6 +48,15 @@ class ReplicaPin(GroupPin):
     def _run(self, operation: Awaitable[object], timeout_seconds: float | None = None) -> None:
         """A call needs no timeout of its own: its link has one."""
         self.loop_thread.run(asyncio.wait_for(operation, timeout_seconds))
+
+
+def _complete_pin(pin: ReplicaPin, timeout_seconds: float) -> ReplicaPin:
+    try:
+        pin.wait_until_complete(timeout_seconds)
+    except BaseException:
+        pin.release()
+        raise
+    return pin
 
 
 class ReplicaVersions(GroupVersions):
@@ -97,19 +108,26 @@ class ReplicaVersions(GroupVersions):
 
     def pin_current_version(self, timeout_seconds: float = 60.0) -> ReplicaPin:
         """Admit a new request once every host has the leader's current version."""
-        return self._admit_request(lambda version: self.pin_version(version, None, timeout_seconds))
+        deadline_seconds = get_boot_seconds() + timeout_seconds
+
+        def pin_for_admission(version: int) -> ReplicaPin:
+            pin = cast(ReplicaPin, GroupVersions.pin_version(self, version))
+            if pin.describe_wait():
+                pin.is_awaiting_admission = True
+                self._link.send_report()
+            remaining_seconds = max(deadline_seconds - get_boot_seconds(), 0.0)
+            return _complete_pin(pin, math.ceil(remaining_seconds * 100) / 100)
+
+        pin = self._admit_request(pin_for_admission, deadline_seconds)
+        pin.is_awaiting_admission = False
+        return pin
 
     def pin_version(
         self, version: int, digest: str | None = None, timeout_seconds: float = 60.0
     ) -> ReplicaPin:
         """Return once every host has pinned `version`, or raise RequestRefusedError."""
         pin = cast(ReplicaPin, super().pin_version(version, digest))
-        try:
-            pin.wait_until_complete(timeout_seconds)
-        except BaseException:
-            pin.release()
-            raise
-        return pin
+        return _complete_pin(pin, timeout_seconds)
 
     def get_pin(self, pin_id: int) -> VersionPin:
         """On a member, return this host's part of a `ReplicaPin`. The leader releases it."""

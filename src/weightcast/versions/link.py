@@ -44,6 +44,11 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     state: WorkerState | None = None  # None for a process that gateways cannot route to.
     listen_address: str = ""  # Of such a process, if it can lead a replica.
     target_version: int = 0  # As in `HostState`.
+    # The leader of the replica that the process has links in, which may be itself; or empty.
+    linked_leader_address: str = ""
+    # Of a process with a `listen_address`: after this long without a report, it hangs. 0 is never.
+    silence_timeout_seconds: float = 0.0
+    waiting_version: int = 0  # The oldest current version whose pin waits for other hosts; or 0.
 
     def get_needed_versions(self, head_version: int) -> set[int]:
         """Return the versions on which the process admits now, or will once it has loaded."""
@@ -53,7 +58,7 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
             versions |= {state.loaded_version, state.loading_version}
             if exceeds_lag(state.kept_version, head_version + 1):
                 versions.discard(state.kept_version)  # The next publish would wait for its lease.
-        return (versions | {self.lease_version}) - {0}
+        return (versions | {self.lease_version, self.waiting_version}) - {0}
 
 
 class EngineNotice(msgspec.Struct, frozen=True, array_like=True):
@@ -167,14 +172,21 @@ class LinkServer:
         self._timer = self._loop.call_later(_KEEPALIVE_SECONDS, self._mark_silent_workers)
         self._missed_keepalive_counts.update(self.reports.keys())
         for connection, report in self.reports.items():
-            is_silent = self._missed_keepalive_counts[connection] > MAX_MISSED_KEEPALIVE_COUNT
+            missed_count = self._missed_keepalive_counts[connection]
+            is_silent = missed_count > MAX_MISSED_KEEPALIVE_COUNT
+            timeout_seconds = report.silence_timeout_seconds
+            if is_silent and 0 < timeout_seconds < (missed_count - 1) * _KEEPALIVE_SECONDS:
+                self.reports[connection] = replace(
+                    report, listen_address="", linked_leader_address="", silence_timeout_seconds=0.0
+                )
+                self._on_report()
             if is_silent and report.state and report.state.refusal_code != ErrorCode.WORKER_LOST:
                 seconds = MAX_MISSED_KEEPALIVE_COUNT * _KEEPALIVE_SECONDS
                 cause = f"the worker has not reported for {seconds:g} s: it is paused or hangs"
                 state = replace(
                     report.state, refusal_code=ErrorCode.WORKER_LOST, engine_error=cause
                 )
-                self.reports[connection] = replace(report, state=state)
+                self.reports[connection] = replace(report, state=state, linked_leader_address="")
                 self._on_report()
 
     def _receive_report(self, connection: socket.socket) -> None:

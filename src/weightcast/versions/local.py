@@ -1,6 +1,7 @@
 """The versions on this host, for a process that serves them. The worker uses the same API."""
 
 import logging
+import math
 import os
 import threading
 from collections import Counter
@@ -194,7 +195,9 @@ class LocalVersions:
         """Tell the agent of a request on `version` before the next periodic report, if needed."""
         self._link.report_pin(version)
 
-    def _admit_request(self, pin_version: Callable[[int], PinT]) -> PinT:
+    def _admit_request(
+        self, pin_version: Callable[[int], PinT], deadline_boot_seconds: float = math.inf
+    ) -> PinT:
         for attempt_number in range(1, _ADMISSION_ATTEMPT_COUNT + 1):
             version, pin = self.get_current_version(), None
             try:
@@ -205,7 +208,8 @@ class LocalVersions:
             except RequestRefusedError:
                 if pin is not None:
                     pin.release()
-                if attempt_number == _ADMISSION_ATTEMPT_COUNT:
+                is_late = get_boot_seconds() >= deadline_boot_seconds
+                if is_late or attempt_number == _ADMISSION_ATTEMPT_COUNT:
                     raise
         raise AssertionError("the last attempt returns or raises")
 

@@ -122,6 +122,8 @@ class HostState(msgspec.Struct, frozen=True, array_like=True):
     replica: str = ""  # Shared by the hosts that together hold every partition.
     client_addresses: tuple[str, ...] = ()  # Of the processes that use `ReplicaVersions`.
     target_version: int = 0  # The replica serves it next, so none of its hosts may skip it.
+    # The leaders with which its processes have links; one that has members names itself.
+    linked_leader_addresses: tuple[str, ...] = ()
 
     def get_service_refusal_code(self) -> str:
         """Return why nothing on this host takes new requests, or an empty string."""
