@@ -170,6 +170,11 @@ with weightcast.DistributedPublisher() as publisher:
         with mock.patch.object(FilePool, "acquire", raise_device_error) if rank else nullcontext():
             publish_synchronously(publisher, {f"stage{rank}": torch.ones(3)})
         publish(publisher, weights)
+    elif scenario == "order":
+        tensors = {"first": torch.arange(36.0).reshape(6, 6), "second": torch.zeros(6, 6)}
+        items = [(name, distribute_tensor(t, mesh, [Shard(1)])) for name, t in tensors.items()]
+        publish(publisher, dict(items[::-1] if rank else items), allow_schema_change=True)
+        publish(publisher, iter(items[::-1] if rank else items))
     elif scenario == "cast":
         options = {"keep_dtype": "col*", "allow_schema_change": True}
         publish(publisher, weights, dtype="float16", **options)

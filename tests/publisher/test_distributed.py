@@ -121,6 +121,13 @@ def test_publisher_is_usable_after_a_generator_or_an_allocation_has_failed(clust
             assert "device error" in outcome
 
 
+def test_different_orders_on_the_ranks_never_mix_tensors(fetch_version, tmp_path):
+    for _, _, generator in run_ranks("order", tmp_path):
+        assert "in different orders" in str(generator["outcome"])
+    expected = {"first": torch.arange(36.0).reshape(6, 6), "second": torch.zeros(6, 6)}
+    torch.testing.assert_close(load_tensors(fetch_version(2)), expected, rtol=0, atol=0)
+
+
 def test_an_error_on_one_rank_reaches_every_rank(cluster, tmp_path):
     results = run_ranks("errors", tmp_path)
     assert len(results) == RANK_COUNT

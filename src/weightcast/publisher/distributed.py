@@ -21,6 +21,7 @@ from weightcast.publisher.ranks.shard_holders import HolderElection, ShardKey
 from weightcast.publisher.ranks.shard_plan import (
     TensorPlan,
     TensorShard,
+    check_redistribution_order,
     find_replicated_names,
     plan_ownership,
     use_holders,
@@ -40,6 +41,7 @@ _TRANSFER_BATCH_SIZE = 1 * GIB  # Of whole tensors; bounds the host copies of ac
 class _Inputs(NamedTuple):
     shards: list[TensorShard]
     required_names: list[str]
+    redistributed_names: list[str]
 
 
 class _Arguments(NamedTuple):
@@ -94,9 +96,14 @@ class DistributedPublisher(Publisher):
                 local_shards.add_collection(weights)
             if local_shards.item_error is not None:
                 raise local_shards.item_error
-            return _Inputs(list(local_shards.shards.values()), local_shards.required_names)
+            return _Inputs(
+                list(local_shards.shards.values()),
+                local_shards.required_names,
+                local_shards.redistributed_names,
+            )
 
         def hash_replicas() -> dict[str, bytes]:
+            check_redistribution_order(item.redistributed_names for item in inputs)
             return local_shards.compute_digests(find_replicated_names(shards_by_rank, group.rank))
 
         def lay_out_shards() -> bytes:

@@ -36,6 +36,7 @@ class LocalShards:
         self.values: dict[str, Any] = {}
         self.segments: dict[str, Segment] = {}
         self.required_names: list[str] = []  # Of tensors that only other ranks may hold.
+        self.redistributed_names: list[str] = []  # In the order of their collectives.
         self.item_error: InvalidWeightsError | None = None
         self._model_format = model_format
         self._cast = cast
@@ -43,10 +44,13 @@ class LocalShards:
 
     def add_collection(self, weights: Any) -> None:
         """Describe tensors that stay valid during the call. No content is read."""
-        pairs = iterate_named_tensors(weights) if weights else ()
+        pairs = list(iterate_named_tensors(weights)) if weights else []
         # Redistribution is collective, so it precedes any check that may fail on one rank alone.
-        for conversion, row_shard in [self._redistribute_tensor(*pair) for pair in pairs]:
-            list(self._describe_shards(conversion, row_shard))
+        # The ranks' mappings may differ in order, which would combine shards of different tensors.
+        indexes = sorted(range(len(pairs)), key=lambda index: pairs[index][0])
+        results = {index: self._redistribute_tensor(*pairs[index]) for index in indexes}
+        for index in range(len(pairs)):
+            list(self._describe_shards(*results[index]))
         names, values = list(self.values), list(self.values.values())
         for name, stored_name in find_aliases(names, values, self._model_format.may_tie).items():
             self.shards[name] = msgspec.structs.replace(self.shards[name], stored_name=stored_name)
@@ -93,7 +97,9 @@ class LocalShards:
         conversion = self._model_format.find_conversion(name, get_shape(value))
         if isinstance(value, DTensor) and value.device_mesh.get_coordinate() is None:
             return conversion, None
-        return conversion, _get_row_shard(value, needs_all_rows=conversion.has_view_across_rows())
+        if placements := _choose_placements(value, conversion.has_view_across_rows()):
+            self.redistributed_names.append(name)
+        return conversion, _get_row_shard(value, placements)
 
     def _describe_shards(
         self, conversion: TensorConversion, row_shard: _RowShard | None
@@ -140,16 +146,23 @@ def _copy_segment(segment: Segment) -> MemorySegment:
     return MemorySegment(content, segment.length)
 
 
-def _get_row_shard(value: Any, *, needs_all_rows: bool) -> _RowShard:
+def _choose_placements(value: Any, needs_all_rows: bool) -> list[Any] | None:
+    """Return None unless `value` must be redistributed."""
+    if not isinstance(value, DTensor):
+        return None
+    kinds = [(type(item), item) for item in value.placements if not item.is_replicate()]
+    if not kinds or (kinds == [(Shard, Shard(0))] and not needs_all_rows):
+        return None
+    last_placement = Shard(0) if value.ndim and not needs_all_rows else Replicate()
+    return [Replicate()] * (value.device_mesh.ndim - 1) + [last_placement]
+
+
+def _get_row_shard(value: Any, placements: list[Any] | None) -> _RowShard:
     if not isinstance(value, DTensor):
         return value, 0, 1
     mesh = value.device_mesh
-    split_placements = [item for item in value.placements if not item.is_replicate()]
     with torch.no_grad():
-        kinds = [(type(item), item) for item in split_placements]
-        if kinds and (needs_all_rows or kinds != [(Shard, Shard(0))]):
-            last_placement = Shard(0) if value.ndim and not needs_all_rows else Replicate()
-            placements = [Replicate()] * (mesh.ndim - 1) + [last_placement]
+        if placements:
             try:
                 value = value.redistribute(placements=placements)
             except RuntimeError as error:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import combinations
 from typing import NamedTuple
 
 import msgspec
@@ -30,6 +31,20 @@ class TensorPlan(NamedTuple):
     shape: tuple[int, ...]
     owner_rank: int
     sources: list[tuple[int, int]]  # The providing rank and the length of each shard, in order.
+
+
+def check_redistribution_order(names_by_rank: Iterable[Sequence[str]]) -> None:
+    """Raise if two ranks' collectives may have combined the shards of different tensors."""
+    for names, other_names in combinations(dict.fromkeys(map(tuple, names_by_rank)), 2):
+        is_common = set(names).intersection(other_names).__contains__
+        for name, other in zip(
+            filter(is_common, names), filter(is_common, other_names), strict=True
+        ):
+            if name != other:
+                raise InvalidWeightsError(
+                    f"the ranks' generators yield the DTensors {name!r} and {other!r} in different "
+                    "orders, but redistributing them is collective"
+                )
 
 
 def find_replicated_names(
