@@ -184,7 +184,13 @@ SIMULATED_DEFECTS = {
     "fenced_publisher_takes_another_epoch": SimulatedDefect(
         "two_learners",
         "P2",
-        [Defect(LogWriter.prepare, "state = await", "self._epoch = 0\n        state = await")],
+        [
+            Defect(
+                LogWriter.prepare,
+                "state = await",
+                "self._epoch, self._has_committed = 0, False\n        state = await",
+            )
+        ],
     ),
     "archive_drops_a_version_that_may_be_pinned": SimulatedDefect(
         "archive_limit", "P2", [Defect(retention.PinHorizon.advance, ">= max_pin_seconds", ">= 0")]
@@ -245,7 +251,11 @@ SIMULATED_DEFECTS = {
     "origin_stores_a_delta_without_its_base": SimulatedDefect(
         "corrupt_base_pack",
         "liveness",
-        [Defect(UploadReceiver._store_upload, "if has_base else", "if True else")],
+        [
+            Defect(UploadReceiver._store_upload, "if has_base else", "if True else"),
+            # A repair of the base from the hosts would hide it.
+            Defect(ArchiveRefill._refill, "self._find_holder_addresses(entry.version)", "[]"),
+        ],
     ),
     # Verification.
     "payload_digest_is_not_compared": SimulatedDefect(
