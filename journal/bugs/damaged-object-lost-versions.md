@@ -21,7 +21,7 @@ beside the segment. Indexes are rewritten from the origins' caches.
 
 A model-run checker of that fix changed a byte on MinIO's own disk. MinIO then breaks off the response, which the scrub took for an outage.
 A read that fails twice with a server or I/O error, while another object is readable after each attempt, now counts as damage. Throttling and timeouts do not.
-A wrong verdict costs one full copy or one raw chunk.
+A wrong verdict on a payload costs one full copy or one raw chunk. For an index, see [unread-index-removed-bases.md](unread-index-removed-bases.md).
 
 Still lost: a chunk with no source, such as one of a dense version that no host holds. Only a second copy or parity would keep it.
 

@@ -1,5 +1,8 @@
 """On storage, retention counts the pins of evaluations, and continues across a restart."""
 
+import re
+
+import pytest
 from msgspec.structs import replace
 
 from tests.support import s3
@@ -12,6 +15,50 @@ from weightcast.origin.content_service import ARCHIVE_DIRECTORY_NAME
 
 def read_saved_marks(archive):
     return read_marks(archive.origins[0].data_directory / ARCHIVE_DIRECTORY_NAME)
+
+
+def wait_for_whole_scan(proxy):
+    def count_scans():
+        return sum("segments%2F&" in f"{request.path}&" for request, _ in proxy.exchanges)
+
+    scan_count = count_scans()
+    wait_until(lambda: count_scans() >= scan_count + 2)
+
+
+@pytest.mark.parametrize("is_sparse", [True, False])
+def test_versions_whose_indexes_are_unreadable_for_a_while_stay(
+    start_archive, origin_proxy, is_sparse
+):
+    archive = start_archive("--max-pin-seconds=0.5", "--lease-seconds=1", origin_count=1)
+    archive.publish_dense()
+    (archive.publish_sparse if is_sparse else archive.publish_dense)(6)
+    wait_until(lambda: read_saved_marks(archive).first_protected_version == 4)
+    archive.kill_cluster()
+
+    def corrupt_oldest_indexes(request, forward):
+        response = forward()
+        if request.method == "GET" and re.search(r"/indexes/\d+-0+[12]-", request.path):
+            response.body = bytes(len(response.body))
+        return response
+
+    origin_proxy.fault = corrupt_oldest_indexes
+    archive.origins[0].start()
+    wait_for_whole_scan(origin_proxy)
+    wait_for_whole_scan(origin_proxy)
+    origin_proxy.fault = s3.forward_request
+    assert len(archive.list_objects("indexes")) == 7
+    wait_for_whole_scan(origin_proxy)
+    archive.assert_fetchable(1, 7)
+
+
+def test_a_version_without_an_index_goes_with_the_next_one(start_archive):
+    archive = start_archive("--max-pin-seconds=0.5", "--lease-seconds=1", origin_count=1)
+    archive.publish_dense(6)
+    archive.kill_cluster()
+    archive.damage_object(min(archive.list_objects("indexes")), "missing")
+    archive.origins[0].command.append("--archive-limit-bytes=1")
+    archive.origins[0].start()
+    wait_until(lambda: len(archive.bucket.list_prefixes("segments")) == 4)
 
 
 def test_a_version_that_an_evaluation_pins_stays_archived(start_archive):
@@ -37,9 +84,6 @@ def test_a_version_that_an_evaluation_pins_stays_archived(start_archive):
 
 
 def test_an_origin_without_a_majority_removes_no_version(start_archive, origin_proxy):
-    def count_scans():
-        return sum("segments%2F&" in f"{request.path}&" for request, _ in origin_proxy.exchanges)
-
     archive = start_archive(
         "--max-pin-seconds=0.5", "--lease-seconds=1", origin_arguments=["--archive-limit-bytes=1"]
     )
@@ -51,8 +95,7 @@ def test_an_origin_without_a_majority_removes_no_version(start_archive, origin_p
     for origin in archive.origins[1:]:
         origin.pause()
     origin_proxy.fault = s3.forward_request
-    scan_count = count_scans()
-    wait_until(lambda: count_scans() >= scan_count + 2)
+    wait_for_whole_scan(origin_proxy)
     assert len(archive.list_objects("indexes")) == 5
     for origin in archive.origins[1:]:
         origin.resume()

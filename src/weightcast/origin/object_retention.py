@@ -51,6 +51,7 @@ class ObjectRetention:
         self._horizon = horizon  # The caller advances it.
         self._versions: dict[str, int] = {}  # Of the committed uploads that have objects.
         self._first_kept_version = 1
+        self._unread_version_bound = 1  # Earlier versions may go although their index is unread.
         self._held_versions: dict[str, int] = {}  # By update ID, as of the last removal.
         self._removal_token = removal_token
         self._read_pinned_versions = read_pinned_versions
@@ -75,16 +76,24 @@ class ObjectRetention:
         unfinished_names = set(packs.parse_pack_names(prefixes)).difference(indexed_names)
         free_bytes = await catalog.call_storage(bucket.measure_free_bytes)
         # No suspension follows, so that every decision uses one state of the log.
-        self._index_versions({*catalog.stored_packs, *indexed_names, *unfinished_names})
+        self._index_versions(
+            {*catalog.stored_packs, *indexed_names, *tombstones, *unfinished_names}
+        )
         head_order = self._get_head_order()
         dropped_ids = set(self._select_old_versions(head_order, free_bytes))
+        self._update_unread_version_bound(dropped_ids)
         obsolete_names = [
             name
             for name in reversed(indexed_names)  # Dependents first.
             if name.order < head_order and (name.update_id in dropped_ids or self._is_unused(name))
         ]
+        obsolete_names += (
+            name
+            for name in tombstones
+            if name.order < head_order and self._is_abandoned(name, head_order)
+        )
         return Removals(
-            [*obsolete_names, *(name for name in tombstones if name.order < head_order)],
+            obsolete_names,
             [name for name in unfinished_names if self._is_abandoned(name, head_order)],
         )
 
@@ -166,15 +175,32 @@ class ObjectRetention:
         kept_versions = filter(None, map(self._versions.get, self._catalog.packs))
         self._first_kept_version = min(kept_versions, default=1)
 
+    def _update_unread_version_bound(self, dropped_ids: set[str]) -> None:
+        """An index may become readable again, and may name any other unread one as its base.
+
+        So these go only together with a later version, and if nothing that stays needs any of them.
+        """
+        bases = {key: base for key, base in self._get_bases().items() if key not in dropped_ids}
+        unread_ids = self._versions.keys() - self._catalog.packs
+        is_any_needed = not unread_ids.isdisjoint(bases.values()) or any(
+            self._horizon.is_protected(self._versions[key]) for key in unread_ids
+        )
+        dropped_versions = [] if is_any_needed else [self._versions.get(k, 1) for k in dropped_ids]
+        self._unread_version_bound = max([1, *dropped_versions])
+
     def _is_unused(self, name: PackName) -> bool:
-        """A version without a readable index stays as long as it would otherwise, for a repair."""
-        first_version = min(self._first_kept_version, self._horizon.first_protected_version)
-        return self._versions.get(name.update_id, 0) < first_version and all(
+        if version := self._versions.get(name.update_id):
+            return (
+                name.update_id not in self._catalog.packs and version < self._unread_version_bound
+            )
+        return all(
             pack.summary.base_update_id != name.update_id for pack in self._catalog.packs.values()
         )
 
     def _is_abandoned(self, name: PackName, head_order: tuple[int, int]) -> bool:
-        if name.is_full_copy and (version := self._versions.get(name.update_id)):
+        version = self._versions.get(name.update_id)
+        # Without another chain, it may be a complete copy whose index the storage has lost.
+        if name.is_full_copy and version and self._catalog.get_chain(name.update_id) is not None:
             # Its segments may be what keeps the later uploads from fitting.
             last_order = name.publisher_epoch, name.upload_index + FULL_COPY_VERSION_COUNT
             is_old = version + FULL_COPY_VERSION_COUNT <= get_version(self._log.head)
