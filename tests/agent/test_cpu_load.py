@@ -47,7 +47,12 @@ def measure_rates(tmp_path, monkeypatch):
     monkeypatch.setattr(control_group, "_find_cpu_groups", find_cpu_groups)
 
     async def measure(
-        affinities, group="none", has_stat_file=True, steal_share=0.0, has_inference=True
+        affinities,
+        group="none",
+        has_stat_file=True,
+        steal_share=0.0,
+        has_inference=True,
+        has_requests=False,
     ):
         rates, remaining, clock = [], list(affinities), SimpleNamespace()
 
@@ -76,7 +81,7 @@ def measure_rates(tmp_path, monkeypatch):
         await advance_clock(0)
         pacer = SimpleNamespace(set_spare_rate=lambda rate, is_saturated: rates.append(rate))
         with pytest.raises(StopAsyncIteration):
-            await cpu_load.monitor_cpu_load(pacer, lambda: has_inference)
+            await cpu_load.monitor_cpu_load(pacer, lambda: has_inference, lambda: has_requests)
         return rates
 
     return measure
@@ -112,8 +117,12 @@ async def test_load_is_ignored_on_a_host_without_inference(measure_rates):
     assert await measure_rates([{2}] * 2, has_inference=False) == [math.inf] * 2
 
 
-async def test_constant_counters_show_no_load(measure_rates):
-    assert await measure_rates([{2}] * 2, steal_share=1.0) == [1.0]
+@pytest.mark.parametrize(
+    "counters", [{"steal_share": 1.0}, {"has_stat_file": False}], ids=["constant", "hidden"]
+)
+async def test_without_counters_a_host_is_saturated_while_it_has_requests(measure_rates, counters):
+    assert set(await measure_rates([{2}] * 2, **counters)) == {1.0}
+    assert set(await measure_rates([{2}] * 2, has_requests=True, **counters)) == {MIN_SPARE_SHARE}
 
 
 async def test_renumbered_cores_are_all_counted(measure_rates):
@@ -126,10 +135,6 @@ async def test_sample_across_a_change_of_the_core_count_is_skipped(measure_rates
     assert rates == [pytest.approx(compute_spare_rate(2, (1 - OWN_CORE_COUNT) / 2))]
 
 
-async def test_load_stays_unset_without_any_statistics(measure_rates):
-    assert await measure_rates([{0}] * 3, has_stat_file=False) == []
-
-
 async def test_busy_unrelated_process_leaves_no_idle_time(monkeypatch):
     core, states = {max(os.sched_getaffinity(0))}, []
     command = [sys.executable, "-c", "while True: pass"]
@@ -140,7 +145,9 @@ async def test_busy_unrelated_process_leaves_no_idle_time(monkeypatch):
             pacer = SimpleNamespace(
                 set_spare_rate=lambda rate, is_saturated: states.append((rate, is_saturated))
             )
-            task = asyncio.create_task(cpu_load.monitor_cpu_load(pacer, lambda: True))
+            task = asyncio.create_task(
+                cpu_load.monitor_cpu_load(pacer, lambda: True, lambda: False)
+            )
             await wait_until_async(lambda: (MIN_SPARE_SHARE, True) in states)
             await cancel_tasks([task])
         finally:

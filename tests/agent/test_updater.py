@@ -2,11 +2,16 @@
 
 import asyncio
 import math
+import shutil
+from types import SimpleNamespace
 from unittest.mock import MagicMock
+
+import pytest
 
 from tests.support.cluster import wait_until_async
 from tests.support.host import create_files, create_manifest, install_version, open_host
 from tests.support.swarm import FLEET_TOKEN, PUBLISH_TOKEN
+from weightcast.agent.host import Host
 from weightcast.agent.relay import Relay
 from weightcast.agent.staging import StagedUploads
 from weightcast.agent.updater import REMEMBERED_ENTRY_COUNT, Updater
@@ -14,6 +19,7 @@ from weightcast.archive.messages import UploadStaged, WatchUploads
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.devtools.cluster.network import LoopbackNetwork
+from weightcast.errors import InsufficientSpaceError
 from weightcast.log.entry import LogEntry
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.persistent import OriginConnections
@@ -86,3 +92,35 @@ def test_staged_upload_is_dismissed_when_the_head_skips_it():
     assert staged.expected == notice.manifest
     staged.set_head_version(6)
     assert staged.expected is None
+
+
+def create_updater(host):
+    return Updater(MagicMock(router=Router()), create_relay(ClusterConfig((), FLEET_TOKEN)), host)
+
+
+async def test_replica_target_below_a_revoked_current_version_is_not_downloaded(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(Host, "target_version", 1)
+    async with open_host(tmp_path) as host:
+        updater = create_updater(host)
+        updater.set_head(LogEntry(1, "", "update-1", "", 1, "", {}))
+        updater.set_head(await install_version(host, 2))
+        updater._is_outpaced = True
+        await host.drop_version(2)
+        assert updater._find_target_entry() is None  # It could not be activated after version 2.
+
+
+async def test_head_that_can_never_fit_evicts_no_version(tmp_path, monkeypatch):
+    async with open_host(tmp_path, 2) as host:
+        for version in (1, 2):
+            await install_version(host, version)
+        manifest = create_manifest(create_files(3, 2_000_000))
+        updater = create_updater(host)
+        updater._staged.get_manifest = lambda update_id: manifest
+        usage = SimpleNamespace(total=1_000_000, free=400_000)
+        monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+        entry = LogEntry(3, "", manifest.update_id, "", 1, "", {})
+        with pytest.raises(InsufficientSpaceError, match="no space"):
+            await updater._acquire_committed_slot(entry)
+        assert host.get_versions() == [1, 2]

@@ -51,6 +51,16 @@ async def test_host_keeps_updating_with_the_slots_that_fit(tmpfs_directory, limi
         assert host.get_state().resident_bytes < 17 * MIB
 
 
+async def test_version_that_exceeds_the_machines_memory_is_refused(
+    tmpfs_directory, tmp_path, monkeypatch
+):
+    (meminfo_path := tmp_path / "meminfo").write_text("MemAvailable: 2048 kB\nSwapFree: 1024 kB\n")
+    monkeypatch.setattr(available_memory, "MEMINFO_PATH", str(meminfo_path))
+    async with open_host(tmpfs_directory) as host:
+        with pytest.raises(InsufficientSpaceError, match=f"available_bytes={3 * MIB}"):
+            await install_version(host, 1, create_files(1, 8 * MIB))
+
+
 def test_limit_applies_only_to_files_in_memory(tmpfs_directory, limit_memory):
     limit_memory(MIB)
     with pytest.raises(InsufficientSpaceError, match="memory limit"):

@@ -1,6 +1,7 @@
 """The agent's side: the bound on slots, recovery after a restart, and a full file system."""
 
 import asyncio
+import os
 import shutil
 import subprocess
 import sys
@@ -19,6 +20,7 @@ from tests.support.host import (
     open_host,
 )
 from weightcast.agent.host import Host
+from weightcast.agent.slot import Slot
 from weightcast.broadcast.pacer import Pacer
 from weightcast.errors import ConfigurationError, PinRevokedError
 from weightcast.versions.local import LocalVersions
@@ -324,3 +326,17 @@ async def test_download_does_not_wait_for_the_allocation_of_spare_slots(tmp_path
         assert count_allocated_bytes(tmp_path) < 19 << 20
         has_unused_budget.set()
         await wait_until_async(lambda: count_allocated_bytes(tmp_path) >= 27 << 20)
+
+
+async def test_pages_are_allocated_at_the_priority_of_the_process(tmp_path, monkeypatch):
+    nicenesses, allocate_next_step = [], Slot.allocate_next_step
+
+    def record_niceness(slot):
+        nicenesses.append(os.nice(0))
+        allocate_next_step(slot)
+
+    monkeypatch.setattr(Slot, "allocate_next_step", record_niceness)
+    async with open_host(tmp_path) as host:
+        await host.prepare_free_slots(create_manifest(create_files(1, 9 << 20)))
+        await wait_until_async(lambda: nicenesses)
+    assert set(nicenesses) == {os.nice(0)}

@@ -50,7 +50,7 @@ class AdmissionWriter:
         )
         self.lease_callbacks: list[Callable[[int], None]] = []
         self._refusal_code: str = ErrorCode.NOT_READY  # As last announced.
-        self._highest_activated_version = 0
+        self.highest_activated_version = 0
         self._newest_known_version = 0
         self._has_admitted = False
         # By address: the version that a worker serves because a newer one fails. It outlives the
@@ -60,10 +60,10 @@ class AdmissionWriter:
             write_admission_record(self.descriptor, self.record)
 
     def activate(self, version: int, copy_id: int) -> None:
-        assert version >= self._highest_activated_version, (
-            f"{version=} is below {self._highest_activated_version=}"
+        assert version >= self.highest_activated_version, (
+            f"{version=} is below {self.highest_activated_version=}"
         )
-        self._highest_activated_version = version
+        self.highest_activated_version = version
         self.update(current_version=version, current_copy_id=copy_id, refusal_cause="")
 
     def observe_version(self, version: int) -> None:
@@ -119,10 +119,10 @@ class AdmissionWriter:
     def _select_lease_version(self) -> int:
         """Trail the current version for slow engines, as far as P5 allows."""
         if not self._has_admitted:  # The first lease must cover the head that was read at start.
-            return self._highest_activated_version
-        head_version = max(self._newest_known_version, self._highest_activated_version)
+            return self.highest_activated_version
+        head_version = max(self._newest_known_version, self.highest_activated_version)
         needed_versions = set(self.fallback_versions.values()).union(
             *(report.get_needed_versions(head_version) for report in self._get_reports())
         )
         versions = [item for item in needed_versions if not exceeds_lag(item, head_version)]
-        return max(min([self._highest_activated_version, *versions]), self.record.lease_version)
+        return max(min([self.highest_activated_version, *versions]), self.record.lease_version)

@@ -49,26 +49,32 @@ def read_cpu_budgets(now_seconds: float) -> Iterator[CpuBudget]:
 
 
 def _compute_load_share(old: CpuBudget, new: CpuBudget, own_cpu_seconds: float) -> float:
-    """Constant counters, as in some sandboxes, show no load."""
     other_seconds = max(new.used_seconds - old.used_seconds - own_cpu_seconds, 0.0)
-    total_seconds = new.total_seconds - old.total_seconds
-    return other_seconds / total_seconds if total_seconds > 0 else 0.0
+    return other_seconds / (new.total_seconds - old.total_seconds)
 
 
-async def monitor_cpu_load(pacer: Pacer, has_inference: Callable[[], bool]) -> None:
-    """Unless `has_inference()`, the load is a neighbor's, and the kernel's weights apply."""
+async def monitor_cpu_load(
+    pacer: Pacer, has_inference: Callable[[], bool], has_requests: Callable[[], bool]
+) -> None:
+    """Unless `has_inference()`, the load is a neighbor's, and the kernel's weights apply.
+
+    If the counters are hidden or constant, a host that `has_requests()` counts as saturated.
+    """
     previous: list[CpuBudget] = []
     previous_cpu_seconds = 0.0
     while True:
         cpu_seconds, budgets = time.process_time(), list(read_cpu_budgets(time.monotonic()))
         if not has_inference():
             pacer.set_spare_rate(math.inf, is_saturated=False)
-        elif budgets and [item[0] for item in budgets] == [item[0] for item in previous]:
-            limits = []
-            for old, new in zip(previous, budgets, strict=True):
-                load_share = _compute_load_share(old, new, cpu_seconds - previous_cpu_seconds)
-                limits.append((compute_spare_rate(new.core_count, load_share), new.core_count))
-            rate, core_count = min(limits)
+        elif [item[0] for item in budgets] == [item[0] for item in previous]:
+            loads = [
+                (new.core_count, _compute_load_share(old, new, cpu_seconds - previous_cpu_seconds))
+                for old, new in zip(previous, budgets, strict=True)
+                if new.total_seconds > old.total_seconds
+            ] or [(len(os.sched_getaffinity(0)), float(has_requests()))]
+            rate, core_count = min(
+                (compute_spare_rate(count, share), count) for count, share in loads
+            )
             pacer.set_spare_rate(rate, is_saturated=rate <= MIN_SPARE_SHARE * core_count)
         previous, previous_cpu_seconds = budgets, cpu_seconds
         await asyncio.sleep(SAMPLE_SECONDS)

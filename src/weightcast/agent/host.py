@@ -221,6 +221,11 @@ class Host:
         return self._admission.record.current_version
 
     @property
+    def highest_activated_version(self) -> int:
+        """It exceeds `current_version` while that version is downloaded again."""
+        return self._admission.highest_activated_version
+
+    @property
     def target_version(self) -> int:
         return max((report.target_version for report in self._get_reports()), default=0)
 
@@ -238,6 +243,12 @@ class Host:
     def has_workers(self) -> bool:
         """Any process that uses `LocalVersions` counts."""
         return bool(self._get_reports())
+
+    def has_requests(self) -> bool:
+        return any(
+            any(report.pin_counts.values()) or (report.state and report.state.active_count)
+            for report in self._get_reports()
+        )
 
     def get_versions(self) -> list[int]:
         return sorted(version for version, item in self._residents.items() if item.is_adopted)
@@ -306,6 +317,11 @@ class Host:
         resident.is_adopted = True
         self._announce_change()
         return True
+
+    def check_total_space(self, manifest: Manifest) -> None:
+        """Raise InsufficientSpaceError if no eviction can make space: one version always stays."""
+        kept_bytes = min((item.slot.size for item in self._residents.values()), default=0)
+        self._pool.check_total_space(manifest, kept_bytes)
 
     async def acquire_slot(self, manifest: Manifest) -> VersionData | None:
         """Return files for `manifest`, with arbitrary content, or None if no slot is free."""

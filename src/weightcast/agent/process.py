@@ -141,7 +141,9 @@ async def serve_agent(
             await run_until_stopped(
                 stop,
                 relay.run(),
-                run_optional_step(lambda: monitor_cpu_load(node.pacer, host.has_workers)),
+                run_optional_step(
+                    lambda: monitor_cpu_load(node.pacer, host.has_workers, host.has_requests)
+                ),
                 host.run(),
                 follow_each_log(stored_versions),
             )

@@ -5,18 +5,19 @@ import contextlib
 import logging
 import shutil
 import stat
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from weightcast.agent.slot import Slot
 from weightcast.broadcast.pacer import Pacer
-from weightcast.broadcast.streams import THREAD_NICENESS
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError, WeightcastError
 from weightcast.format.manifest import Manifest
 from weightcast.format.partition import Partition
 from weightcast.format.version_data import VersionData, hash_all_chunks
 from weightcast.log.entry import LogEntry
+from weightcast.system.mapped_file import ALLOCATION_STEP_BYTES
 from weightcast.system.parallel import get_thread_count
 from weightcast.system.tasks import lower_thread_priority
 from weightcast.system.threads import ThreadPool
@@ -44,8 +45,9 @@ class SlotPool:
         self._spare_slots: list[Slot] = []
         self._selection_lock = asyncio.Lock()
         self._file_creator = ThreadPool(1, "slot-files")
+        # Niceness would delay a download, which waits for the locks of a step in progress.
         self._allocators = ThreadPool(
-            get_thread_count(), "allocator", lambda: lower_thread_priority(THREAD_NICENESS)
+            get_thread_count(), "allocator", lambda: lower_thread_priority(0)
         )
         self._is_closed = False
         self.is_out_of_space = False  # The last allocation failed.
@@ -82,7 +84,7 @@ class SlotPool:
         version_paths = [path for path in paths if path.name.isdecimal() and path.is_dir()]
         versions = []
         for path in sorted(version_paths, key=lambda path: int(path.name), reverse=True):
-            slot = Slot(self._directory, self._partition, self._pacer.wait_for_budget)
+            slot = self._create_slot()
             try:
                 entry, data = slot.load(path)
                 if not self.can_add_slot:
@@ -99,6 +101,17 @@ class SlotPool:
                 self._slots.add(slot)
                 versions.append((slot, entry, data))
         return versions
+
+    def check_total_space(self, manifest: Manifest, kept_bytes: int) -> None:
+        """Raise InsufficientSpaceError if evicting all but `kept_bytes` would not be enough."""
+        required_bytes = sum(spec.size for spec in manifest.select_files(self._partition))
+        usage = shutil.disk_usage(self._directory)
+        available_bytes = usage.free + self.allocated_bytes - kept_bytes
+        if usage.total and required_bytes > available_bytes:
+            raise InsufficientSpaceError(
+                f"no space in {self._directory} for a version: {required_bytes=}, "
+                f"{available_bytes=} even without the old versions"
+            )
 
     async def acquire_slot(self, manifest: Manifest) -> tuple[Slot, VersionData] | None:
         async with self._selection_lock:
@@ -159,10 +172,15 @@ class SlotPool:
             ),
         )
 
+    def _create_slot(self) -> Slot:
+        # In a virtual machine, a new page can cost as much as receiving its content.
+        wait_for_budget = partial(self._pacer.wait_for_budget, ALLOCATION_STEP_BYTES)
+        return Slot(self._directory, self._partition, wait_for_budget)
+
     def _add_slot(self) -> Slot | None:
         if not self.can_add_slot:
             return None
-        slot = Slot(self._directory, self._partition, self._pacer.wait_for_budget)
+        slot = self._create_slot()
         self._slots.add(slot)
         self._spare_slots.append(slot)
         return slot

@@ -169,7 +169,8 @@ class Updater:
     def _find_target_entry(self) -> LogEntry | None:
         """A host that keeps up reaches the head sooner without it. Each is attempted once."""
         version = self._host.target_version
-        is_missing = version > self._host.current_version and self._host.get_data(version) is None
+        is_newer = version > self._host.highest_activated_version
+        is_missing = is_newer and self._host.get_data(version) is None
         if not (self._is_outpaced and is_missing and version != self._downloaded_version):
             return None
         return next((e for e in self._recent_entries.values() if e.version == version), None)
@@ -222,6 +223,7 @@ class Updater:
         entry.check_partition(self._host.partition)
         manifest = self._staged.get_manifest(entry.update_id)
         manifest = manifest or await self._archive.read_manifest(entry.update_id)
+        self._host.check_total_space(manifest)
         while True:
             await self.retention.free_slot()
             if (data := await self._host.acquire_slot(manifest)) is not None:

@@ -1,7 +1,7 @@
 """How much memory this process can still allocate.
 
-At a control group's limit the kernel kills a process instead of failing its allocation, even that
-of a file on a tmpfs with free space. So a version's memory is checked before it is allocated.
+At the limit of a control group or of the machine, the kernel kills a process instead of failing its
+allocation, even on a tmpfs with free space. So a version's memory is checked before its allocation.
 """
 
 import errno
@@ -13,6 +13,7 @@ from weightcast.config import MIB
 from weightcast.system.control_group import read_memory_headrooms
 
 STAT_BLOCK_SIZE = 512
+MEMINFO_PATH = "/proc/meminfo"
 _MIN_BUFFER_BYTES = 128 * MIB
 _MAX_BUFFER_BYTES = 1536 * MIB
 
@@ -22,7 +23,7 @@ class MemoryLimitError(OSError):
 
 
 def read_available_memory_bytes() -> int:
-    return min([_read_size("/proc/meminfo", "MemAvailable"), *read_memory_headrooms()])
+    return min([_read_size(MEMINFO_PATH, "MemAvailable"), *read_memory_headrooms()])
 
 
 def read_private_memory_bytes() -> int:
@@ -37,6 +38,14 @@ def check_memory_limit(required_bytes: int) -> None:
             f"the memory limit of the container or job leaves {headroom_bytes=}, and the weights "
             f"and their transfer need {required_bytes} more",
         )
+    if available_bytes := _read_size(MEMINFO_PATH, "MemAvailable"):
+        available_bytes += _read_size(MEMINFO_PATH, "SwapFree")
+        if available_bytes < required_bytes:
+            raise MemoryLimitError(
+                errno.ENOSPC,
+                f"the machine's memory and swap have {available_bytes=}, and the weights and "
+                f"their transfer need {required_bytes} more",
+            )
 
 
 def is_in_memory(descriptor: int) -> bool:
