@@ -1,5 +1,6 @@
 """Real origins regain every copy after a fault, and `/health` is 200 only once they have."""
 
+import contextlib
 import json
 import time
 
@@ -9,6 +10,7 @@ from tests.support.archive import Archive
 from tests.support.cluster import wait_until
 from tests.support.operations import send_request
 from tests.support.weights import generate_bf16_words, perturb_words
+from weightcast import LocalVersions
 from weightcast.archive.retention import FULL_COPY_INTERVAL
 from weightcast.config import GIB, MIB
 from weightcast.devtools.cluster.process import ServerProcess
@@ -246,3 +248,22 @@ def test_chain_that_is_corrupt_on_every_origin_is_repaired_from_a_host(
     wait_until(lambda: all(archive.is_pack_intact(origin, 2) for origin in archive.origins))
     host.kill()
     archive.assert_fetchable(2)
+
+
+def test_repair_from_hosts_adds_one_full_copy(start_archive):
+    archive = start_archive()
+    archive.add_host()
+    archive.publish_dense()
+    with contextlib.ExitStack() as stack:
+        versions = stack.enter_context(LocalVersions(archive.cluster.agents[0].data_directory))
+        for version in (2, 3):
+            archive.publish_sparse()
+            archive.wait_for_hosts(version)
+            stack.enter_context(versions.pin_current_version())
+        archive.wait_for_packs()
+        for origin in archive.origins:
+            archive.corrupt_chunk(origin, 1, 0)
+
+        archive.assert_fetchable(3, 2)
+
+    assert min(archive.read_chain_length(origin, 3) for origin in archive.origins) > 1

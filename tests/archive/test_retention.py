@@ -9,9 +9,11 @@ from tests.support.log_scenarios import create_entry
 from tests.support.packs import create_random_version, open_store, store_version
 from weightcast.archive.retention import PinHorizon
 from weightcast.config import MIB
+from weightcast.fleet.roster import Roster
 from weightcast.log.entry import ClusterSettings, LogEntry
 from weightcast.origin import archive_retention
 from weightcast.origin.archive_retention import ArchiveRetention
+from weightcast.origin.pinned_versions import PinnedVersions
 
 MAX_PIN_SECONDS = 900
 
@@ -111,3 +113,19 @@ async def test_restart_at_the_limit_keeps_an_upload_that_awaits_its_commit(tmp_p
     assert update_id in store.packs
     await retention.free_space(MIB)  # For another upload.
     assert list(store.packs) == log.update_ids
+
+
+async def test_sessions_of_training_pin_nothing_beyond_their_age(tmp_path, clock):
+    sessions = SimpleNamespace(
+        get_open_counts=lambda: {1: 1, 2: 1}, get_training_versions=lambda: {2}
+    )
+    fleet = SimpleNamespace(sessions=sessions, roster=Roster(), requested_versions=[3])
+    retention = ArchiveRetention(FakeLog(), open_store(tmp_path), list)
+    retention.get_pinned_versions = PinnedVersions(fleet).find_versions
+
+    await retention.run_periodic_work()
+    assert retention.horizon.pinned_versions == [1, 3]
+    fleet.requested_versions = []
+    clock.seconds += 3
+    await retention.run_periodic_work()
+    assert retention.horizon.pinned_versions == [1]

@@ -254,7 +254,7 @@ SIMULATED_DEFECTS = {
         [
             Defect(UploadReceiver._store_upload, "if has_base else", "if True else"),
             # A repair of the base from the hosts would hide it.
-            Defect(ArchiveRefill._refill, "self._find_holder_addresses(entry.version)", "[]"),
+            Defect(ArchiveRefill._copy_from_hosts, "reversed(packs)", "()"),
         ],
     ),
     # Verification.

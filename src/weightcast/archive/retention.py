@@ -14,8 +14,7 @@ MAX_LAYOUT_CHANGE_COUNT = 3  # A rebuild holds one chunk of each layout in memor
 # A full copy needs spare space, so it may be skipped. Beyond this, an origin stores no more deltas.
 MAX_CHAIN_LAYOUT_CHANGE_COUNT = 12
 MAX_HEAD_AGE_COUNT = 4096
-# A version stays protected this long after its last report, while a request moves between hosts.
-PIN_GRACE_SECONDS = 30.0
+PIN_REPORT_LIFETIME_SECONDS = 2.0  # Reports are repeated twice a second.
 
 
 class PinHorizon:
@@ -29,17 +28,24 @@ class PinHorizon:
     def __init__(self) -> None:
         self.first_protected_version = 1
         self._heads: deque[tuple[float, int]] = deque()
-        self._pin_seconds: dict[int, float] = {}  # By version, the time of its last report.
+        self._pin_deadlines: dict[int, float] = {}  # By version.
 
     @property
     def pinned_versions(self) -> list[int]:
-        return sorted(self._pin_seconds)
+        return sorted(self._pin_deadlines)
 
     def is_protected(self, version: int) -> bool:
-        return version >= self.first_protected_version or version in self._pin_seconds
+        return version >= self.first_protected_version or version in self._pin_deadlines
 
-    def record_pins(self, versions: Iterable[int], now_seconds: float) -> None:
-        self._pin_seconds.update((version, now_seconds) for version in versions if version > 0)
+    def record_pins(
+        self,
+        versions: Iterable[int],
+        now_seconds: float,
+        lifetime_seconds: float = PIN_REPORT_LIFETIME_SECONDS,
+    ) -> None:
+        deadlines = self._pin_deadlines
+        for version in filter(lambda item: item > 0, versions):
+            deadlines[version] = max(deadlines.get(version, 0.0), now_seconds + lifetime_seconds)
 
     def observe_head(self, version: int, now_seconds: float) -> None:
         if not self._heads or version > self._heads[-1][1]:
@@ -48,9 +54,7 @@ class PinHorizon:
     def advance(self, now_seconds: float, max_pin_seconds: float) -> None:
         while self._heads and now_seconds - self._heads[0][0] >= max_pin_seconds:
             self.raise_to(self._heads.popleft()[1] - MAX_VERSION_LAG)
-        if self._pin_seconds:
-            start_seconds = now_seconds - min(PIN_GRACE_SECONDS, max_pin_seconds)
-            self._pin_seconds = {v: s for v, s in self._pin_seconds.items() if s > start_seconds}
+        self._pin_deadlines = {v: s for v, s in self._pin_deadlines.items() if s > now_seconds}
 
     def list_head_ages(self, now_seconds: float) -> list[tuple[float, int]]:
         """Return pairs of a version's minimum age and its number. Any subset of them is safe."""

@@ -281,24 +281,40 @@ class ArchiveRefill:
     async def _refill(self, entry: _MissingEntry) -> None:
         try:
             await self._copy_from_peers(entry)
-        except VersionUnavailableError as error:
-            pack = self._store.packs.get(entry.update_id)
-            # Without a table digest, nothing verifies a host's compressed payload.
-            if pack is None or not pack.summary.table_digest:
+        except VersionUnavailableError:
+            if not await self._copy_from_hosts(entry.update_id):
                 raise
-            if not (addresses := self._find_holder_addresses(entry.version)):
-                raise
-            try:
-                await self._copy_from_hosts(pack.summary, addresses)
-            except WeightcastError as host_error:
-                raise VersionUnavailableError(f"{error}; {addresses=}: {host_error}") from error
 
-    async def _copy_from_hosts(self, pack: PackSummary, addresses: list[str]) -> None:
-        """Replace a pack whose chain is damaged on every origin with a full copy."""
-        reader = ArchiveReader(
-            self._peers, timeout_seconds=PEER_TIMEOUT_SECONDS, host_addresses=addresses
-        )
-        await copy_pack(self._store, reader, msgspec.structs.replace(pack, base_update_id=None))
+    async def _copy_from_hosts(self, update_id: str) -> bool:
+        """Copy in full the oldest version since the damage that a host holds; deltas do the rest.
+
+        Return whether there was one.
+        """
+        store, packs = self._store, []
+        while (stored := store.packs.get(update_id)) is not None:
+            packs.append(stored.summary)
+            update_id = "" if stored.is_corrupt else stored.summary.base_update_id or ""
+        for pack in reversed(packs):
+            addresses = self._find_holder_addresses(
+                self._retention.get_version(pack.update_id) or 0
+            )
+            # Without a table digest, nothing verifies a host's compressed payload.
+            if not addresses or not pack.table_digest or store.is_rebuildable(pack.update_id):
+                continue
+            await self._retention.free_space(pack.manifest.total_size)
+            if store.nominal_available_bytes < 0:  # One copy may exceed the limit, but no more.
+                return False
+            reader = ArchiveReader(
+                self._peers, timeout_seconds=PEER_TIMEOUT_SECONDS, host_addresses=addresses
+            )
+            try:
+                await copy_pack(store, reader, msgspec.structs.replace(pack, base_update_id=None))
+                return True
+            except WeightcastError as error:
+                logger.warning(
+                    "cannot copy from hosts: addresses=%s error=%r", addresses, str(error)
+                )
+        return False
 
     async def _copy_from_peers(self, entry: _MissingEntry) -> None:
         chain, address = await self._client.read_chain(

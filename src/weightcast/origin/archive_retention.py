@@ -13,6 +13,7 @@ from weightcast.config import MAX_VERSION_LAG
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.origin.log_service import LogService
 from weightcast.origin.messages import OriginProgress
+from weightcast.origin.pinned_versions import EVALUATION_GRACE_SECONDS
 from weightcast.system.runtime import get_boot_seconds, read_boot_id
 from weightcast.system.tasks import run_in_thread
 
@@ -236,7 +237,8 @@ class ArchiveRetention:
         ):
             store.restore_peak(marks.peak_bytes)
             self.horizon.raise_to(marks.first_protected_version)
-            self.horizon.record_pins(marks.pinned_versions, now_seconds)
+            old_versions = [v for v in marks.pinned_versions if v < marks.first_protected_version]
+            self.horizon.record_pins(old_versions, now_seconds, EVALUATION_GRACE_SECONDS)
             is_same_boot = marks.boot_id == read_boot_id()
             saved_seconds = min(marks.boot_seconds, now_seconds) if is_same_boot else now_seconds
             self.horizon.merge_head_ages(marks.head_ages, saved_seconds)

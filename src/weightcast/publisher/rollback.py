@@ -26,6 +26,8 @@ from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
+MIN_CALL_SECONDS = 1.0  # A last attempt without time for a reply would hide the cause.
+
 
 def roll_back_to(
     version: int,
@@ -96,7 +98,9 @@ async def _hold_upload(
     message = HoldUpload(target.update_id, next_version)
     while True:
         try:
-            await archive.call_any(message, Empty, request.read_timeout_seconds)
+            await archive.call_any(
+                message, Empty, max(request.read_timeout_seconds, MIN_CALL_SECONDS)
+            )
             return
         except VersionUnavailableError as error:
             raise VersionUnavailableError(
