@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import time
 
 import pytest
@@ -267,3 +268,27 @@ def test_repair_from_hosts_adds_one_full_copy(start_archive):
         archive.assert_fetchable(3, 2)
 
     assert min(archive.read_chain_length(origin, 3) for origin in archive.origins) > 1
+
+
+def test_origin_on_the_directory_of_another_cluster_unprotects_nothing(start_archive):
+    earlier = start_archive(max_pin_seconds=0.2, origin_count=5)
+    earlier.publish_dense(8)
+    earlier.wait_for_packs(8)
+    for origin in earlier.origins:
+        origin.kill()
+    archive = start_archive(origin_count=5)
+    foreign_origin, origin = archive.origins[:2]
+    archive.publish_dense()
+    foreign_origin.kill()
+    shutil.rmtree(foreign_origin.data_directory)
+    earlier.origins[0].data_directory.rename(foreign_origin.data_directory)
+    foreign_origin.start()
+    wait_until(lambda: "different clusters" in read_health(archive, foreign_origin)[1])
+    archive.read_state(foreign_origin)
+    time.sleep(0.3)  # The earlier cluster's max_pin_seconds pass.
+    archive.read_state(foreign_origin)
+
+    origin.restart(erase_data=True)
+
+    wait_until(lambda: archive.cluster.is_healthy(origin))
+    assert archive.read_state(origin).first_protected_version == 1
