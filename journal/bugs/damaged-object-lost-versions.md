@@ -9,7 +9,7 @@ A lost index of a full copy made the origins remove its segments as unfinished. 
 
 **Fix.** Origins scrub the storage and repair what they find. A delta can be subtracted, so any later version of the chain yields the lost chunk: one on a host,
 or the full copy that the learner writes once the chain is known to be damaged. The origin verifies the result against the chunk table and stores it raw,
-beside the segment. Indexes are rewritten from the origins' caches.
+beside the segment. Indexes are rewritten from the origins' caches, and that of a full copy also from its upload's.
 
 | Rejected | Why |
 |---|---|

@@ -1,6 +1,5 @@
 """What clients have seen outlasts a storage outage, a restore and a change of cluster."""
 
-import asyncio
 import shutil
 import threading
 import time
@@ -14,6 +13,7 @@ import weightcast
 from tests.support import s3
 from tests.support.cluster import wait_until
 from tests.support.operations import send_request
+from tests.support.storage import call_origin
 from weightcast.archive.messages import ArchiveEntries
 from weightcast.archive.objects.log import ArchivedLog
 from weightcast.archive.objects.revocations import list_revoked_versions
@@ -28,8 +28,6 @@ from weightcast.log import messages
 from weightcast.log.entry import ClusterSettings
 from weightcast.publisher import log_writer
 from weightcast.transport.connection import Empty
-from weightcast.transport.persistent import OriginConnections
-from weightcast.transport.router import Role
 
 
 def refuse_writes(proxy, path_part):
@@ -44,14 +42,6 @@ def refuse_writes(proxy, path_part):
 
     proxy.fault = refuse_write
     return requests
-
-
-def call_origin(archive, index, message, reply_type):
-    async def call():
-        async with OriginConnections(archive.cluster.config, Role.PUBLISH) as origins:
-            return await origins[index].call(message, reply_type, timeout_seconds=60)
-
-    return asyncio.run(call())
 
 
 def read_replica_state(archive, index):

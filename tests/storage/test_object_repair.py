@@ -129,6 +129,23 @@ def test_a_full_copy_whose_bases_are_gone_is_repaired(start_archive, prefix, dam
     archive.wait_until_fetchable(33, 37)
 
 
+@pytest.mark.parametrize("damage", ["missing", "corrupt"])
+def test_a_starting_origin_derives_the_index_of_a_full_copy(start_archive, damage):
+    archive = start_archive(origin_count=1)
+    archive.publish_dense()
+    archive.publish_sparse()
+    session = archive.publisher._session
+    session._storage.start_full_copy(session._bases.base)
+    archive.publish_sparse(2)
+    archive.kill_cluster()
+    first_name, *_ = packs.parse_pack_names(archive.bucket.list_objects("indexes"))
+    packs.remove_pack(archive.bucket, first_name)
+    (index_name,) = (name for name in archive.list_objects("indexes") if name.endswith(".full"))
+    archive.damage_object(index_name, damage)
+    archive.origins[0].start()
+    archive.wait_until_fetchable(2, 4)
+
+
 def test_a_repaired_pack_is_removed_whole(start_archive):
     archive = start_archive(
         "--max-pin-seconds=0.5", origin_count=1, origin_arguments=["--archive-limit-bytes=1"]

@@ -12,16 +12,20 @@ import weightcast
 from tests.support import s3
 from tests.support.cluster import wait_until
 from tests.support.operations import read_metrics
+from tests.support.storage import call_origin
 from tests.support.weights import perturb_words
+from weightcast.archive.messages import HoldUpload
 from weightcast.archive.objects import holds
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.packs import parse_pack_names
 from weightcast.errors import (
     ConfigurationError,
     InsufficientSpaceError,
+    NotReadyError,
     OperationTimeoutError,
     VersionUnavailableError,
 )
+from weightcast.transport.connection import Empty
 
 STORAGE_FULL = s3.Response(507, b"<Error><Code>XMinioStorageFull</Code></Error>")
 
@@ -97,8 +101,10 @@ def test_a_removal_from_a_full_storage_delays_only_rollbacks_to_old_versions(sta
     archive = start_archive(origin_count=1)
     archive.publish_dense(5)
     archive.bucket.create_object("removers/abc.0", b"")
-    with pytest.raises(OperationTimeoutError, match=r"removers/abc\.0"):
-        weightcast.roll_back_to(1, timeout_seconds=4)
+    with pytest.raises(NotReadyError, match=r"removers/abc\.0"):
+        call_origin(archive, 0, HoldUpload(archive.read_update_id(1), 6), Empty)
+    with pytest.raises(OperationTimeoutError):
+        weightcast.roll_back_to(1, timeout_seconds=2)
     assert weightcast.roll_back_to(2).version == 6
     holds.write_idle_remover(archive.bucket, "abc.0")
     assert weightcast.roll_back_to(1).version == 7

@@ -13,6 +13,18 @@ from weightcast.archive.fetch import fetch_version
 from weightcast.archive.objects.bucket import ROOT_PREFIX, Bucket
 from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.errors import VersionUnavailableError
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
+
+
+def call_origin(archive, index, message, reply_type):
+    """Call with the publish token."""
+
+    async def call():
+        async with OriginConnections(archive.cluster.config, Role.PUBLISH) as origins:
+            return await origins[index].call(message, reply_type, timeout_seconds=60)
+
+    return asyncio.run(call())
 
 
 class StoredArchive(Archive):

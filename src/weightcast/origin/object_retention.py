@@ -74,6 +74,8 @@ class ObjectRetention:
         await catalog.load_packs(reversed(indexed_names))
         prefixes = await catalog.call_storage(bucket.list_prefixes, packs.SEGMENT_PREFIX)
         unfinished_names = set(packs.parse_pack_names(prefixes)).difference(indexed_names)
+        if await catalog.restore_full_copies([*indexed_names, *unfinished_names]):
+            return Removals([], [])  # The listings are outdated.
         free_bytes = await catalog.call_storage(bucket.measure_free_bytes)
         # No suspension follows, so that every decision uses one state of the log.
         self._index_versions(

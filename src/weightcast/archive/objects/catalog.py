@@ -10,6 +10,7 @@ from typing import ParamSpec, TypeVar
 
 from weightcast.archive.catalog import PackCatalog, StoredPack, UnreadPayload
 from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.full_copy import list_records
 from weightcast.archive.objects.holds import list_removals
 from weightcast.archive.objects.packs import (
     INDEX_PREFIX,
@@ -19,7 +20,7 @@ from weightcast.archive.objects.packs import (
     list_pack_objects,
     parse_pack_names,
 )
-from weightcast.archive.pack import ChunkRecord, PackIndex
+from weightcast.archive.pack import ChunkRecord, PackIndex, encode_index, summarize_pack
 from weightcast.errors import (
     ChecksumMismatchError,
     InsufficientSpaceError,
@@ -101,6 +102,21 @@ class ObjectCatalog(PackCatalog):
         name = self.names[update_id]._replace(is_full_copy=True)
         if await self.call_storage(self._has_index, name):
             await self.load_packs([name])
+
+    async def restore_full_copies(self, names: Iterable[PackName]) -> bool:
+        """Index and load the unreadable ones that their version needs. Return whether any was."""
+        has_restored = False
+        for name in names:
+            is_unloaded_copy = name.is_full_copy and name not in self.stored_packs
+            if (
+                is_unloaded_copy
+                and name.update_id in self.packs
+                and self.get_chain(name.update_id) is None
+                and await self.call_storage(self._restore_index, name)
+            ):
+                await self.load_packs([name])
+                has_restored |= name in self.stored_packs
+        return has_restored
 
     async def load_chain(self, update_id: str, names: Collection[PackName]) -> None:
         """Load the packs of `names` that rebuild `update_id`."""
@@ -248,10 +264,21 @@ class ObjectCatalog(PackCatalog):
         if not (self._restores_indexes and self._restore_index(name)):
             raise ChecksumMismatchError(f"{name.index_name} is missing, truncated or corrupt")
 
+    def _recover_index(self, name: PackName) -> _StoredIndex:
+        """Take it from the cache. A full copy's also follows from its upload's."""
+        with contextlib.suppress(ChecksumMismatchError):
+            return self._read_index(name)
+        if not name.is_full_copy:
+            raise ChecksumMismatchError(f"{name.index_name} is unreadable, and not cached")
+        upload_index = self._read_index(name._replace(is_full_copy=False))
+        manifest, table = upload_index.read_summary().manifest, upload_index.read_table()
+        summary = summarize_pack(manifest, records := list_records(manifest, table), table)
+        return _StoredIndex(name.index_name, encode_index(summary, records, table, 0))
+
     def _restore_index(self, name: PackName) -> bool:
-        """Write the cached index again, unless a removal has taken the segments."""
+        """Write the index again, unless a removal has taken the segments."""
         try:
-            index = self._read_index(name)
+            index = self._recover_index(name)
         except ChecksumMismatchError:
             return False
         if list_pack_objects(self.bucket, name).find_missing_chunks(index.read_records()):

@@ -22,7 +22,7 @@ from weightcast.codec.base_ranges import copy_bytes
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.chunk_table import ChunkTable
 from weightcast.format.encoding import Encoding
-from weightcast.format.manifest import ChunkRange
+from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.system.parallel import run_in_parallel
 from weightcast.system.threads import ThreadPool
@@ -41,11 +41,6 @@ def write_own_files(
 
     `run_request` calls its argument, may repeat it, and may raise while that still runs.
     """
-    segments = [
-        ChunkRange(file_index, offset, min(SEGMENT_SIZE, file.size - offset))
-        for file_index, file in enumerate(data.manifest.files)
-        for offset in range(0, file.size, SEGMENT_SIZE)
-    ]
 
     def write_segment(segment: ChunkRange) -> None:
         indexes = data.layout.find_chunks(segment)
@@ -65,7 +60,7 @@ def write_own_files(
         if not list_pack_objects(bucket, name).find_missing_chunks(records):
             write_index(bucket, name, data.manifest, records, table)
 
-    records = [record for segment in segments for record in _list_records(data, segment)]
+    segments, records = _list_segments(data.manifest), list_records(data.manifest, data.table)
     table = ChunkTable(data.manifest, bytes(data.table.rows))
     own_segments = [segment for segment in segments if data.files[segment.file_index].size]
     with ThreadPool(THREAD_COUNT, "weightcast-full-copy") as pool:
@@ -73,10 +68,19 @@ def write_own_files(
     run_request(write_index_if_complete)
 
 
-def _list_records(data: VersionData, segment: ChunkRange) -> list[ChunkRecord]:
-    records = []
-    for index in (indexes := data.layout.find_chunks(segment)):
-        _, offset, length = data.layout.locate_chunk(index)
-        offset += indexes.start * SEGMENT_STRIDE - segment.offset
-        records.append(ChunkRecord(offset, length, Encoding.RAW, data.table.get_row(index).digest))
+def list_records(manifest: Manifest, table: ChunkTable) -> list[ChunkRecord]:
+    records, layout = [], ChunkLayout(manifest)
+    for segment in _list_segments(manifest):
+        for index in (indexes := layout.find_chunks(segment)):
+            _, offset, length = layout.locate_chunk(index)
+            offset += indexes.start * SEGMENT_STRIDE - segment.offset
+            records.append(ChunkRecord(offset, length, Encoding.RAW, table.get_row(index).digest))
     return records
+
+
+def _list_segments(manifest: Manifest) -> list[ChunkRange]:
+    return [
+        ChunkRange(file_index, offset, min(SEGMENT_SIZE, file.size - offset))
+        for file_index, file in enumerate(manifest.files)
+        for offset in range(0, file.size, SEGMENT_SIZE)
+    ]
