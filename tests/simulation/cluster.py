@@ -2,9 +2,7 @@
 
 import asyncio
 import logging
-import queue
 import random
-import threading
 from collections.abc import Callable, Container, Coroutine
 from dataclasses import dataclass
 from functools import partial
@@ -23,7 +21,7 @@ from tests.faults.history import (
 )
 from tests.faults.publishers import HANG_MARGIN_SECONDS, PUBLISH_TIMEOUT_SECONDS
 from tests.faults.reference import Content, create_partition_options, select_partition
-from tests.simulation.kernel import Machine, Process, kernel
+from tests.simulation.kernel import Machine, Process, Thread, kernel
 from tests.simulation.network import network
 from tests.simulation.threads import run_coroutine
 from tests.simulation.weights import MixedWeightsBuilder
@@ -248,9 +246,10 @@ class Learner:
         self.name = name
         self.process = Process(name, cluster.learner_machine)
         self._cluster = cluster
-        self._requests: queue.SimpleQueue[tuple[Publish, float]] = queue.SimpleQueue()
-        self._has_ended = threading.Event()  # The publish in progress, or the process.
-        self.process.resources[self] = lambda: self._has_ended.set()
+        # No lock is shared with the clients: the process can be killed while it holds one.
+        self._requests: list[tuple[Publish, float]] = []
+        self._waiters: list[Thread] = []
+        self.process.resources[self] = lambda: kernel.wake_all(self._waiters)
         kernel.start_thread(self.process, self._run)
 
     def publish_content(
@@ -264,9 +263,13 @@ class Learner:
         )
         self._cluster.history.add_record(publish)
         if self.process.is_alive:
-            self._has_ended = threading.Event()
-            self._requests.put((publish, timeout_seconds))
-            self._has_ended.wait(timeout_seconds + HANG_MARGIN_SECONDS)
+            self._requests.append((publish, timeout_seconds))
+            kernel.wake_all(self._waiters)
+            kernel.wait_until(
+                lambda: publish.version or publish.error or not self.process.is_alive,
+                self._waiters,
+                timeout_seconds + HANG_MARGIN_SECONDS,
+            )
         if publish.version is None and publish.error is None:
             publish.error = LEARNER_HUNG if self.process.is_alive else LEARNER_DIED
         publish.end = get_time()
@@ -286,7 +289,8 @@ class Learner:
             **create_partition_options(partition_count),
         )
         while True:
-            publish, timeout_seconds = self._requests.get()
+            kernel.wait_until(lambda: self._requests, self._waiters)
+            publish, timeout_seconds = self._requests.pop(0)
             hashers = [sha256() for _ in range(partition_count)]
             for name, tensor in sorted(builder.build_tensors(publish.content).items()):
                 hashers[select_partition(partition_count, name)].update(tensor)
@@ -303,4 +307,4 @@ class Learner:
                 publish.version, publish.digest = published.version, published.digest
             except WeightcastError as error:
                 publish.error, publish.detail = type(error).__name__, str(error)
-            self._has_ended.set()
+            kernel.wake_all(self._waiters)

@@ -150,7 +150,11 @@ def _start_process(run: Run, directory: Path, core: int, is_verbose: bool) -> in
     try:
         os.sched_setaffinity(0, {core})  # A switch between threads then wakes no other core.
         os.chdir(directory)
-        Path(RESULT_FILE_NAME).write_bytes(msgspec.json.encode(_simulate(run, is_verbose)))
+        try:
+            result = _simulate(run, is_verbose)
+        except Exception:
+            result = Result(run, "", {"simulator": traceback.format_exc()}, {}, 0.0)
+        Path(RESULT_FILE_NAME).write_bytes(msgspec.json.encode(result))
     except BaseException:
         traceback.print_exc()
     finally:

@@ -104,3 +104,8 @@ def test_unit_tests_detect_each_injected_defect():
     output = run_python("-m", "pytest", *options, *tests).stdout
     detected_names = re.findall(r"^FAILED \S+\[(\w+)\]", output, re.MULTILINE)
     assert sorted(detected_names) == sorted(UNIT_TESTED_DEFECTS), output
+
+
+def test_failure_of_the_simulator_is_reported_with_its_cause():
+    (violations,) = get_violations(run_simulations("unknown_scenario")).values()
+    assert "KeyError: 'unknown_scenario'" in violations["simulator"]
