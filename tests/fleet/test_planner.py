@@ -239,6 +239,15 @@ def test_sessions_use_the_slots_of_every_engine():
     assert fleet.count_retainers() == {1: 1, 2: 1, 3: 1}
 
 
+def test_wait_for_a_slot_starts_again_when_a_retained_version_drains():
+    fleet = Fleet({4: 1, 9: 0})
+    assert fleet.converge([1, 2]).unplaceable_versions.keys() == {1, 2}
+    fleet.hosts[0].pin_counts[4] = 0
+    assert not fleet.plan([1, 2]).unplaceable_versions
+    fleet.deliver()
+    assert fleet.converge([1, 2]).unplaceable_versions.keys() == {2}
+
+
 def test_failed_reloads_move_to_other_hosts_and_then_give_up():
     fleet = Fleet(*[{5: 0}] * 6)
     for _ in range(3):

@@ -71,7 +71,7 @@ async def test_no_request_or_publish_fails_while_every_server_is_replaced(start_
     async def publish_versions():
         while is_restarting:
             await publish_next_version()
-            await asyncio.sleep(1.0)
+            await asyncio.sleep(0.5)
 
     async def generate_outputs(client_index):
         generator = random.Random(client_index)

@@ -104,6 +104,7 @@ class RetentionPlanner:
     def __init__(self) -> None:
         self._hosts: dict[str, _Host] = {}
         self._engine_planner = EnginePlanner()
+        self._retained_versions: set[int] = set()  # The old ones, after the last round.
 
     def update_host(self, report: HostReport, *, is_follower: bool, adopts_plan: bool) -> None:
         """Only a follower's plan is changed. `adopts_plan` discards what it has not received."""
@@ -146,6 +147,8 @@ class RetentionPlanner:
         unplaceable_versions, releasable_versions = _assign_retainers(
             groups, evaluation_versions, is_roster_complete
         )
+        if self._has_version_drained(awaited_versions, session_counts):
+            unplaceable_versions = {}  # Slots are becoming free, so the wait for one starts again.
         next_planning_seconds = math.inf
         if engines := [engine for host in self._hosts.values() for engine in host.engines]:
             causes = self._engine_planner.update_assignments(
@@ -190,6 +193,21 @@ class RetentionPlanner:
             if host.plan != plan:
                 changed_addresses.append(address)
         return PlanningResult(changed_addresses, unplaceable_versions, next_planning_seconds)
+
+    def _has_version_drained(
+        self, awaited_versions: Collection[int], session_counts: Mapping[int, int]
+    ) -> bool:
+        """Return whether the demand for a version that the last round retained has ended."""
+        hosts = self._hosts.values()
+        drained_versions = self._retained_versions.difference(
+            awaited_versions,
+            session_counts,
+            (item.version for h in hosts for item in h.report.state.versions if item.pin_count),
+        )
+        self._retained_versions = {
+            v for h in hosts for v in h.retained_versions if v < h.report.state.current_version
+        }
+        return bool(drained_versions)
 
 
 def _assign_retainers(
