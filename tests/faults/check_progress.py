@@ -27,6 +27,7 @@ MIN_STEADY_WINDOW_COUNT = 10
 # a gateway reuses that decision for 1 s. So a pin that ended shortly before it still counts.
 PLANNING_DELAY_SECONDS = 1.0
 COMMIT_NOTICE_SECONDS = 1.0  # From a publication until a healthy worker knows of it.
+SESSION_NOTICE_SECONDS = 1.0  # From the start of a session's creation until the planner has it.
 MIN_PINS_PER_KEEPER = 32  # A version gets a second keeper above this number.
 SLOT_SHORTAGE_CODES = {"version_unavailable", "worker_lost"}
 
@@ -49,13 +50,16 @@ def check_activation(
 ) -> Iterator[Violation]:
     """P4: no worker is connected for 30 s after a publication without serving it.
 
-    An engine that holds one version may keep an old one for as long as clients pin it. While a
-    worker admits nothing, its version is unknown, so a pin on any old version excuses it.
+    An engine that holds one version may keep an old one for as long as requests run on it. While a
+    worker admits nothing, its version is unknown, so a request on any old version excuses it.
     """
     history_end = max((c.start for c in history.get_records(Completion)), default=-math.inf)
     pins = []
     if history.setup.is_in_place and len(workers) > 1:
-        pins = _list_pins(history, log, lambda c: _is_late_request(c, history, log, timeline))
+        pins = _list_request_pins(
+            history, log, lambda c: _is_late_request(c, history, log, timeline)
+        )
+        pins += _list_session_renewals(history, log, timeline)
     keeping_spans = [
         (max(start, superseded_time), end)
         for versions, start, end in pins
@@ -214,8 +218,11 @@ def check_completion(
     session_versions = {s.session_id: s.version for s in history.get_records(Session)}
     deletions = reversed(history.get_records(SessionDeletion))
     deletion_starts = {deletion.session_id: deletion.start for deletion in deletions}
-    all_pins = _list_pins(history, log, lambda _: False)
-    training_pins = _list_pins(history, log, lambda completion: bool(completion.weight_version))
+    session_pins = _list_session_pins(history, log)
+    all_pins = session_pins + _list_request_pins(history, log, lambda _: False)
+    training_pins = session_pins + _list_request_pins(
+        history, log, lambda c: bool(c.weight_version)
+    )
     for completion in history.get_records(Completion):
         pins = all_pins if completion.weight_version else training_pins
         start, end, session_id = completion.start, completion.end, completion.session_id
@@ -273,31 +280,50 @@ def _find_remaining_holder(
     return None
 
 
-def _list_pins(
-    history: History, log: ObservedLog, is_excluded: Callable[[Completion], bool]
-) -> list[Pin]:
+def _list_admissible_versions(log: ObservedLog, start: float, end: float) -> range:
     """A pin whose version no client saw is on one that P5 permits and whose publish had begun."""
+    first_version = max(log.published.find_highest_before(start)[0] - MAX_VERSION_LAG, 1)
+    return range(first_version, log.begun.find_highest_before(end)[0] + 1)
+
+
+def _list_session_pins(history: History, log: ObservedLog) -> list[Pin]:
     deletions = reversed(history.get_records(SessionDeletion))
     deletion_ends = {d.session_id: d.end for d in deletions if d.is_acknowledged or d.was_expired}
     lifetime_seconds = history.setup.max_pin_seconds
-
-    def list_admissible_versions(start: float, end: float) -> range:
-        first_version = max(log.published.find_highest_before(start)[0] - MAX_VERSION_LAG, 1)
-        return range(first_version, log.begun.find_highest_before(end)[0] + 1)
-
     pins = []
     for session in history.get_records(Session):
         end = deletion_ends.get(session.session_id, session.end + lifetime_seconds)
         pins.append((range(session.version, session.version + 1), session.start, end))
     for lost in history.get_records(LostSession):
         end = lost.end + lifetime_seconds  # A paused gateway may create the session much later.
-        pins.append((list_admissible_versions(lost.start, end), lost.start, end))
+        pins.append((_list_admissible_versions(log, lost.start, end), lost.start, end))
+    return pins
+
+
+def _list_session_renewals(
+    history: History, log: ObservedLog, timeline: FaultTimeline
+) -> list[Pin]:
+    """An idle session excuses a keeper only when it is created, and when its planner may change."""
+    return [
+        (versions, max(start, first), min(end, last))
+        for versions, start, end in _list_session_pins(history, log)
+        for first, last in [(start, start + SESSION_NOTICE_SECONDS), *timeline.all_intervals]
+        if first <= end and start <= last
+    ]
+
+
+def _list_request_pins(
+    history: History, log: ObservedLog, is_excluded: Callable[[Completion], bool]
+) -> list[Pin]:
+    session_versions = {s.session_id: s.version for s in history.get_records(Session)}
+    pins = []
     for completion in filterfalse(is_excluded, history.get_records(Completion)):
         start, end = completion.start, completion.end
-        if version := completion.find_pinned_version({}):
+        is_admissible = completion.error_code != "session_expired"
+        if version := completion.find_pinned_version(session_versions if is_admissible else {}):
             pins.append((range(version, version + 1), start, end))
         elif completion.is_new_work and completion.error_code in ABORT_CODES:
-            pins.append((list_admissible_versions(start, end), start, end))
+            pins.append((_list_admissible_versions(log, start, end), start, end))
     return pins
 
 

@@ -217,10 +217,7 @@ class Recorder:
 
     def wait_for_convergence(self) -> None:
         """After faults: publish, and wait for every worker. The checker judges the delay."""
-        setup, timeout_seconds = self.history.setup, RECOVERY_TIMEOUT_SECONDS
-        if setup.is_in_place:  # A session whose deletion failed holds a keeper until it expires.
-            timeout_seconds += setup.max_pin_seconds
-        self.wait_until_served(self.publish_versions(), timeout_seconds=timeout_seconds)
+        self.wait_until_served(self.publish_versions())
 
     def finish_recording(self) -> None:
         """After the last repair: publish, wait for every worker, drain, and read the log."""

@@ -309,28 +309,31 @@ def test_fault_of_a_member_removes_the_slots_of_its_replica(target: str, expecte
 IDLE_SESSION = Session(session_id="idle", version=6, start=6.6, end=6.7)
 NEXT_VERSION = [create_publish(7), create_output(7, 40)]
 DIRECT_LOAD = [create_output(6, start, OTHER_WORKER, end=start + 3) for start in range(7, 45, 2)]
-OLDER_SESSION = Session(session_id="older", version=5, start=5.6, end=5.7)
+LONG_REQUEST = create_output(6, 6.6, end=60)
+OLDER_REQUEST = create_output(5, 5.6, end=60)
 
 
 @pytest.mark.parametrize(
     ("records", "expected_promises"),
     [
-        ([*LAGGING_WORKER, IDLE_SESSION], set()),
+        ([*LAGGING_WORKER, LONG_REQUEST], set()),
+        ([*LAGGING_WORKER, IDLE_SESSION], {"P4"}),
         (LAGGING_WORKER, {"P4"}),
-        ([*NEXT_VERSION, IDLE_SESSION], {"P4"}),
+        ([*NEXT_VERSION, LONG_REQUEST], {"P4"}),
         ([create_publish(7), replace(ABORT, start=6.9, first_token_time=7, end=12)], {"P8"}),
         ([*LAGGING_WORKER, *DIRECT_LOAD], {"P4"}),
-        ([*LAGGING_WORKER, *DIRECT_LOAD, IDLE_SESSION], set()),
+        ([*LAGGING_WORKER, *DIRECT_LOAD, LONG_REQUEST], set()),
         ([*LAGGING_WORKER, *DIRECT_LOAD, create_output(6, 6.9, OTHER_WORKER, end=20)], set()),
-        ([*LAGGING_WORKER, *DIRECT_LOAD, OLDER_SESSION], {"P4"}),
+        ([*LAGGING_WORKER, *DIRECT_LOAD, OLDER_REQUEST], {"P4"}),
     ],
     ids=[
         "keeper",
+        "only_an_idle_session",
         "nothing_to_keep",
         "only_keepers",
         "abort_beside_a_free_worker",
         "only_late_requests",
-        "late_requests_and_session",
+        "late_requests_and_gateway_request",
         "late_requests_and_earlier_request",
         "pin_on_another_version",
     ],

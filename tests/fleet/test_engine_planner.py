@@ -171,7 +171,7 @@ def test_keeper_stays_while_its_requests_are_in_transit():
 
 def test_idle_sessions_keep_their_versions_and_a_lost_keeper_is_replaced():
     fleet, session_counts = Fleet(*[(3, 0), (8, 0)] * 3), {3: 5000, 8: 1}
-    fleet.run(20.0, session_counts=session_counts)
+    fleet.run(14.0, session_counts=session_counts)
     assert fleet.count_versions() == {3: 1, 8: 1, HEAD_VERSION: 4}
     fleet.remove_worker(*fleet.list_keepers(3))
     fleet.resident_versions["w005:1"].add(3)
@@ -216,7 +216,7 @@ def test_idle_sessions_get_only_the_workers_that_no_request_needs():
     fleet.update_worker("w000:1", active_count=1)
     fleet.run(1.0, session_counts=session_counts)
     fleet.update_worker("w000:1", active_count=0)
-    fleet.run(20.0, session_counts=session_counts)
+    fleet.run(15.0, session_counts=session_counts)
     assert fleet.count_versions() == {1: 1, 4: 1, 5: 1, 6: 1, HEAD_VERSION: 4}
     assert len(fleet.start_times) == 2
 
@@ -286,3 +286,17 @@ def test_requests_of_each_engine_get_a_keeper_and_a_lost_one_is_replaced_in_kind
     fleet.remove_worker("w001:1")
     fleet.run(5.0, [8], awaited_engines=[(8, b"b")])
     assert fleet.list_keepers(8) == ["w000:1", "w004:1"]
+
+
+def test_idle_sessions_lose_their_keeper_in_time_for_p4_and_keep_a_standby_copy():
+    fleet, session_counts = Fleet((8, 0), (HEAD_VERSION, 0), (HEAD_VERSION, 0)), {8: 1}
+    fleet.resident_versions["w002:1"].add(8)
+    fleet.run(15.0, session_counts=session_counts)
+    fleet.run(1.0, [8], session_counts=session_counts)  # A turn.
+    fleet.run(15.0, session_counts=session_counts)
+    assert (fleet.list_keepers(8), fleet.start_times) == (["w000:1"], [])
+    fleet.run(15.0, session_counts=session_counts)
+    assert fleet.count_versions() == {HEAD_VERSION: 3}
+    assert fleet.plans["w002:1"].standby_versions == (8,)
+    fleet.run(RELOAD_SECONDS + 1, [8], session_counts=session_counts)
+    assert fleet.workers["w002:1"].loaded_version == 8

@@ -23,7 +23,6 @@ SHAPE = {"is_in_place": True, "load_seconds": 0.3, "gateway_count": 1}
 
 
 def draw_in_place_shape(seed: int) -> ClusterShape:
-    """A session whose creation lost its response holds a keeper for `max_pin_seconds`."""
     generator = random.Random(f"in-place-shape-{seed}")
     shape = generator.choice([draw_shape, draw_shape, draw_replica_shape])(seed)
     load_seconds = generator.choice([0.0, 0.2, 0.6])
@@ -83,6 +82,23 @@ def kill_last_keeper(world: World) -> None:
         world.wait_for_outcome([world.start_request(gateway, 0.5, session_id)])
     if bool(reload_count := world.invariants.counts["reload"]) == has_spare_slot:
         kernel.fail("retention", f"{reload_count=} from the archive with {has_spare_slot=}")
+    delete_session(world, session_id)
+
+
+@add_schedule("idle_session_on_keeper", host_count=2, **SHAPE)
+def leave_session_idle(world: World) -> None:
+    """Its keeper meets P4, and its next turn still finishes."""
+    versions, (gateway,) = world.invariants.admitted_versions, world.cluster.gateways
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    session_id = create_session(world)
+    version = world.publish_versions().version
+    world.wait_until(
+        lambda: min(versions.values()) >= version,
+        "P4",
+        "every worker admits the version",
+        ACTIVATION_TIMEOUT_SECONDS,
+    )
+    world.wait_for_outcome([world.start_request(gateway, 0.5, session_id)])
     delete_session(world, session_id)
 
 

@@ -21,6 +21,7 @@ SCHEDULES = sorted(
         "replica_campaign",
         "replica_with_restarted_leader",
         "lost_keeper_replica",
+        "idle_session_on_keeper",
         *(defect.scenario for defect in SIMULATED_DEFECTS.values()),
     }
 )

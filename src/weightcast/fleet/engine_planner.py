@@ -20,13 +20,15 @@ ROLLOUT_STAGE_COUNT = 10  # A rollout's permits are spread over this multiple of
 MAX_RELOADING_SHARE = 0.125  # P7 allows 15%, and prefills need some of that.
 RELEASE_RATE_SHARE = 0.25  # Of the rate of a rollout. A keeper's requests have longer prefills.
 MIN_FULL_FLEET_RATE = 0.025  # The share of a full fleet that may start within one reload.
+# Then idle sessions lose their keeper, which has the rest of P4's 30 s to load the head.
+MAX_IDLE_KEEPER_SECONDS = 20.0
 
 
 class EnginePlanner:
     def __init__(self) -> None:
         self.next_planning_seconds = math.inf  # When to plan again even if no report changes.
         self._recent_counts: deque[tuple[float, Counter[EngineVersion]]] = deque()
-        self._use_times: dict[int, float] = {}  # By version with sessions: its last request.
+        self._use_times: dict[int, float] = {}  # By version with sessions: its last use.
         self._reloads = _PermitQueue(EngineAction.RELOAD)
         self._releases = _PermitQueue(EngineAction.RELEASE)
 
@@ -56,10 +58,10 @@ class EnginePlanner:
         versions = {version for version, count in session_counts.items() if count}
         if not is_roster_complete:  # Their requests may be on hosts that have not connected yet.
             versions |= {engine.assignment.kept_version for engine in engines} - {0}
-        self._use_times = times = {
-            v: now_seconds if request_counts[v] else self._use_times.get(v, now_seconds)
-            for v in versions
-        }
+        newest_version = max(engine.host.state.current_version for engine in engines)
+        self._use_times = times = {v: self._use_times.get(v, now_seconds) for v in versions}
+        times |= {v: now_seconds for v in versions if request_counts[v] or v >= newest_version}
+        versions = {v for v in versions if now_seconds - times[v] < MAX_IDLE_KEEPER_SECONDS}
         session_versions = sorted(versions, key=lambda v: (times[v], v), reverse=True)
         selection = KeeperSelection(
             engines, request_counts, engine_counts, session_versions, evaluation_versions

@@ -165,7 +165,8 @@ class RetentionPlanner:
             next_planning_seconds = self._engine_planner.next_planning_seconds
             unplaceable_versions = {v: causes[v] for v in unplaceable_versions if v in causes}
         loadable_version = find_newest_loaded_version(engines)
-        standby_versions = _assign_standby_versions([h for h in self._hosts.values() if h.engines])
+        engine_hosts = [host for host in self._hosts.values() if host.engines]
+        standby_versions = _assign_standby_versions(engine_hosts, session_counts)
         changed_addresses = []
         for address, host in self._hosts.items():
             if not host.is_follower:
@@ -243,19 +244,29 @@ def _find_shared_versions(hosts: Iterable[_Host], engines: list[PlannedEngine]) 
     }
 
 
-def _assign_standby_versions(hosts: list[_Host]) -> dict[_Host, list[int]]:
-    """Leave each kept version's files on one host that has them, but not its only keeper's."""
+def _assign_standby_versions(
+    hosts: list[_Host], session_versions: Iterable[int]
+) -> dict[_Host, list[int]]:
+    """Leave each kept version's files on one host that has them, but not its only keeper's.
+
+    The versions of sessions that have no keeper get the remaining slots.
+    """
     kept = {host: {engine.assignment.kept_version for engine in host.engines} for host in hosts}
     host_counts = Counter(version for versions in kept.values() for version in versions)
-    unassigned_versions = set(host_counts)
+    idle_versions = set(session_versions).difference(host_counts)
+    unassigned_versions = idle_versions.union(host_counts)
     copies = [
         (host, resident.version)
         for host in hosts
         for resident in host.report.state.versions
         if host_counts[resident.version] > (resident.version in kept[host])
-        and not resident.is_evicting
+        or (
+            resident.version in idle_versions
+            and resident.version < host.report.state.current_version
+        )
+        if not resident.is_evicting
     ]
-    copies.sort(key=lambda copy: copy[1] not in copy[0].plan.standby_versions)
+    copies.sort(key=lambda c: (c[1] in idle_versions, c[1] not in c[0].plan.standby_versions))
     assigned: defaultdict[_Host, list[int]] = defaultdict(list)
     for host, version in copies:
         slot_count = host.report.state.max_resident_versions - RESERVED_SLOT_COUNT - host.slot_count

@@ -124,6 +124,8 @@ class Dispatcher:
         self._check_group_size(trajectory.request)
         if session_id is not None:
             await self._join_session(trajectory, session_id)
+            if self.table.has_keeper((pin := trajectory.get_pin()).version):
+                self._placement.request_holder(pin, trajectory.is_evaluation)  # As below.
         elif trajectory.pin is None and (version := trajectory.request.constraint.weight_version):
             self._check_not_revoked(version)
             trajectory.pin = await self._resolver.create_pin(version)

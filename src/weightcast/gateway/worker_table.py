@@ -22,7 +22,7 @@ MAX_SAMPLE_COUNT = 24  # When the first samples are all full.
 OLDER_VERSION_LOAD_FACTOR = 1.25
 
 # Keys of the index: workers that admit new requests, that hold a version, or that will keep it.
-_IndexKey = tuple[Literal["admits", "admits_as_keeper", "holds", "retains"], int]
+_IndexKey = tuple[Literal["admits", "admits_as_keeper", "holds", "retains", "keeps"], int]
 _ADMITTING: _IndexKey = ("admits", 0)
 # New requests would prolong the old version that these keep, so they get some only as a fallback.
 _ADMITTING_KEEPERS: _IndexKey = ("admits_as_keeper", 0)
@@ -94,6 +94,8 @@ class WorkerRecord:
                 keys.append(("holds", version))
                 if version in retained_versions:
                     keys.append(("retains", version))
+                    if state.is_single_version:
+                        keys.append(("keeps", version))
         self.keys = frozenset(keys)
 
 
@@ -146,6 +148,9 @@ class WorkerTable:
     def admitting_count(self) -> int:
         keys = self._sets.keys() & {_ADMITTING, _ADMITTING_KEEPERS}
         return sum(len(self._sets[key].workers) for key in keys)
+
+    def has_keeper(self, version: int) -> bool:
+        return ("keeps", version) in self._sets
 
     def get_refusal_code(self) -> str:
         """Return the most common reason for which workers refuse new requests."""
