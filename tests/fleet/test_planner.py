@@ -216,6 +216,7 @@ def test_deferred_reloads_move_to_other_hosts_and_are_never_given_up():
         assert not host.deferred_reload_versions
         host.deferred_reload_versions = (2,)
     assert not fleet.converge([2]).unplaceable_versions
+    assert not fleet.converge([2], session_counts={1: 1, 3: 1, 4: 1}).unplaceable_versions
 
 
 def create_mixed_fleet(fingerprints, *pin_counts):

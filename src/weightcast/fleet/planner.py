@@ -493,8 +493,8 @@ class _PlanningRound:
             )
         if self._has_reload_failed(version):
             return "the hosts failed to reload it from the archive, which may have dropped it"
-        retained_count = sum(
-            count > 0 and v < self._newest_version for v, count in self._retainer_counts.items()
+        retained_count = sum(  # The slots of idle sessions will become available.
+            self._retainer_counts[v] > 0 and v < self._newest_version for v in self._active_versions
         )
         if retained_count >= self._slot_count:
             return f"no host has a slot for it: all {self._slot_count} hold other old versions"
