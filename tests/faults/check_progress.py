@@ -218,11 +218,9 @@ def check_completion(
     session_versions = {s.session_id: s.version for s in history.get_records(Session)}
     deletions = reversed(history.get_records(SessionDeletion))
     deletion_starts = {deletion.session_id: deletion.start for deletion in deletions}
-    session_pins = _list_session_pins(history, log)
-    all_pins = session_pins + _list_request_pins(history, log, lambda _: False)
-    training_pins = session_pins + _list_request_pins(
-        history, log, lambda c: bool(c.weight_version)
-    )
+    all_pins = _list_session_pins(history, log) + _list_request_pins(history, log, lambda _: False)
+    # A waiting request outranks idle sessions, so their versions do not explain its abort.
+    training_pins = _list_request_pins(history, log, lambda c: bool(c.weight_version))
     for completion in history.get_records(Completion):
         pins = all_pins if completion.weight_version else training_pins
         start, end, session_id = completion.start, completion.end, completion.session_id
