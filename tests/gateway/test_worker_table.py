@@ -1,5 +1,6 @@
 """Worker selection, without sockets."""
 
+import random
 from collections import Counter
 
 from weightcast.fleet.messages import HostReport, RetentionPlan
@@ -136,3 +137,17 @@ def test_causes_of_a_refusal_end_with_the_next_report():
     assert (table.get_reported_cause(), table.loading_count) == ("worker a: no tensors", 1)
     add_host(table, "a")
     assert (table.get_reported_cause(), table.loading_count) == ("", 0)
+
+
+def test_workers_with_few_requests_are_rarely_idle():
+    table, generator, step_count = WorkerTable(seed=1), random.Random(1), 20_000
+    for index in range(8):
+        add_host(table, f"w{index}")
+    workers, running, idle_count = list(table.workers_by_position.values()), [], 0
+    for _ in range(step_count):
+        while len(running) < 4 * len(workers):
+            running.append(table.choose_worker(None))
+            running[-1].own_count += 1
+        running.pop(generator.randrange(len(running))).own_count -= 1
+        idle_count += sum(not worker.own_count for worker in workers)
+    assert idle_count < 1e-4 * step_count * len(workers)

@@ -15,7 +15,8 @@ from weightcast.fleet.messages import HostReport
 from weightcast.gateway.shared_state import MAX_ATTEMPT_COUNT, SharedState
 from weightcast.versions.state import EngineAction, EngineAssignment, WorkerState
 
-SAMPLE_COUNT = 3
+# With 3, workers with 4 requests each on average are idle for 0.4-1.8% of the time.
+SAMPLE_COUNT = 6
 MAX_SAMPLE_COUNT = 24  # When the first samples are all full.
 # A worker on an older version counts as this much busier. Sampling bounds the share of the first
 # worker with a new version at SAMPLE_COUNT times the mean; this factor bounds its load.
