@@ -258,7 +258,7 @@ def test_unlabeled_aborts_pin_only_versions_within_the_lag(host_count: int, expe
 
 @pytest.mark.parametrize(("release_time", "expected"), [(7.3, set()), (7.1, {"P8"})])
 def test_released_pin_explains_an_abort_for_one_second(release_time: float, expected: set[str]):
-    """The long request, this pin and the aborted request are on three old versions, with two slots."""
+    """A long request, this pin and the aborted one are on three old versions, with two slots."""
     released = create_output(3, 6.9, end=release_time)
     abort = create_output(4, 6.9, end=8.2, outcome="error", error_code="version_unavailable")
     report = check_history(create_history(create_output(2, 2.6, end=9.0), released, abort))

@@ -1,0 +1,64 @@
+"""Open bugs of retention and of engines that hold one version."""
+
+import pytest
+
+from tests.fleet import test_engine_planner, test_planner
+from tests.fleet.test_engine_planner import HEAD_VERSION
+from tests.support.host import (
+    RecordingSink,
+    install_version,
+    open_host,
+    run_executor,
+    wait_for_serving_version,
+)
+from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.standin import StandinEngine
+from weightcast.errors import RequestRefusedError
+
+
+def expect_failure(reason: str):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@expect_failure("an engine with one version cannot both finish a request and serve the head")
+def test_worker_with_a_long_request_serves_the_head_within_30_seconds():
+    fleet = test_engine_planner.Fleet((HEAD_VERSION - 1, 1), (HEAD_VERSION, 1))
+    fleet.run(30.0)
+    assert fleet.count_versions() == {HEAD_VERSION: 2}
+
+
+@expect_failure("if the loads do not fit in the deadline, more workers reload at once")
+def test_slow_loads_pause_at_most_15_percent_of_the_workers():
+    deadline_seconds = 5 * test_engine_planner.RELOAD_SECONDS  # As 30 s is for loads of 6 s.
+    fleet = test_engine_planner.Fleet(*[(8, 0)] * 64, deadline_seconds=deadline_seconds)
+    fleet.run(deadline_seconds)
+    assert fleet.max_loading_count <= 0.15 * 64
+
+
+@expect_failure("a fleet retains only hosts x (max_resident_versions - 2) old versions")
+def test_small_fleet_finishes_requests_on_more_old_versions_than_it_has_slots():
+    fleet = test_planner.Fleet({8: 1, 9: 0})
+    assert not fleet.converge([7]).unplaceable_versions
+
+
+@expect_failure("a single worker that holds one version keeps no old one")
+def test_session_outlasts_a_publish_on_a_single_worker_with_one_version():
+    fleet = test_engine_planner.Fleet((HEAD_VERSION - 1, 0))
+    assert not fleet.run(5.0, [HEAD_VERSION - 1]).unplaceable_versions
+
+
+@expect_failure("a gateway routes a request with weight_version as in-flight work")
+async def test_worker_that_is_too_far_behind_refuses_a_new_evaluation(tmp_path):
+    async with open_host(tmp_path) as host, run_executor(tmp_path, StandinEngine()) as executor:
+        entry = await install_version(host, 1)
+        await wait_for_serving_version(executor, 1)
+        host.set_admission(0.0, "version_lag_exceeded")
+        request = GenerationRequest(
+            "a", 1, version=1, digest=entry.digest, can_hand_off=True, is_evaluation=True
+        )
+        refusal_code = ""
+        try:
+            executor.start(request, RecordingSink())
+        except RequestRefusedError as error:
+            refusal_code = error.code
+        assert refusal_code == "version_lag_exceeded"
