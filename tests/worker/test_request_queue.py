@@ -18,9 +18,9 @@ from weightcast.worker import request_queue
 
 @pytest.fixture
 async def start_request(tmp_path):
-    def start(is_pinned, wait_seconds=0.0):
+    def start(is_pinned, wait_seconds=0.0, **options):
         fields = {"version": 1, "digest": entry.digest} if is_pinned else {}
-        request = GenerationRequest("prompt", 1 << 20, can_hand_off=True, **fields)
+        request = GenerationRequest("prompt", 1 << 20, can_hand_off=True, **fields | options)
         return executor.start(request, sink := RecordingSink(), wait_seconds), sink
 
     async with open_host(tmp_path) as host:
@@ -54,3 +54,11 @@ async def test_queue_is_bounded_and_returns_a_request_to_its_gateway(start_reque
         start_request(True, 1.0)
     assert (await sink.wait_for_outcome(), sink.token_ids) == ("overloaded", [])
     start_request(True, 1.0)
+
+
+async def test_evaluation_is_not_queued_ahead_of_new_training_requests(start_request):
+    running, _ = start_request(False)
+    with pytest.raises(RequestRefusedError, match="at its limit"):
+        start_request(True, 100.0, is_evaluation=True)
+    running.cancel()
+    start_request(False)

@@ -37,7 +37,7 @@ def try_request(executor, version, wait_seconds=100.0, **fields):
     try:
         return executor.start(request, sink := RecordingSink(), wait_seconds), sink
     except RequestRefusedError as error:
-        if error.code != "overloaded":
+        if error.code != ("version_unavailable" if request.is_evaluation else "overloaded"):
             raise
         return None
 
@@ -69,3 +69,18 @@ async def test_evaluation_displaces_no_training_and_a_direct_request_is_not_abor
     assert sink.outcome is None
     generation.cancel()
     await wait_until_async(lambda: try_request(executor, 1))
+
+
+async def test_turn_does_not_end_before_the_prefills_that_followed_its_load(executor, monkeypatch):
+    monkeypatch.setattr(version_rotation, "DEMAND_LIFETIME_SECONDS", 3600)
+    (served,) = (served for served in executor._served if served.version == 2)
+    monkeypatch.setattr(served._model, "start", lambda request, sink: lambda: None)
+    generation, sink = try_request(executor, 2, token_ids=(1, 2))
+    for _ in range(10):
+        assert try_request(executor, 1) is None
+        await asyncio.sleep(0.03)
+    assert sink.outcome is None
+    monkeypatch.setattr(version_rotation, "TIME_SLICE_STARTUP_RATIO", 0)
+    generation.add_tokens([3], "", None)
+    await wait_until_async(lambda: try_request(executor, 1))
+    assert (sink.outcome, sink.token_ids) == ("version_evicted", [3])

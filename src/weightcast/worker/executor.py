@@ -324,7 +324,10 @@ class Executor:
                 if wait_seconds or not request.can_hand_off:  # No other worker has accepted it.
                     self._rotation.record_demand(version, request.is_evaluation, wait_seconds)
                     self._wakeup.set()
-                raise RequestRefusedError(message, ErrorCode.OVERLOADED)
+                # An evaluation may never get a turn, so the gateway's resume timeout must apply.
+                has_timeout = request.is_evaluation and request.can_hand_off
+                code = ErrorCode.VERSION_UNAVAILABLE if has_timeout else ErrorCode.OVERLOADED
+                raise RequestRefusedError(message, code)
             served = self._open_version(version, digest)
         served.pin.check_digest(digest)
         served.pin.check_available()

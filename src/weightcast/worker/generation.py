@@ -63,8 +63,9 @@ class Generation:
         self._on_end = on_end
         self._cancel_engine: Callable[[], None] | None = None
         self._timers: dict[str, asyncio.TimerHandle] = {}
-        self._start_boot_seconds = get_boot_seconds()
+        self.start_boot_seconds = get_boot_seconds()
         self._pin_deadline_boot_seconds = float("inf")
+        self.first_token_boot_seconds = float("inf")
         self._step_count = 0
 
     @property
@@ -102,7 +103,7 @@ class Generation:
 
     def set_pin_timeout(self, max_pin_seconds: float) -> None:
         remaining_seconds = max_pin_seconds - self.request.pin_age_seconds
-        self._pin_deadline_boot_seconds = self._start_boot_seconds + remaining_seconds
+        self._pin_deadline_boot_seconds = self.start_boot_seconds + remaining_seconds
         self._set_timer(ErrorCode.PIN_TIMEOUT, self._pin_deadline_boot_seconds, self._abort_expired)
 
     def schedule_handoff(
@@ -112,7 +113,7 @@ class Generation:
 
         def abort_unless_finishing() -> None:
             now = get_boot_seconds()
-            step_rate = self._step_count / max(now - self._start_boot_seconds, 1e-6)
+            step_rate = self._step_count / max(now - self.start_boot_seconds, 1e-6)
             if step_rate * (deadline_boot_seconds - now) > self.remaining_token_count:
                 self._set_timer("handoff", deadline_boot_seconds, abort_now)
             else:
@@ -146,6 +147,8 @@ class Generation:
         top_logprobs: Sequence[TopLogprobs] = (),
     ) -> None:
         if sink := self._get_sink_if_pinned():
+            if not self._step_count:
+                self.first_token_boot_seconds = get_boot_seconds()
             self._step_count += len(token_ids)
             self._counters.add_steps(self.version, len(token_ids))
             sink.add_tokens(token_ids, text, logprobs, top_logprobs)

@@ -13,7 +13,7 @@ from weightcast.worker.served_version import ServedVersion
 DEMAND_LIFETIME_SECONDS = 1.5  # A gateway repeats a waiting request within 0.5 s.
 MIN_BUSY_WAIT_SECONDS = 2.0  # A busy version is not unloaded for a shorter wait.
 MIN_TIME_SLICE_SECONDS = 5.0
-TIME_SLICE_LOAD_RATIO = 5
+TIME_SLICE_STARTUP_RATIO = 5
 MIN_IDLE_SECONDS_FOR_EVALUATION = 10.0  # A training session may be between two turns.
 
 
@@ -75,6 +75,19 @@ def _can_unload(served: ServedVersion, demand: _Demand) -> bool:
     service_seconds = now - served.open_boot_seconds - served.load_seconds
     if not served.has_training_requests:  # The requests for which it was loaded may be in transit.
         return service_seconds >= DEMAND_LIFETIME_SECONDS
-    slice_seconds = max(MIN_TIME_SLICE_SECONDS, TIME_SLICE_LOAD_RATIO * served.load_seconds)
+    startup_seconds = _get_startup_seconds(served)
+    slice_seconds = max(MIN_TIME_SLICE_SECONDS, TIME_SLICE_STARTUP_RATIO * startup_seconds)
     has_waited = now - demand.start_boot_seconds >= MIN_BUSY_WAIT_SECONDS
-    return has_waited and service_seconds >= slice_seconds
+    return has_waited and now >= served.open_boot_seconds + startup_seconds + slice_seconds
+
+
+def _get_startup_seconds(served: ServedVersion) -> float:
+    """Return the time of the load and of the prefills that followed it; infinity during those."""
+    loaded_seconds = served.open_boot_seconds + served.load_seconds
+    first_token_times = (
+        generation.first_token_boot_seconds
+        for generation in served.generations
+        if generation.start_boot_seconds <= loaded_seconds + DEMAND_LIFETIME_SECONDS
+        and not generation.is_queued
+    )
+    return max(first_token_times, default=loaded_seconds) - served.open_boot_seconds
