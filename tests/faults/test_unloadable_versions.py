@@ -22,3 +22,17 @@ def test_previous_version_serves_while_the_next_cannot_load(
     harness.publish_unloadable_version()
     harness.wait_for_refusal(worker)
     harness.assert_promises_kept()
+
+
+@pytest.mark.parametrize("engine", ["transformers", "reload"])
+def test_previous_version_serves_again_after_a_restart_of_the_agent(
+    start_scenario: StartScenario, engine: str
+):
+    harness = start_engine(start_scenario, engine, agent_count=1)
+    worker, version = harness.cluster.workers[0], harness.advance_fleet()
+    harness.publish_unloadable_version()
+    with harness.injector.kill(harness.cluster.agents[0]):
+        pass
+    wait_until(lambda: harness.is_healthy(harness.cluster.agents[0]), "the agent had a lease")
+    assert wait_until(lambda: harness.run_request(worker).version, "the worker admitted") == version
+    harness.assert_promises_kept()

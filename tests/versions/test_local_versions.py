@@ -360,3 +360,18 @@ async def test_link_reconnects_after_the_process_had_no_free_descriptor(director
     async with open_host(directory) as host:
         await install_version(host, 1)
         await wait_for_version(versions, 1)
+
+
+async def test_admitted_version_never_decreases_across_a_restart_of_the_agent(directory, versions):
+    async with open_host(directory) as host:
+        for version in (1, 2, 3):
+            await install_version(host, version)
+        await wait_for_version(versions, 3)
+        versions.pin_current_version()
+        versions.report_state(lease_version=2)
+    async with open_host(directory) as host:
+        host.activate(3)
+        open_admission(host)
+        await wait_for_version(versions, 3)
+        assert versions.read_admission_record().lease_version == 2
+        assert get_refusal_code(versions.check_admission, 2) == "not_ready"

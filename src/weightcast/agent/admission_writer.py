@@ -52,7 +52,6 @@ class AdmissionWriter:
         self._refusal_code: str = ErrorCode.NOT_READY  # As last announced.
         self.highest_activated_version = 0
         self._newest_known_version = 0
-        self._has_admitted = False
         # By address: the version that a worker serves because a newer one fails. It outlives the
         # worker, so that the version is still resident and leased for its successor.
         self.fallback_versions: dict[str, int] = {}
@@ -85,7 +84,6 @@ class AdmissionWriter:
         refusal_code = record.get_refusal_code(get_boot_seconds())
         has_changed = refusal_code != self._refusal_code
         self._refusal_code = refusal_code
-        self._has_admitted |= not refusal_code
         if record.lease_version != previous.lease_version:
             # After the write: the lease on the previous version may now be given up.
             for callback in self.lease_callbacks:
@@ -118,8 +116,6 @@ class AdmissionWriter:
 
     def _select_lease_version(self) -> int:
         """Trail the current version for slow engines, as far as P5 allows."""
-        if not self._has_admitted:  # The first lease must cover the head that was read at start.
-            return self.highest_activated_version
         head_version = max(self._newest_known_version, self.highest_activated_version)
         needed_versions = set(self.fallback_versions.values()).union(
             *(report.get_needed_versions(head_version) for report in self._get_reports())

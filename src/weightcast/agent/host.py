@@ -47,6 +47,7 @@ REVOCATION_GRACE_SECONDS = 0.25
 _EVICTION_POLL_SECONDS = 0.05
 _EXPIRY_POLL_SECONDS = 0.25
 _REPAIR_POLL_SECONDS = 0.5
+_REPORT_TIMEOUT_SECONDS = 1.0
 
 StoredVersions = list[tuple[LogEntry, VersionData]]
 
@@ -121,6 +122,7 @@ class Host:
             self._admission.descriptor = open_admission_file(self._directory)
             self._admission.reset(revoked_versions=revoked_versions)
             versions = await asyncio.to_thread(self._pool.recover_versions)
+            pinned_versions = {entry.version for slot, entry, _ in versions if slot.has_pins()}
             self._open_link()
         except OSError as error:
             raise ConfigurationError(
@@ -128,7 +130,16 @@ class Host:
             ) from error
         for slot, entry, data in versions:
             self._add_resident(_Resident(slot, entry, data, is_adopted=False))
+        await self._wait_for_reports(pinned_versions)
         return [(entry, data) for _, entry, data in reversed(versions)]
+
+    async def _wait_for_reports(self, pinned_versions: set[int]) -> None:
+        """The lease never moves back, so it must know the versions in service from the start."""
+        deadline_seconds = get_boot_seconds() + _REPORT_TIMEOUT_SECONDS
+        while get_boot_seconds() < deadline_seconds and pinned_versions.difference(
+            *({*r.pin_counts, *r.get_needed_versions(0)} for r in self._get_reports())
+        ):
+            await self._wait_for_eviction_progress()
 
     async def reopen(self, cause: str) -> StoredVersions:
         """Return to the state after `open`, without callbacks, for a log that has lost versions.

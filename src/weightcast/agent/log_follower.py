@@ -82,11 +82,12 @@ class LogFollower:
         self._confirmation_requested = asyncio.Event()
         origins.router.add(LogNotice, self._handle_notice)
 
-    def set_serving_version(self, version: int) -> None:
-        """Report the lowest version that new requests can get, after it is activated."""
+    def set_serving_version(self, version: int, activated_version: int = 0) -> None:
+        """Report the lowest version that new requests can get, and the highest activated one."""
         if version != self._serving_version:
             self._serving_version = version
             if self._holder is not None:
+                self._holder.activated_version = activated_version
                 self._send_release(self._holder.set_serving_version(version))
                 self._renewal_requested.set()
 

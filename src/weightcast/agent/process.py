@@ -98,7 +98,9 @@ async def serve_agent(
             host.apply_revocations,
             compute_host_id(data_directory, advertised_address),
         )
-        host.add_lease_callback(follower.set_serving_version)
+        host.add_lease_callback(
+            lambda version: follower.set_serving_version(version, host.highest_activated_version)
+        )
         reporter = FleetReporter(
             origins,
             advertised_address,

@@ -191,6 +191,13 @@ class Slot:
             return False
         return True
 
+    def has_pins(self) -> bool:
+        """A concurrent attempt to pin the version fails."""
+        if not self.try_lock_exclusively():
+            return True
+        fcntl.flock(self._record_descriptor, fcntl.LOCK_UN)
+        return False
+
     def remove_version(self) -> None:
         """Revoke every remaining pin. It must precede any write to the files."""
         if self._record_descriptor >= 0:

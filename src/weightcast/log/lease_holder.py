@@ -38,11 +38,13 @@ class LeaseHolder:
         self._deadline_seconds = 0.0
         self.host_count = 0  # How many leases the origins last reported.
         self.serving_version = 0
+        # Only a process that admitted on an older version before the start may get a lower one.
+        self.activated_version = 0
 
     @property
     def has_reached_floor(self) -> bool:
         """Whether the host serves the head that it read at start, so no restart lowers it (P3)."""
-        return self.serving_version >= self._floor_version
+        return max(self.serving_version, self.activated_version) >= self._floor_version
 
     def set_serving_version(self, version: int) -> ReleaseLease | None:
         """Record the lowest version that new requests can get. A lease covers no lower one."""

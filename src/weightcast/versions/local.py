@@ -173,6 +173,8 @@ class LocalVersions:
             if record.agent_id != self._agent_id or record.sequence_number < self._sequence_number:
                 return AdmissionRecord()
             self._sequence_number = record.sequence_number
+            if 0 < record.current_version < self._highest_admitted_version:  # A restored log.
+                self._highest_admitted_version = record.current_version
             return record
 
     def list_resident_versions(self) -> list[int]:
@@ -247,8 +249,6 @@ class LocalVersions:
         with self._condition:
             if agent_id != self._agent_id:
                 self._agent_id, self._sequence_number = agent_id, 0
-                # An agent's first lease covers only the log's head, which a restore can lower.
-                self._highest_admitted_version = 0
                 for pin in self._pins:
                     pin.revoke_if_detached()
         self.announce_changes()
