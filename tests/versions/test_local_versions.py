@@ -375,3 +375,29 @@ async def test_admitted_version_never_decreases_across_a_restart_of_the_agent(di
         await wait_for_version(versions, 3)
         assert versions.read_admission_record().lease_version == 2
         assert get_refusal_code(versions.check_admission, 2) == "not_ready"
+
+
+FORK_SCRIPT = """
+import os, sys, weightcast
+versions = weightcast.LocalVersions(sys.argv[1])
+versions.wait_for_version()
+if os.fork():
+    os.wait()
+else:
+    print("forked", flush=True)
+    input()
+    print(versions.wait_for_version(2, timeout_seconds=30), flush=True)
+"""
+
+
+async def test_forked_child_follows_a_restarted_agent(directory):
+    pipe = asyncio.subprocess.PIPE
+    async with open_host(directory) as host:
+        await install_version(host, 1)
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-c", FORK_SCRIPT, directory, stdin=pipe, stdout=pipe
+        )
+        assert await process.stdout.readline() == b"forked\n"
+    async with open_host(directory) as host:
+        await install_version(host, 2)
+        assert (await process.communicate(b"\n"))[0] == b"2\n"

@@ -227,11 +227,15 @@ class LinkClient:
         self._sent_report: WorkerReport | None = None
         self._keepalive_seconds = 0.0  # When the next is due.
         self._lock = threading.RLock()
+        self._has_started = False
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._run, name="weightcast-link", daemon=True)
 
     def start(self) -> None:
-        self._thread.start()
+        """Does nothing after the first call, or after `close`."""
+        if not (self._has_started or self._stop.is_set()):
+            self._has_started = True  # Before the thread's first callback.
+            self._thread.start()
 
     def send_report(self) -> None:
         """Send the report if it has changed or a keepalive is due. Never blocks."""
@@ -257,7 +261,7 @@ class LinkClient:
         with self._lock, contextlib.suppress(OSError):
             if self._connection:
                 self._connection.shutdown(socket.SHUT_RDWR)
-        if self._thread is not threading.current_thread():
+        if self._thread.is_alive() and self._thread is not threading.current_thread():
             self._thread.join(timeout=5.0)
 
     def _run(self) -> None:

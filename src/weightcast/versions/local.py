@@ -4,6 +4,7 @@ import logging
 import math
 import os
 import threading
+import weakref
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -45,6 +46,7 @@ class LocalVersions:
     """
 
     _pins_check_revocations = True
+    _reconnects_after_fork = True
 
     def __init__(self, agent_directory: str | os.PathLike[str]) -> None:
         self._directory = Path(agent_directory).absolute()
@@ -64,6 +66,8 @@ class LocalVersions:
         self._eviction_callbacks: list[Callable[[Eviction], object]] = []
         self._link = LinkClient(self._directory, self._handle_notice, self._create_report)
         self._link.start()
+        if self._reconnects_after_fork:
+            _instances.add(self)
 
     def __enter__(self) -> Self:
         return self
@@ -73,6 +77,7 @@ class LocalVersions:
 
     def close(self) -> None:
         """Release every pin and disconnect."""
+        _instances.discard(self)
         self._link.close()
         with self._condition:
             self._agent_id = ""
@@ -164,6 +169,7 @@ class LocalVersions:
 
     def read_admission_record(self) -> AdmissionRecord:
         with self._condition:
+            self._link.start()  # A forked child connects at its first use.
             try:
                 record, self._format_error = read_admission_record(self._directory), ""
             except ConfigurationError as error:  # It ends when the agent is upgraded too.
@@ -196,6 +202,12 @@ class LocalVersions:
     def report_pin(self, version: int) -> None:
         """Tell the agent of a request on `version` before the next periodic report, if needed."""
         self._link.report_pin(version)
+
+    def _reset_after_fork(self) -> None:
+        """The child has no link thread, and the parent reports and releases its own pins."""
+        self._condition, self._pins, self._worker_report = threading.Condition(), {}, WorkerReport()
+        self.revocations.reset_after_fork()
+        self._link = LinkClient(self._directory, self._handle_notice, self._create_report)
 
     def _admit_request(
         self, pin_version: Callable[[int], PinT], deadline_boot_seconds: float = math.inf
@@ -274,3 +286,14 @@ class LocalVersions:
         for eviction in evictions.values():
             for eviction_callback in self._eviction_callbacks:
                 eviction_callback(eviction)
+
+
+_instances: weakref.WeakSet[LocalVersions] = weakref.WeakSet()
+
+
+def _reset_instances_after_fork() -> None:
+    for versions in _instances:
+        versions._reset_after_fork()
+
+
+os.register_at_fork(after_in_child=_reset_instances_after_fork)

@@ -83,6 +83,9 @@ class RevocationCheck:
                 now_seconds + REVOCATION_CACHE_SECONDS, self._generation_deadline_seconds
             )
 
+    def reset_after_fork(self) -> None:
+        self._lock = threading.Lock()  # Another thread of the parent may have held it.
+
     def close(self) -> None:
         with self._lock:
             self._is_closed, self._read_error = True, "this process has closed the file"
