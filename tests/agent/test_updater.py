@@ -9,8 +9,15 @@ from unittest.mock import MagicMock
 import pytest
 
 from tests.support.cluster import wait_until_async
-from tests.support.host import create_files, create_manifest, install_version, open_host
+from tests.support.host import (
+    create_files,
+    create_manifest,
+    ignore_release,
+    install_version,
+    open_host,
+)
 from tests.support.swarm import FLEET_TOKEN, PUBLISH_TOKEN
+from weightcast.agent import host as host_module
 from weightcast.agent.host import Host
 from weightcast.agent.relay import Relay
 from weightcast.agent.staging import StagedUploads
@@ -20,11 +27,15 @@ from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
 from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.errors import InsufficientSpaceError
+from weightcast.format.partition import Partition
 from weightcast.log.entry import LogEntry
+from weightcast.replica import leader as leader_module
+from weightcast.replica.member import Member, Membership
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
 from weightcast.transport.server import Server
+from weightcast.versions.admission import read_admission_record
 
 
 def create_relay(config):
@@ -124,3 +135,37 @@ async def test_head_that_can_never_fit_evicts_no_version(tmp_path, monkeypatch):
         with pytest.raises(InsufficientSpaceError, match="no space"):
             await updater._acquire_committed_slot(entry)
         assert host.get_versions() == [1, 2]
+
+
+async def test_member_whose_download_progresses_is_not_behind_a_standby(tmp_path, monkeypatch):
+    clock = SimpleNamespace(seconds=1)
+    for module in (host_module, leader_module):
+        monkeypatch.setattr(module, "get_boot_seconds", lambda: clock.seconds)
+    host = Host(tmp_path, 2, ignore_release, partition=Partition(1, 2), replica="a")
+    await host.open()
+    download = MagicMock(ended=asyncio.Event(), start_seconds=0.0, progress_seconds=1e12)
+    versions = MagicMock(
+        read_admission_record=lambda: read_admission_record(tmp_path),
+        list_resident_versions=lambda: [1],
+    )
+    member = Member(versions, MagicMock(), 4.0, MagicMock())
+    link = leader_module.MemberLink(MagicMock(), MagicMock())
+    report_progress, updater = MagicMock(), create_updater(host)
+    updater._staged.is_expected = lambda update_id: True
+    task = asyncio.create_task(updater._wait_for_content_and_commit(download, report_progress))
+
+    async def measure_lag_seconds(*, has_progress):
+        clock.seconds += 20
+        download.progress_seconds += has_progress
+        report_progress.reset_mock()
+        await wait_until_async(lambda: report_progress.called)
+        link.state = member._update_state(Membership("a", host.partition, ""))
+        return link.compute_lag_seconds(standby_version=2)
+
+    try:
+        await measure_lag_seconds(has_progress=False)
+        assert await measure_lag_seconds(has_progress=True) == 0
+        assert await measure_lag_seconds(has_progress=False) == 20
+    finally:
+        await cancel_tasks([task])
+        await host.close()

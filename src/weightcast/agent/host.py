@@ -397,6 +397,11 @@ class Host:
             notices.assignments, notices.loadable_version = assignments, loadable_version
             self._notify_workers()
 
+    def record_update_progress(self) -> None:
+        """A replica's leader replaces no member that progresses. Writes at most once a second."""
+        if self.partition.index:
+            self._admission.update(progress_boot_seconds=int(get_boot_seconds()))
+
     def set_leader_address(self, address: str) -> None:
         self._admission.update(leader_address=address)
 

@@ -233,11 +233,17 @@ class Updater:
     async def _restore_version(self, entry: LogEntry, data: VersionData) -> None:
         """Activate a rollback. It is downloaded only if no slot has its content."""
         host = self._host
+
+        def report_copying() -> float:
+            """Called several times a second during a local copy. Returns its deadline."""
+            host.record_update_progress()
+            return self._compute_deadline()
+
         try:
             if host.find_upload(entry.update_id) or host.may_have_content(data):
                 data.table = await self._archive.read_table(data.manifest, entry.digests)
                 source = host.find_upload(entry.update_id)
-                if await self._relay.fill_locally(data, source, self._compute_deadline):
+                if await self._relay.fill_locally(data, source, report_copying):
                     if host.get_data(entry.version) is None:  # A reload may have finished first.
                         host.commit(data, entry)
                         self._relay.serve_version(data)
@@ -290,7 +296,7 @@ class Updater:
         """Return the upload's entry once it is complete and committed, or None to abandon it."""
         update_id = download.update_id
         expected_seconds = time.monotonic()
-        commit_seconds = 0.0
+        commit_seconds, reported_seconds = 0.0, download.progress_seconds
         entry: LogEntry | None = None  # A download may outlast REMEMBERED_ENTRY_COUNT commits.
         while True:
             self._changed.clear()
@@ -333,6 +339,9 @@ class Updater:
                 )
                 if unsupplied_seconds > fallback_seconds or not may_yield:
                     self._node.set_origin_fallback(True)
+            if download.progress_seconds != reported_seconds:
+                reported_seconds = download.progress_seconds
+                self._host.record_update_progress()
             report_progress(download.verified_share, self._compute_deadline())
             await wait_for_event(self._changed, POLL_SECONDS)
 

@@ -31,7 +31,7 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
-# A member that lacks a standby's version for this long is replaced, as when its agent has stopped.
+# A member is replaced after it has lacked a standby's version, without progress, for this long.
 STANDBY_TAKEOVER_SECONDS = 10.0
 
 
@@ -43,6 +43,7 @@ class MemberLink:
         )
         self.close_cause = ""
         self._standby_version, self._standby_boot_seconds = 0, 0.0  # When a standby first had it.
+        self._progress_boot_seconds = 0
         self._leader = leader
         self._call_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[bytes | None]] = {}
@@ -60,9 +61,11 @@ class MemberLink:
         return version not in self.state.resident_versions
 
     def compute_lag_seconds(self, standby_version: int) -> float:
-        """Record a standby's current version; return how long this member has been behind one."""
+        """Record a standby's current version; return how long this member has idled behind one."""
+        has_progressed = self.state.progress_boot_seconds != self._progress_boot_seconds
+        self._progress_boot_seconds = self.state.progress_boot_seconds
         newest_version = max(self.state.resident_versions, default=0)
-        if newest_version >= min(self._standby_version, standby_version):
+        if has_progressed or newest_version >= min(self._standby_version, standby_version):
             self._standby_version, self._standby_boot_seconds = standby_version, get_boot_seconds()
         return get_boot_seconds() - self._standby_boot_seconds
 

@@ -64,6 +64,7 @@ class MemberState(_Message, frozen=True):
     current_version: int
     resident_versions: list[int]
     pins: dict[int, PinStatus]  # By pin ID.
+    progress_boot_seconds: int = 0  # As in its `AdmissionRecord`, so only a change has a meaning.
 
 
 class Rejection(_Message, frozen=True):

@@ -186,12 +186,14 @@ class Member:
             pin_id: self._update_pin(pin_id, request, membership.partition)
             for pin_id, request in self.leader_state.pins.items()
         }
+        record = self._versions.read_admission_record()
         return MemberState(
             membership.replica,
             membership.partition,
-            self._versions.read_admission_record().current_version,
+            record.current_version,
             self._versions.list_resident_versions(),
             pins,
+            record.progress_boot_seconds,
         )
 
     def _update_pin(self, pin_id: int, request: PinRequest, partition: Partition) -> PinStatus:

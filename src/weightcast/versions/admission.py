@@ -46,6 +46,7 @@ class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
     leader_address: str = ""  # Of the replica's process with partition 0, if known.
     head_version: int = 0  # Set only for a replica's leader.
     revoked_versions: tuple[int, ...] = ()  # They outlast a restart of the agent.
+    progress_boot_seconds: int = 0  # When an update last progressed. Set only for a member.
 
     def get_refusal_code(self, now_boot_seconds: float) -> str:
         """Return why the host refuses new requests, or an empty string if it admits them."""
