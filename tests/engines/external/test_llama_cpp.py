@@ -219,6 +219,26 @@ async def test_omitted_tokens_do_not_depend_on_a_repeatable_server(
     monkeypatch.setattr(llama_cpp, "_create_body", create_unrepeatable_body)
     sink = await complete_request(executor, PROMPT, 12)
     assert (sink.token_ids, sink.outcome) == ([3 + b for b in 2 * text.encode()], "length")
+    positions.clear()
+    sink = await complete_request(executor, PROMPT, 7)  # The last character is cut.
+    assert (sink.token_ids, sink.outcome) == ([3 + b for b in text.encode()], "length")
+
+
+async def test_output_that_is_cut_near_a_character_ends_with_length(tmp_path, host, list_servers):
+    command = SOCKET_COMMAND.replace("--parallel 2 --ctx-size 8192", "--parallel 1 --ctx-size 256")
+    options = {"server_type": "llama.cpp", "command": command}
+    async with run_external_executor(tmp_path / "agent", **options) as executor:
+        directory = write_tiny_gguf(tmp_path / "1", 1, repeated_text="a\u20acb")
+        await install_model(host, executor, 1, directory)
+        sink = await complete_request(executor, [270], 5, grammar='root ::= "\u4e2d\u6587"')
+        assert (sink.token_ids, sink.outcome) == (
+            [3 + b for b in b"\xe4\xb8\xad\xe6\x96"],
+            "length",
+        )
+        for prompt_length in range(240, 245):  # The context ends at each byte of the text.
+            assert (
+                await complete_request(executor, [270] * prompt_length, 100)
+            ).outcome == "length"
 
 
 async def test_requests_that_together_exceed_a_shared_context_finish(tmp_path, host, list_servers):

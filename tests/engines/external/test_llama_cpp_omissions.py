@@ -28,7 +28,6 @@ class Client:
         (Omission(3, 5, EMOJI), [2, 3, 4]),
         (Omission(2, 5, EMOJI), [6, 4]),  # It is more probable than [2, 7].
         (Omission(2, 5, b" " + EMOJI), [1, 7]),
-        (Omission(1, None, b""), [6]),
     ],
 )
 async def test_tokens_follow_from_their_bytes_and_their_number(omission, expected_ids):

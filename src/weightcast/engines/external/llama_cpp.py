@@ -6,7 +6,7 @@ the omission.
 
 import contextlib
 import re
-from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -37,6 +37,8 @@ _SAMPLER_SETTINGS = {
 }
 _WEIGHT_SUFFIXES = (".gguf", ".safetensors")
 _SHARD_INDEX = re.compile(r"-\d{5}(?=-of-\d{5}\.gguf$)")
+_FULL_CONTEXT_MESSAGE = "exceeds the available context size"
+_MAX_ENDING_SAMPLE_COUNT = 256
 _MAX_OVERFLOW_COUNT = 3  # Of one request. Only the first precedes the limit on the context.
 
 
@@ -105,6 +107,19 @@ def _create_body(completion: ServerRequest) -> dict[str, Any]:
     }
 
 
+def _list_ending_bodies(
+    completion: ServerRequest, context_ids: list[int], token_count: int, is_stateful: bool
+) -> Iterator[dict[str, Any]]:
+    """Yield requests that sample the last `token_count` tokens again. State needs a repetition."""
+    body = _create_body(completion)
+    if is_stateful:
+        yield body
+        return
+    for index in range(_MAX_ENDING_SAMPLE_COUNT if body["temperature"] else 1):
+        seed = derive_seed(completion.seed, len(context_ids) + index)
+        yield body | {"prompt": context_ids, "n_predict": token_count, "seed": seed}
+
+
 class LlamaCppApi(ServerApi):
     server_name = "llama.cpp"
     grammar_fields = frozenset({"grammar", "json_schema"})
@@ -154,7 +169,7 @@ class LlamaCppApi(ServerApi):
         # A grammar's state would not survive a new request.
         is_stateful = bool(parameters.keys() & (self.stateful_fields | self.grammar_fields))
         ignores_eos = "ignore_eos" in parameters and not parameters.keys() & self.grammar_fields
-        overflow_count = 0
+        overflow_count, max_tokens = 0, completion.max_tokens
         while True:
             streamed = Delta([], "")
             try:
@@ -164,6 +179,9 @@ class LlamaCppApi(ServerApi):
                     async for deltas in batches:
                         yield deltas
             except ServerError as error:
+                if _FULL_CONTEXT_MESSAGE in str(error) and completion.max_tokens < max_tokens:
+                    yield [Delta([], "", None, "length")]  # The output has filled the context.
+                    return
                 if OVERFLOW_MESSAGE not in str(error):
                     raise
                 properties = await self.client.get("/props", _Properties)
@@ -220,13 +238,15 @@ class LlamaCppApi(ServerApi):
             if token_count := event.count_omitted_tokens(streamed):
                 if token_count < 0 or (event.stop and event.finish_reason != "length"):
                     raise ServerError("the server omitted tokens that are not valid UTF-8")
-                omission = Omission(
-                    token_count, next(iter(event.tokens), None), event.content.encode()
-                )
                 context_ids = completion.prompt_ids + streamed.token_ids
-                deltas = await self._omissions.recover_tokens(completion, context_ids, omission)
+                if event.stop:
+                    bodies = _list_ending_bodies(completion, context_ids, token_count, is_stateful)
+                    deltas = await self._omissions.recover_ending(completion, context_ids, bodies)
+                else:
+                    omission = Omission(token_count, event.tokens[0], event.content.encode())
+                    deltas = await self._omissions.recover_tokens(completion, context_ids, omission)
                 await confirm_identity()
-                streamed.token_ids += (delta.token_ids[0] for delta in deltas)
+                streamed.token_ids += (token_id for delta in deltas for token_id in delta.token_ids)
             yield [*deltas, _append_event(streamed, event)]
         if streamed.finish_reason is None and (is_stateful or not pending_events):
             raise ServerError("the stream ended without a finish_reason")

@@ -7,8 +7,8 @@ nearly always determine them. Generating them again would not: logits depend on 
 import codecs
 import math
 import random
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -35,9 +35,13 @@ class _CandidateReply(msgspec.Struct):
     completion_probabilities: tuple[_Position]
 
 
+class _Reply(msgspec.Struct):
+    tokens: list[int]
+
+
 class Omission(NamedTuple):
     token_count: int
-    next_token_id: int | None  # None at the end of the output, where the bytes are unknown too.
+    next_token_id: int
     data: bytes  # Of the omitted tokens and the next one.
 
 
@@ -57,11 +61,7 @@ class OmissionResolver:
         self, completion: ServerRequest, context_ids: list[int], omission: Omission
     ) -> list[Delta]:
         """Return one delta for each omitted token."""
-        if not self._pieces:
-            await self._read_pieces(context_ids)
-        generator = random.Random(f"{completion.seed} {len(context_ids)}")
-        if omission.next_token_id is None:
-            return await self._sample_ending(completion, context_ids, omission, generator)
+        await self._read_pieces(context_ids)
         data = omission.data.removesuffix(self._pieces.get(omission.next_token_id, b""))
         sequences = list(self._list_sequences(data, 0, omission.token_count))
         if not sequences:
@@ -73,7 +73,38 @@ class OmissionResolver:
             await self._score_tokens(completion, context_ids, [*token_ids, *scored_ids])
             for token_ids in sequences
         ]
+        generator = random.Random(f"{completion.seed} {len(context_ids)}")
         return _select_output(completion, outputs, generator)[: omission.token_count]
+
+    async def recover_ending(
+        self, completion: ServerRequest, context_ids: list[int], bodies: Iterable[dict[str, Any]]
+    ) -> list[Delta]:
+        """Return the tokens of a last character that was cut, of which the stream has no byte.
+
+        They come from the first of the requests `bodies` that follows `context_ids` with such
+        tokens. If none does, the result is empty.
+        """
+        await self._read_pieces(context_ids)
+        for body in bodies:
+            try:
+                reply = await self._client.post("/completion", body, _Reply, has_timeout=False)
+            except ServerError as error:
+                if error.status != 500:  # That status is for an output that is not valid UTF-8.
+                    raise
+                continue
+            sequence = body["prompt"] + reply.tokens
+            token_ids = sequence[len(context_ids) :]
+            data = b"".join(self._pieces.get(token_id, b"") for token_id in token_ids)
+            is_omitted = token_ids in self._list_sequences(data, 0, len(token_ids))
+            if token_ids and is_omitted and sequence[: len(context_ids)] == context_ids:
+                text = data.decode(errors="replace")
+                if not completion.has_logprobs:
+                    return [Delta(token_ids, text)]
+                return [
+                    *await self._score_tokens(completion, context_ids, token_ids),
+                    Delta([], text),
+                ]
+        return []
 
     def _list_sequences(self, data: bytes, start: int, token_count: int) -> Iterator[list[int]]:
         """Yield each sequence of `token_count` omitted tokens with the bytes `data[start:]`."""
@@ -86,44 +117,18 @@ class OmissionResolver:
                 for rest in self._list_sequences(data, end, token_count - 1):
                     yield [token_id, *rest]
 
-    async def _sample_ending(
-        self,
-        completion: ServerRequest,
-        context_ids: list[int],
-        omission: Omission,
-        generator: random.Random,
-    ) -> list[Delta]:
-        """Sample the last tokens again, from those that end inside a character."""
-        deltas: list[Delta] = []
-        data = b""
-        for _ in range(omission.token_count):
-            allowed_ids = {
-                token_id
-                for token_id, piece in self._pieces.items()
-                if _ends_inside_character(data + piece)
-            }
-            logprobs = await self._read_logprobs(context_ids, allowed_ids)
-            outputs = [
-                [_create_delta(completion, token_id, logprobs)]
-                for token_id in logprobs
-                if token_id in allowed_ids
-            ]
-            deltas += _select_output(completion, outputs, generator)
-            context_ids = context_ids + deltas[-1].token_ids
-            data += self._pieces[context_ids[-1]]
-        deltas[-1].text = data.decode(errors="replace")
-        return deltas
-
     async def _score_tokens(
         self, completion: ServerRequest, context_ids: list[int], token_ids: list[int]
     ) -> list[Delta]:
         deltas = []
         for index, token_id in enumerate(token_ids):
-            logprobs = await self._read_logprobs(context_ids + token_ids[:index], {token_id})
+            logprobs = await self._read_logprobs(context_ids + token_ids[:index], token_id)
             deltas.append(_create_delta(completion, token_id, logprobs))
         return deltas
 
     async def _read_pieces(self, context_ids: list[int]) -> None:
+        if self._pieces:
+            return
         pieces, token_ids = {}, dict[bytes, list[int]]()
         for candidate in await self._read_candidates(context_ids, _ALL_CANDIDATES):
             piece = bytes(candidate.bytes)
@@ -132,13 +137,13 @@ class OmissionResolver:
                 token_ids.setdefault(piece, []).append(candidate.id)
         self._pieces, self._token_ids = pieces, token_ids
 
-    async def _read_logprobs(self, context_ids: list[int], token_ids: set[int]) -> dict[int, float]:
-        """Return the logprobs of the most probable next tokens, and at least one of `token_ids`."""
+    async def _read_logprobs(self, context_ids: list[int], token_id: int) -> dict[int, float]:
+        """Return the logprobs of the most probable next tokens, and that of `token_id`."""
         for candidate_count in _CANDIDATE_COUNTS:
             candidates = await self._read_candidates(context_ids, candidate_count)
-            if not token_ids.isdisjoint(logprobs := {item.id: item.logprob for item in candidates}):
+            if token_id in (logprobs := {item.id: item.logprob for item in candidates}):
                 return logprobs
-        raise ServerError(f"the server reports no logprob for {token_ids=!s:.100}")
+        raise ServerError(f"the server reports no logprob for {token_id=}")
 
     async def _read_candidates(self, context_ids: list[int], count: int) -> list[_Candidate]:
         """The grammar forces a token that the server reports, along with the alternatives."""
