@@ -1,6 +1,7 @@
 # Journal
 
 One entry per design decision: the problem, the options with their numbers, the failures, the choice.
+[`bugs/`](bugs) has one file per bug: who found it, how it showed, its cause, the fix and its test.
 
 | Area | Entries |
 |---|---|

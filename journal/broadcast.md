@@ -131,7 +131,7 @@ With 2 MiB chunks, a host used about 2.3 CPU seconds per incompressible update, 
 agent, and an origin about 3.2; the rest is the tunnel and the kernel. An origin's two cores therefore
 bound the commit at about 1.6 s. Chunks of 512 KiB, 1 MiB and 2 MiB gave equal times within the noise.
 At 1 Gbit/s, 1 MiB chunks take 2.68-2.73 s against 2.56-2.63 s, so 512 KiB stays.
-[pacing.md](pacing.md#workers-that-sleep) has the rest.
+[pacing.md](pacing.md) has the rest.
 
 ## Bottlenecks at 1,000 machines
 
