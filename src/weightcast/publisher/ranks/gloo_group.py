@@ -20,6 +20,7 @@ from weightcast.publisher.request import PublishRequest
 
 # A rank whose own timeout expires needs time to report that to the others.
 TIMEOUT_MARGIN_SECONDS = 5.0
+_UNUSED_TAG = 1
 
 
 class _Outcome(msgspec.Struct, frozen=True):
@@ -150,8 +151,19 @@ class GlooGroup(RankGroup):
         options = AllToAllOptions()
         options.timeout = _get_timeout(request)
         with self._convert_errors():
-            self._group.alltoall_base(outputs, inputs, [], [], options).wait()
+            self._group.alltoall_base(outputs, inputs, [], [], options).wait(options.timeout)
         return list(outputs)
+
+    def _close_connections(self) -> None:
+        """Fail the pending operations, which `close` would await.
+
+        torch 2.6 ignores the timeout of an all-to-all. A receive that times out makes Gloo close
+        every connection of the group.
+        """
+        for rank in set(range(self.size)) - {self.rank}:  # One to a closed peer fails before that.
+            with contextlib.suppress(RuntimeError):
+                tensor = torch.empty(1, device="cpu")
+                self._group.recv([tensor], rank, _UNUSED_TAG).wait(timedelta(milliseconds=1))
 
     @contextlib.contextmanager
     def _convert_errors(self) -> Iterator[None]:
@@ -162,6 +174,7 @@ class GlooGroup(RankGroup):
                 return
             except RuntimeError as error:
                 self._failure = f"another rank has failed, exited or timed out: {str(error)[:300]}"
+                self._close_connections()
         raise RankFailedError(self._failure)
 
 
