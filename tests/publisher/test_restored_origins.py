@@ -1,5 +1,6 @@
 """Publishers that keep running while every origin is restored from a backup."""
 
+import asyncio
 import json
 import shutil
 import time
@@ -10,10 +11,16 @@ import pytest
 import safetensors.numpy
 
 import weightcast
+from tests.support.cluster import wait_until
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast import Publisher
+from weightcast.archive.messages import BeginUpload
+from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
 from weightcast.log.client import LogClient
 from weightcast.publisher import log_writer
+from weightcast.transport.connection import Empty
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
 
 BASE_WORDS = generate_bf16_words(500_000)
 
@@ -71,6 +78,21 @@ def test_new_publisher_with_an_earlier_clock_fences_the_survivor(restore_origins
         with pytest.raises(weightcast.PublisherFencedError):
             survivor.publish(create_weights(4))
         assert new_publisher.publish(create_weights(5)).version == 3
+
+
+def test_late_upload_of_a_lost_epoch_fences_no_publisher(cluster):
+    async def begin_uploads():
+        manifest = Manifest("0" * 32, (FileSpec("file", 1),), MIN_CHUNK_SIZE)
+        async with OriginConnections(cluster.config, Role.PUBLISH) as origins:
+            for origin in origins:
+                await origin.call(BeginUpload(manifest, 1 << 60), Empty, timeout_seconds=60)
+
+    with Publisher() as publisher:
+        publisher.publish(create_weights(1))
+        for origin in cluster.origins:
+            wait_until(lambda origin=origin: cluster.is_healthy(origin))
+        asyncio.run(begin_uploads())
+        assert publisher.publish(create_weights(2)).version == 2
 
 
 def test_restore_during_a_publish_does_not_revive_the_lost_head(

@@ -16,18 +16,18 @@ class UploadAnnouncer:
         self._log = log
         self._watchers: set[Connection] = set()
         self._staged: UploadStaged | None = None
-        self._highest_epoch = 0
         log.add_head_callback(self._forget_committed_upload)
         router.add(WatchUploads, self._add_watcher)
 
     def check_epoch(self, publisher_epoch: int) -> None:
-        """Raise PublisherFencedError if a newer publisher has an epoch, or has begun an upload."""
-        highest_epoch = max(self._highest_epoch, self._log.highest_epoch)
-        if publisher_epoch < highest_epoch:
+        """Raise PublisherFencedError if the log has granted a newer publisher an epoch.
+
+        An upload's epoch fences nobody: it may be one that a restore has lost.
+        """
+        if publisher_epoch < (highest_epoch := self._log.highest_epoch):
             raise PublisherFencedError(
                 f"a newer publisher has taken over: {publisher_epoch=}, {highest_epoch=}"
             )
-        self._highest_epoch = publisher_epoch
 
     def find_manifest(self, update_id: str) -> Manifest | None:
         """Return the manifest of `update_id` if that upload is staged."""
