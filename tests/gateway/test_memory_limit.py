@@ -19,7 +19,8 @@ from weightcast.api.memory_estimates import estimate_body_bytes
 from weightcast.api.requests import decode_request_body, parse_completion_request
 from weightcast.api.sample_group import SampleGroup
 from weightcast.config import MIB
-from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.interface import GenerationRequest, PromptDetails
+from weightcast.gateway.shared_state import SharedState, create_state_file
 from weightcast.transport.websocket import LinkChannel
 from weightcast.worker.gateway_protocol import Start, gateway_frame_decoder
 
@@ -178,3 +179,35 @@ async def test_link_encodes_one_frame_at_a_time(trace_memory):
     trace_memory()
     await channel.send_messages([Start(index, request, False, 0.0) for index in range(100)])
     assert attempt_ids == list(range(100)) and tracemalloc.get_traced_memory()[1] < 10 * MIB
+
+
+@pytest.mark.parametrize("is_other_process_paused", [False, True])
+async def test_process_leaves_the_abort_to_the_one_with_the_largest_output(is_other_process_paused):
+    with create_state_file() as descriptor:
+        budgets = [MemoryBudget(1000, SharedState(descriptor, index)) for index in (0, 1)]
+    small_errors, large_errors = [], []
+    with budgets[0].open_account() as small, budgets[1].open_account() as large:
+        small.on_discard, large.on_discard = small_errors.append, large_errors.append
+        large.add_output_bytes(990)
+        small.add_output_bytes(20)
+        assert not small_errors
+        if is_other_process_paused:
+            small.add_output_bytes(300)
+            assert small_errors and not large_errors
+        else:
+            task = asyncio.create_task(budgets[1].run())
+            await wait_until_async(lambda: large_errors)
+            task.cancel()
+            assert not small_errors and budgets[0].add_bytes(0) == 20
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+async def test_prompt_details_count_for_each_choice(server, is_streamed):
+    body = {"prompt": "a", "n": 64, "return_token_ids": True, "stream": is_streamed}
+    task = asyncio.create_task(post_completion(server, **body))
+    trajectories = [await server.trajectories.get() for _ in range(64)]
+    trajectories[0].set_prompt_details(PromptDetails([100_000] * 100_000))
+    for trajectory in trajectories:
+        trajectory.finish("length", 1)
+    status, body = await task
+    assert (status, body["error"]["code"]) == (410, "memory_limit_exceeded")

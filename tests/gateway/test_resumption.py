@@ -3,6 +3,7 @@
 import asyncio
 import json
 import signal
+import time
 from contextlib import AsyncExitStack
 
 import aiohttp
@@ -17,7 +18,6 @@ from weightcast.api import resume_token
 from weightcast.api.responses import assemble_stream
 from weightcast.api.server import SHUTDOWN_TIMEOUT_SECONDS
 from weightcast.api.token_format import decode_token
-from weightcast.gateway.origin_clocks import READ_TIMEOUT_SECONDS
 
 # The `openai` client marks its completions method as deprecated.
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
@@ -212,8 +212,9 @@ async def test_pin_ages_between_gateways_on_different_machines(start_api, monkey
     stream = await wait_until_async(open_dated_stream)
     token_ids = get_token_ids(stream.events[:1])
     resume = {"resume_token": stream.events[0]["resume_token"], "token_ids": token_ids}
-    stream.response.close()
-    await asyncio.sleep(4 + READ_TIMEOUT_SECONDS)  # The second bounds the error of the clocks.
+    expiry_time = time.monotonic() + 4  # The gateway dates the pin later than the worker does.
+    assert (await stream.read())[-1]["error"]["code"] == "pin_timeout"
+    await asyncio.sleep(max(0, expiry_time - time.monotonic()))
     monkeypatch.setattr(resume_token, "_hash_boot_id", lambda: b"12345678")
     async with weightcast.Client() as client:
         with pytest.raises(weightcast.RequestAbortedError) as raised:

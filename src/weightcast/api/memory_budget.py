@@ -1,7 +1,9 @@
 """Bounds the memory of a server's requests: their bodies, unread outputs and unsent responses."""
 
+import asyncio
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from typing import Protocol
 
 from weightcast.config import MIB
 from weightcast.errors import (
@@ -16,21 +18,38 @@ from weightcast.system.available_memory import read_available_memory_bytes
 MIN_DEFAULT_LIMIT_BYTES = 256 * MIB
 ADMISSION_FRACTION = 0.75  # Of the limit. The rest is for the outputs of admitted requests.
 _ABORT_TARGET_FRACTION = 0.95  # One sort of all requests then frees more than one batch needs.
+_OVERRUN_FRACTION = 1.25  # Beyond it, no process waits for another, which may be paused.
+CHECK_INTERVAL_SECONDS = 0.1
 
 
 def compute_default_limit_bytes() -> int:
     return max(read_available_memory_bytes() // 2, MIN_DEFAULT_LIMIT_BYTES)
 
 
-class MemoryBudget:
-    """`share_usage` takes this process's byte count, and returns that of all that share a limit."""
+class SharedUsage(Protocol):
+    """Connects the processes that share a limit. Each method sets this process's value."""
 
-    def __init__(
-        self, limit_bytes: int | None = None, share_usage: Callable[[int], int] = int
-    ) -> None:
+    def share_memory_usage(self, byte_count: int) -> int:
+        """Return the sum of all processes."""
+
+    def share_largest_output(self, byte_count: int) -> int:
+        """Return the maximum of all processes."""
+
+
+class _PrivateUsage:
+    def share_memory_usage(self, byte_count: int) -> int:
+        return byte_count
+
+    def share_largest_output(self, byte_count: int) -> int:
+        return byte_count
+
+
+class MemoryBudget:
+    def __init__(self, limit_bytes: int | None = None, usage: SharedUsage | None = None) -> None:
         self.limit_bytes = limit_bytes or compute_default_limit_bytes()
         self._own_bytes = 0
-        self._share_usage = share_usage
+        self._largest_output_bytes = 0  # An upper bound, which each sort makes exact.
+        self._usage = usage or _PrivateUsage()
         self._accounts: set[MemoryAccount] = set()
 
     @contextmanager
@@ -46,18 +65,44 @@ class MemoryBudget:
     def add_bytes(self, byte_count: int) -> int:
         """Return the new total of all processes."""
         self._own_bytes += byte_count
-        return self._share_usage(self._own_bytes)
+        return self._usage.share_memory_usage(self._own_bytes)
 
-    def abort_largest_outputs(self) -> None:
+    def grow_output(self, byte_count: int, output_bytes: int) -> None:
+        """One output has grown by `byte_count`, to `output_bytes`."""
+        if output_bytes > self._largest_output_bytes:
+            self._set_largest_output(output_bytes)
+        if self.add_bytes(byte_count) > self.limit_bytes and self._is_abort_due():
+            self._abort_largest_outputs()
+
+    async def run(self) -> None:
+        """With several processes, the largest output may be in one whose outputs do not grow."""
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            if self.add_bytes(0) > self.limit_bytes:
+                self._abort_largest_outputs()
+
+    def _set_largest_output(self, output_bytes: int) -> None:
+        self._largest_output_bytes = output_bytes
+        self._usage.share_largest_output(output_bytes)
+
+    def _is_abort_due(self) -> bool:
+        """Read the total last: another process lowers it before its largest output."""
+        own_bytes = self._largest_output_bytes
+        is_largest = own_bytes >= self._usage.share_largest_output(own_bytes)
+        fraction = _ABORT_TARGET_FRACTION if is_largest else _OVERRUN_FRACTION
+        return own_bytes > 0 and self.add_bytes(0) > fraction * self.limit_bytes
+
+    def _abort_largest_outputs(self) -> None:
         for account in sorted(self._accounts, key=lambda item: -item.output_bytes):
-            total_bytes = self.add_bytes(0)
-            if not account.output_bytes or total_bytes <= _ABORT_TARGET_FRACTION * self.limit_bytes:
+            self._set_largest_output(account.output_bytes)
+            if not self._is_abort_due():
                 return
             message = (
                 f"the server's requests exceed its memory limit of {self.limit_bytes} bytes, and "
                 f"this one's unsent output needs the most: {account.output_bytes} bytes"
             )
             account.discard_output(RequestAbortedError(message, "memory_limit_exceeded"))
+        self._set_largest_output(0)
 
 
 class MemoryAccount:
@@ -90,8 +135,10 @@ class MemoryAccount:
         """A positive `byte_count` may discard the output of any request, including this one."""
         if self.on_discard is not None:
             self.output_bytes += byte_count
-            if self._budget.add_bytes(byte_count) > self._budget.limit_bytes and byte_count > 0:
-                self._budget.abort_largest_outputs()
+            if byte_count > 0:
+                self._budget.grow_output(byte_count, self.output_bytes)
+            else:
+                self._budget.add_bytes(byte_count)
 
     def set_response_bytes(self, byte_count: int) -> None:
         """They replace a larger number of output bytes, so the limit is not checked again."""

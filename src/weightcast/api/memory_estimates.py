@@ -38,4 +38,11 @@ def estimate_formatted_bytes(
 
 def estimate_prompt_bytes(details: PromptDetails) -> int:
     token_count = len(details.token_ids)
-    return estimate_formatted_bytes(token_count, "", details.logprobs, details.top_logprobs)
+    byte_count = estimate_unread_bytes(token_count, "", details.logprobs, details.top_logprobs)
+    return byte_count + LISTED_TOKEN_BYTES * token_count
+
+
+def estimate_formatted_prompt_bytes(details: PromptDetails) -> int:
+    """For each choice. They share the list of token IDs, but not its JSON."""
+    byte_count = estimate_formatted_bytes(0, "", details.logprobs, details.top_logprobs)
+    return byte_count + 32 * len(details.token_ids)

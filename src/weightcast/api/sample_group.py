@@ -5,7 +5,10 @@ import secrets
 from collections import deque
 from collections.abc import Awaitable, Callable
 
-from weightcast.api.memory_estimates import estimate_formatted_bytes
+from weightcast.api.memory_estimates import (
+    estimate_formatted_bytes,
+    estimate_formatted_prompt_bytes,
+)
 from weightcast.api.requests import CompletionRequest
 from weightcast.api.responses import JsonObject, ResponseFormatter, format_usage
 from weightcast.api.resume_token import verify_resume_token
@@ -37,11 +40,15 @@ class _Sample:
         byte_count = estimate_formatted_bytes(
             len(batch.token_ids), batch.text, batch.logprobs, batch.top_logprobs
         )
+        self.reserve_bytes(byte_count)
+        return self._tool_calls.add_batch(batch) if self._tool_calls else batch
+
+    def reserve_bytes(self, byte_count: int) -> None:
+        """Count the memory that formatting will need, or raise if it exceeds the limit."""
         self._popped_bytes += byte_count
         self.trajectory.add_output_bytes(byte_count)
         if self._discard_error is not None:
             raise self._discard_error
-        return self._tool_calls.add_batch(batch) if self._tool_calls else batch
 
     def release_batches(self) -> None:
         self.trajectory.add_output_bytes(-self._popped_bytes)
@@ -165,5 +172,8 @@ class SampleGroup:
             await self._signal.wait()
 
     def _share_prompt(self) -> None:
-        for trajectory in self.trajectories:
-            trajectory.prompt_details = self.trajectories[0].prompt_details
+        if (details := self.trajectories[0].prompt_details) is not None:
+            byte_count = estimate_formatted_prompt_bytes(details)
+            for sample in self._samples:
+                sample.trajectory.prompt_details = details
+                sample.reserve_bytes(byte_count)

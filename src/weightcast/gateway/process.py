@@ -54,12 +54,12 @@ async def serve_gateway(
     with create_state_file() as state_descriptor:
         state = SharedState(state_descriptor)
         async with open_dispatcher(config, limits, state) as dispatcher:
-            memory = MemoryBudget(max_request_memory_bytes, state.share_memory_usage)
+            memory = MemoryBudget(max_request_memory_bytes, state)
             routes, drained = _GatewayRoutes(config, dispatcher, memory), asyncio.Event()
 
-            async def publish_metrics() -> None:
+            async def share_state() -> None:
                 await supervisor.has_started_child.wait()
-                await routes.metrics.run()
+                await asyncio.gather(routes.metrics.run(), memory.run())
 
             async def drain_on_stop() -> None:
                 await stop.wait()
@@ -85,7 +85,7 @@ async def serve_gateway(
                         dispatcher.run(),
                         dispatcher.links.dial_workers(),
                         supervisor.run(dispatcher.table),
-                        publish_metrics(),
+                        share_state(),
                         drain_on_stop(),
                     )
 
@@ -96,7 +96,7 @@ async def serve_child(arguments: ChildArguments, process_index: int, stop: async
     config = load_config(arguments.origins)
     state = SharedState(arguments.state_descriptor, process_index)
     async with open_dispatcher(config, arguments.limits, state) as dispatcher:
-        memory = MemoryBudget(arguments.max_request_memory_bytes, state.share_memory_usage)
+        memory = MemoryBudget(arguments.max_request_memory_bytes, state)
         routes, drained = (
             _GatewayRoutes(config, dispatcher, memory),
             asyncio.Event(),
@@ -117,7 +117,11 @@ async def serve_child(arguments: ChildArguments, process_index: int, stop: async
 
         async with routes.server.open_handler() as handle_socket:
             await run_until_stopped(
-                drained, dispatcher.run(), dispatcher.links.dial_workers(), serve_until_drained()
+                drained,
+                dispatcher.run(),
+                dispatcher.links.dial_workers(),
+                memory.run(),
+                serve_until_drained(),
             )
         routes.metrics.publish_samples()
 

@@ -22,7 +22,8 @@ _RECORD_BYTES = 32 * KIB
 _RECORD_HEADER = struct.Struct("<QI")  # The content's checksum and length.
 _REQUESTS_END = ROUTE_TABLE_BYTES + 8 * MAX_PROCESS_COUNT
 _MEMORY_END = _REQUESTS_END + 8 * MAX_PROCESS_COUNT
-_ATTEMPTS_END = _MEMORY_END + 2 * MAX_PROCESS_COUNT * _WORKER_ROW_COUNT
+_OUTPUTS_END = _MEMORY_END + 8 * MAX_PROCESS_COUNT
+_ATTEMPTS_END = _OUTPUTS_END + 2 * MAX_PROCESS_COUNT * _WORKER_ROW_COUNT
 _TOTAL_BYTES = _ATTEMPTS_END + 2 * _RECORD_BYTES * MAX_PROCESS_COUNT  # Allocated on first access.
 
 
@@ -46,7 +47,8 @@ class SharedState:
         self.routes = RouteTable(self._memory)
         self._request_counts = memoryview(self._memory)[ROUTE_TABLE_BYTES:_REQUESTS_END].cast("Q")
         self._byte_counts = memoryview(self._memory)[_REQUESTS_END:_MEMORY_END].cast("q")
-        self._attempt_counts = memoryview(self._memory)[_MEMORY_END:_ATTEMPTS_END].cast("H")
+        self._largest_outputs = memoryview(self._memory)[_MEMORY_END:_OUTPUTS_END].cast("q")
+        self._attempt_counts = memoryview(self._memory)[_OUTPUTS_END:_ATTEMPTS_END].cast("H")
 
     @property
     def request_count(self) -> int:
@@ -61,6 +63,11 @@ class SharedState:
         self._byte_counts[self.process_index] = byte_count
         return sum(self._byte_counts)
 
+    def share_largest_output(self, byte_count: int) -> int:
+        """Set the size of this process's largest unsent output, and return the maximum of all."""
+        self._largest_outputs[self.process_index] = byte_count
+        return max(self._largest_outputs)
+
     def get_attempt_counts(self, worker_hash: int) -> memoryview:
         """Return a live view of each process's number of attempts on one worker."""
         start_index = worker_hash % _WORKER_ROW_COUNT * MAX_PROCESS_COUNT
@@ -69,6 +76,7 @@ class SharedState:
     def clear_counts(self, process_index: int) -> None:
         """Remove the requests of a process that has exited."""
         self._request_counts[process_index] = self._byte_counts[process_index] = 0
+        self._largest_outputs[process_index] = 0
         zeros = memoryview(bytes(2 * _WORKER_ROW_COUNT)).cast("H")
         self._attempt_counts[process_index::MAX_PROCESS_COUNT] = zeros
 
