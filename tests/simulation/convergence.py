@@ -16,11 +16,10 @@ from tests.faults.convergence import (
 )
 from tests.faults.history import Fetch
 from tests.faults.learner import write_constant_file
-from tests.simulation import processor
 from tests.simulation.cluster import ROOT_DIRECTORY, ClusterShape, Server
 from tests.simulation.kernel import Machine, kernel
 from tests.simulation.network import network
-from tests.simulation.processor import REBUILD_COST, RECEIVE_COST
+from tests.simulation.processor import REBUILD_COST, RECEIVE_COST, slow_machines
 from tests.simulation.resource_limits import ResourceLimits
 from tests.simulation.scenarios import ACTIVATION_TIMEOUT_SECONDS, Scenario
 from tests.simulation.world import World
@@ -60,7 +59,7 @@ class SimulatedCampaign(ConvergenceCampaign):
 
     def _add_busy_process(self, machine: Machine) -> Iterator[None]:
         """The times apply to an agent that gets its half of one core."""
-        processor.MAX_CPU_SHARE = inf  # At these multipliers, one chunk can exceed P7's budget.
+        slow_machines.append(machine)
         planning.SPARSE_CHUNK_SIZE = MIN_CHUNK_SIZE  # One read of 1 MiB would look like a stall.
         timing, half_core_bytes = self.timing, 2 * self._cluster.shape.model_bytes
         machine.cpu_time_multiplier = min(

@@ -6,10 +6,10 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from math import inf
-from typing import Any
+from typing import Any, NamedTuple
 
 from tests.simulation.invariants import wrap_function
-from tests.simulation.kernel import Machine, Process, kernel
+from tests.simulation.kernel import Machine, Process, Thread, kernel
 from tests.simulation.network import Socket
 from weightcast.broadcast import pacer
 from weightcast.broadcast.pacer import Pacer
@@ -32,11 +32,20 @@ DETECTION_SECONDS = 1.1  # Four samples of the load.
 
 # Their updates are small enough for both P4 and P7, so no deadline excuses a window.
 strict_machines: list[Machine] = []
+# One step, which no pause can divide, may exceed P7's budget. So each thread's last is not counted.
+slow_machines: list[Machine] = []
+
+
+class _Charge(NamedTuple):
+    end_seconds: float
+    cpu_seconds: float
+    thread: Thread
+    step_index: int  # How often the thread has called the pacer.
 
 
 @dataclass
 class _Usage:
-    charges: deque[tuple[float, float]] = field(default_factory=deque)  # Time, and CPU seconds.
+    charges: deque[_Charge] = field(default_factory=deque)
     paced_start_seconds: float = inf  # Since the first sample, and since P7 last yielded.
 
 
@@ -44,6 +53,8 @@ class ProcessorModel:
     def __init__(self, counts: Counter[str]) -> None:
         self._counts = counts
         self._usages: defaultdict[Process, _Usage] = defaultdict(_Usage)
+        self._step_counts: Counter[Thread] = Counter()
+        wrap_function(Pacer, "_measure_step", self._count_step)
         wrap_function(Socket, "recv_into", self._receive_bytes)
         wrap_function(os, "sendfile", self._send_file)
         wrap_function(ContentStore, "rebuild_chunk", self._rebuild_chunk)
@@ -89,6 +100,10 @@ class ProcessorModel:
         )
         set_spare_rate(target, rate, **options)
 
+    def _count_step(self, measure_step: Callable, *arguments: Any) -> float:
+        self._step_counts[kernel.thread] += 1
+        return measure_step(*arguments)
+
     def _count_pause(self, compute_delay: Callable, *arguments: Any) -> float:
         self._counts["pacer_pause"] += (delay_seconds := compute_delay(*arguments)) > 0
         return delay_seconds
@@ -109,12 +124,19 @@ class ProcessorModel:
             return
         kernel.use_processor(cpu_seconds)
         start_seconds = kernel.now_seconds - WINDOW_SECONDS
-        usage.charges.append((kernel.now_seconds, cpu_seconds))
-        while usage.charges[0][0] < start_seconds:
+        step_index = self._step_counts[kernel.thread]
+        usage.charges.append(_Charge(kernel.now_seconds, cpu_seconds, kernel.thread, step_index))
+        while usage.charges[0].end_seconds < start_seconds:
             usage.charges.popleft()
         detection_seconds = machine.saturation_start_seconds + DETECTION_SECONDS
         if start_seconds > max(usage.paced_start_seconds, detection_seconds):
-            share = sum(item[1] for item in usage.charges) / WINDOW_SECONDS / machine.core_count
+            last_steps = {item.thread: item.step_index for item in usage.charges}
+            total_seconds = sum(
+                item.cpu_seconds
+                for item in usage.charges
+                if machine not in slow_machines or item.step_index < last_steps[item.thread]
+            )
+            share = total_seconds / WINDOW_SECONDS / machine.core_count
             self._counts["paced_window"] += 1
             if share > MAX_CPU_SHARE:
                 kernel.fail("P7", f"{process.name} used {share=:.3f} of a saturated host")
