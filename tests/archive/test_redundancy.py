@@ -15,6 +15,7 @@ from weightcast import LocalVersions
 from weightcast.archive.retention import FULL_COPY_INTERVAL
 from weightcast.config import GIB, MIB
 from weightcast.devtools.cluster.process import ServerProcess
+from weightcast.errors import VersionUnavailableError
 
 
 def read_health(archive: Archive, origin: ServerProcess) -> tuple[int, str]:
@@ -292,3 +293,23 @@ def test_origin_on_the_directory_of_another_cluster_unprotects_nothing(start_arc
 
     wait_until(lambda: archive.cluster.is_healthy(origin))
     assert archive.read_state(origin).first_protected_version == 1
+
+
+def test_retries_for_a_lost_version_leave_the_origin_healthy(start_archive):
+    archive = start_archive()
+    archive.publish_dense()
+    archive.wait_for_packs()
+    for origin in archive.origins:
+        archive.corrupt_chunk(origin, 1, 0)
+    with pytest.raises(VersionUnavailableError):
+        archive.fetch(1)
+    origin = archive.origins[0]
+    wait_until(lambda: "cannot refill" in origin.read_log())
+    wait_until(lambda: archive.cluster.is_healthy(origin))
+    partial_paths, deadline = set(), time.monotonic() + 60
+
+    while len(partial_paths) < 2:  # Each attempt writes another file.
+        assert time.monotonic() < deadline
+        paths = set(origin.data_directory.glob("archive/*.partial"))
+        assert "refilling" not in read_health(archive, origin)[1]
+        partial_paths |= paths

@@ -76,6 +76,7 @@ class ArchiveRefill:
         self._history_retry_seconds = 0.0  # Until this boot time, the disk is too full for history.
         # By update ID, the boot time since which no peer that answered has had the upload.
         self._unavailable_seconds: dict[str, float] = {}
+        self._attempted_update_id = ""  # While it is being refilled.
         self._failed_update_ids: set[str] = set()  # Until their next attempt.
         self._retries: dict[str, tuple[float, float]] = {}  # Boot time of the next one, and delay.
         self._recent_heads: deque[tuple[float, int]] = deque()  # Boot time, and version.
@@ -121,6 +122,8 @@ class ArchiveRefill:
         }
         head_version = get_version(self._log.head)
         contact_seconds = self._progress.get_contact_seconds() if awaits_silent_peers else math.inf
+        # A reader waits for a repeated attempt too, but that must not change the origin's health.
+        awaited_update_id = "" if awaits_silent_peers else self._attempted_update_id
         return len(
             {
                 entry.version
@@ -130,7 +133,10 @@ class ArchiveRefill:
                     entry.version not in recent_versions
                     or self._store.has_damaged_chain(entry.update_id)
                 )
-                and self._unavailable_seconds.get(entry.update_id, math.inf) >= contact_seconds
+                and (
+                    self._unavailable_seconds.get(entry.update_id, math.inf) >= contact_seconds
+                    or entry.update_id == awaited_update_id
+                )
             }
         )
 
@@ -176,7 +182,9 @@ class ArchiveRefill:
                 continue
             with self._reader.keep_links_open(excluded_address=self._address):
                 while (entry := self._find_due_entry()) is not None:
+                    self._attempted_update_id = entry.update_id
                     await self._refill_or_postpone(entry)
+                    self._attempted_update_id = ""
 
     async def _compare_packs_with_log(self) -> None:
         """An upload that ends after its publisher has left has the rows that a peer sent."""
@@ -200,8 +208,6 @@ class ArchiveRefill:
 
     async def _refill_or_postpone(self, entry: _MissingEntry) -> None:
         was_unavailable = entry.update_id in self._unavailable_seconds
-        if self._store.has_damaged_chain(entry.update_id):  # Readers wait for the attempt.
-            self._unavailable_seconds.pop(entry.update_id, None)
         self._failed_update_ids.discard(entry.update_id)
         try:
             await self._refill(entry)
