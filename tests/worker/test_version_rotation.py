@@ -84,3 +84,25 @@ async def test_turn_does_not_end_before_the_prefills_that_followed_its_load(exec
     generation.add_tokens([3], "", None)
     await wait_until_async(lambda: try_request(executor, 1))
     assert (sink.outcome, sink.token_ids) == ("version_evicted", [3])
+
+
+@pytest.mark.parametrize("is_replaying", [False, True])
+async def test_publish_does_not_interrupt_a_replay(tmp_path, monkeypatch, is_replaying):
+    monkeypatch.setattr(version_rotation, "TIME_SLICE_STARTUP_RATIO", 0)
+    engine = StandinEngine(0.005, max_loaded_versions=2)
+    async with open_host(tmp_path, 5) as host, run_executor(tmp_path, engine) as executor:
+        for version in (1, 2, 3):
+            await install_version(host, version)
+            await wait_for_serving_version(executor, version)
+        await wait_until_async(lambda: try_request(executor, 1))
+        (served,) = (served for served in executor._served if served.version == 1)
+        for generation in list(served.generations):
+            generation.cancel()
+        monkeypatch.setattr(version_rotation, "DEMAND_LIFETIME_SECONDS", 3600)
+        monkeypatch.setattr(served._model, "start", lambda request, sink: lambda: None)
+        generation, sink = try_request(executor, 1, token_ids=(1, 2))
+        if not is_replaying:
+            generation.add_tokens([3], "", None)
+        await install_version(host, 4)
+        await wait_for_serving_version(executor, 4)
+        assert sink.outcome == (None if is_replaying else "version_evicted")

@@ -35,7 +35,7 @@ from weightcast.worker.load_failures import LoadFailure, LoadFailures
 from weightcast.worker.reload_schedule import ReloadSchedule
 from weightcast.worker.request_queue import RequestQueue
 from weightcast.worker.served_version import ServedVersion
-from weightcast.worker.version_rotation import VersionRotation, rank_victim
+from weightcast.worker.version_rotation import VersionRotation, select_victim_for_head
 
 logger = logging.getLogger(__name__)
 
@@ -463,10 +463,7 @@ class Executor:
                 loading.limit_load(max(MIN_LATE_LOAD_SECONDS, _LATE_LOAD_RATIO * expected_seconds))
         elif self._failures.is_retry_due(version):
             if not self._has_engine_capacity():
-                serving = self._get_serving_version()  # It is unloaded last.
-                return min(
-                    self._served, key=lambda s: (s is serving, not s.is_retiring, rank_victim(s))
-                )
+                return select_victim_for_head(self._served, self._get_serving_version())
             self._open_for_new_requests(version)
         return None
 

@@ -61,6 +61,29 @@ class VersionRotation:
         return min(victims, key=rank_victim, default=None)
 
 
+def select_victim_for_head(
+    versions: Collection[ServedVersion], serving: ServedVersion | None
+) -> ServedVersion:
+    """`serving` comes last, unless the other versions would lose their replays at each publish."""
+    victim = min(
+        versions,
+        key=lambda s: (s is serving, not s.is_retiring, _is_amortizing_replay(s), rank_victim(s)),
+    )
+    if serving is None or not _is_amortizing_replay(victim):
+        return victim
+    return serving if all(item.request.can_hand_off for item in serving.generations) else victim
+
+
+def _is_amortizing_replay(served: ServedVersion) -> bool:
+    """Return whether it was loaded for resumed training requests, whose time slice continues."""
+    requests = (generation.request for generation in served.generations)
+    has_replay = any(request.token_ids and not request.is_evaluation for request in requests)
+    if served.was_current or served.is_retiring or not has_replay:
+        return False
+    turn_seconds = (1 + TIME_SLICE_STARTUP_RATIO) * _get_startup_seconds(served)
+    return not served.is_loaded or get_boot_seconds() < served.open_boot_seconds + turn_seconds
+
+
 def rank_victim(served: ServedVersion) -> tuple[bool, bool, float]:
     """Idle versions come first, then those of evaluations."""
     is_busy = bool(served.generations)
