@@ -300,3 +300,23 @@ def test_idle_sessions_lose_their_keeper_in_time_for_p4_and_keep_a_standby_copy(
     assert fleet.plans["w002:1"].standby_versions == (8,)
     fleet.run(RELOAD_SECONDS + 1, [8], session_counts=session_counts)
     assert fleet.workers["w002:1"].loaded_version == 8
+
+
+@pytest.mark.parametrize(("reload_seconds", "expected_seconds"), [(2, 20), (17, 11), (60, 20)])
+def test_idle_keeper_time_starts_at_the_publish_and_leaves_time_for_the_load(
+    reload_seconds, expected_seconds
+):
+    fleet, session_counts = Fleet(*[(8, 0)] * 3), {8: 1}
+    for address in fleet.workers:
+        fleet.update_worker(address, reload_seconds=reload_seconds)
+    fleet.host_versions = dict.fromkeys(fleet.workers, 8)
+    fleet.plan(session_counts=session_counts)
+    fleet.now_seconds += 100  # No report changes, so no planning round runs.
+    fleet.host_versions = dict.fromkeys(fleet.workers, HEAD_VERSION)
+    fleet.run(expected_seconds - 1, session_counts=session_counts)
+    assert len(fleet.list_keepers(8)) == 1
+    fleet.run(2.0, session_counts=session_counts)
+    for address in fleet.workers:
+        fleet.update_worker(address, reload_seconds=RELOAD_SECONDS)
+    fleet.run(5.0, session_counts=session_counts)
+    assert fleet.list_keepers(8) == []

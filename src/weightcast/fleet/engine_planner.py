@@ -20,8 +20,8 @@ ROLLOUT_STAGE_COUNT = 10  # A rollout's permits are spread over this multiple of
 MAX_RELOADING_SHARE = 0.125  # P7 allows 15%, and prefills need some of that.
 RELEASE_RATE_SHARE = 0.25  # Of the rate of a rollout. A keeper's requests have longer prefills.
 MIN_FULL_FLEET_RATE = 0.025  # The share of a full fleet that may start within one reload.
-# Then idle sessions lose their keeper, which has the rest of P4's 30 s to load the head.
-MAX_IDLE_KEEPER_SECONDS = 20.0
+MAX_IDLE_KEEPER_SECONDS = 20.0  # Then idle sessions lose their keeper.
+IDLE_KEEPER_DEADLINE_SECONDS = 28.0  # To load the head: P4's 30 s, less a margin for notices.
 
 
 class EnginePlanner:
@@ -29,6 +29,7 @@ class EnginePlanner:
         self.next_planning_seconds = math.inf  # When to plan again even if no report changes.
         self._recent_counts: deque[tuple[float, Counter[EngineVersion]]] = deque()
         self._use_times: dict[int, float] = {}  # By version with sessions: its last use.
+        self._newest_version = 0  # In the previous planning round.
         self._reloads = _PermitQueue(EngineAction.RELOAD)
         self._releases = _PermitQueue(EngineAction.RELEASE)
 
@@ -60,8 +61,14 @@ class EnginePlanner:
             versions |= {engine.assignment.kept_version for engine in engines} - {0}
         newest_version = max(engine.host.state.current_version for engine in engines)
         self._use_times = times = {v: self._use_times.get(v, now_seconds) for v in versions}
-        times |= {v: now_seconds for v in versions if request_counts[v] or v >= newest_version}
-        versions = {v for v in versions if now_seconds - times[v] < MAX_IDLE_KEEPER_SECONDS}
+        # A version was current until this round, however long ago the previous one ran.
+        current_version = min(self._newest_version, newest_version)
+        self._newest_version = newest_version
+        times |= {v: now_seconds for v in versions if request_counts[v] or v >= current_version}
+        min_use_seconds = now_seconds - _compute_idle_keeper_seconds(engines)
+        # An expiry is final until the next use, even if the limit rises.
+        times |= {v: -math.inf for v in versions if times[v] <= min_use_seconds}
+        versions = {v for v in versions if times[v] > min_use_seconds}
         session_versions = sorted(versions, key=lambda v: (times[v], v), reverse=True)
         selection = KeeperSelection(
             engines, request_counts, engine_counts, session_versions, evaluation_versions
@@ -151,6 +158,12 @@ class _PermitQueue:
                 self._next_permit_seconds += engine.state.reload_seconds / rate
             if engine.is_follower:
                 engine.assignment = EngineAssignment(self._action, engine.state.loaded_version)
+
+
+def _compute_idle_keeper_seconds(engines: Sequence[PlannedEngine]) -> float:
+    """Leave time for the slowest reload that can meet the deadline at all."""
+    limits = (IDLE_KEEPER_DEADLINE_SECONDS - engine.state.reload_seconds for engine in engines)
+    return min([MAX_IDLE_KEEPER_SECONDS, *(limit for limit in limits if limit > 0)])
 
 
 def _compute_required_permit_count(waiting: list[PlannedEngine], reloading_count: int) -> int:
