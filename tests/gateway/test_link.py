@@ -246,3 +246,20 @@ async def test_lost_links_end_a_request_only_if_the_worker_restarts(
         assert attempt_count == MAX_FAILURES_WITHOUT_PROGRESS
     else:
         assert (await trajectory.read_all()).token_ids == [0, 1, 2]
+
+
+async def test_engine_error_at_the_start_of_a_request_closes_no_link(fleet, monkeypatch):
+    def start_or_raise(request, sink):
+        nonlocal failure_count
+        if request.prompt == "b" and failure_count < 3:
+            failure_count += 1
+            raise RuntimeError("cannot start")
+        return start(request, sink)
+
+    failure_count, start = 0, fleet.engine.start
+    monkeypatch.setattr(fleet.engine, "start", start_or_raise)
+    first = await fleet.start_request(prompt="a", max_tokens=1_000_000, stream=True)
+    await first.wait_until_readable()
+    second = await fleet.start_request(prompt="b", max_tokens=3)
+    assert (await second.read_all()).token_ids == [0, 1, 2]
+    assert [request.prompt for request in fleet.engine.requests] == ["a", "b"]

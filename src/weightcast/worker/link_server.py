@@ -10,10 +10,11 @@ from aiohttp import web
 
 from weightcast.config import ClusterConfig
 from weightcast.engines.interface import GenerationRequest, PromptDetails, TopLogprobs
-from weightcast.errors import ConnectionFailedError, GenerationError, InvalidRequestError
+from weightcast.errors import ConnectionFailedError, ErrorCode, GenerationError, InvalidRequestError
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import create_logged_task
 from weightcast.transport.websocket import LinkChannel, LinkCredentials, accept_link
+from weightcast.versions.state import truncate_cause
 from weightcast.worker import gateway_protocol as link
 from weightcast.worker.executor import Executor
 from weightcast.worker.generation import Generation
@@ -190,6 +191,11 @@ class _LinkSession:
         except GenerationError as error:
             is_invalid = isinstance(error, InvalidRequestError)
             self.send(link.Failed(attempt_id, error.code, str(error), is_invalid))
+            return
+        except Exception as error:  # Closing the link would interrupt its other requests.
+            logger.exception("cannot start a request")
+            message = truncate_cause(f"the worker cannot start the request: {error!r}")
+            self.send(link.Failed(attempt_id, ErrorCode.INTERNAL_ERROR, message))
             return
         self._attempts[attempt_id] = attempt
         self.send(
