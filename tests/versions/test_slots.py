@@ -19,6 +19,7 @@ from tests.support.host import (
     install_version,
     open_host,
 )
+from weightcast.agent.holder_file import exchange_holder_id
 from weightcast.agent.host import Host
 from weightcast.agent.slot import Slot
 from weightcast.broadcast.pacer import Pacer
@@ -340,3 +341,12 @@ async def test_pages_are_allocated_at_the_priority_of_the_process(tmp_path, monk
         await host.prepare_free_slots(create_manifest(create_files(1, 9 << 20)))
         await wait_until_async(lambda: nicenesses)
     assert set(nicenesses) == {os.nice(0)}
+
+
+async def test_agent_restarts_after_its_admission_file_was_deleted(tmp_path):
+    async with open_host(tmp_path) as host:
+        exchange_holder_id(tmp_path, "agent:1", "holder")
+        await install_version(host, 1)
+    (tmp_path / "admission").unlink()
+    async with open_host(tmp_path) as host:
+        assert [resident.version for resident in host.get_state().versions] == [1]

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from weightcast.agent.admission_writer import AdmissionWriter
+from weightcast.agent.holder_file import HOLDER_FILE
 from weightcast.agent.slot import Slot
 from weightcast.agent.slot_monitor import SlotMonitor
 from weightcast.agent.slot_pool import SlotPool
@@ -109,9 +110,9 @@ class Host:
         The caller checks each entry against the log, then calls `adopt_version` or `drop_version`.
         """
         self._lock_descriptor = lock_directory(self._directory)
-        admission_path = self._directory / ADMISSION_FILE
+        has_agent_file = any((self._directory / n).exists() for n in (ADMISSION_FILE, HOLDER_FILE))
         for path in (self._directory / SLOTS_DIRECTORY, self._directory / VERSIONS_DIRECTORY):
-            if not admission_path.exists() and path.is_dir() and any(path.iterdir()):
+            if not has_agent_file and path.is_dir() and any(path.iterdir()):
                 raise ConfigurationError(
                     f"{path} was not created by an agent, which would delete its content"
                 )
