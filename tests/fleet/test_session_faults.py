@@ -8,7 +8,7 @@ from dataclasses import replace
 import pytest
 
 from tests.support.cluster import wait_until_async
-from weightcast.errors import ConfigurationError, ConnectionFailedError
+from weightcast.errors import ConfigurationError, ConnectionFailedError, InsufficientSpaceError
 from weightcast.fleet.messages import ChangeCursor
 from weightcast.log.client import LogClient
 from weightcast.log.entry import ClusterSettings
@@ -190,6 +190,21 @@ async def test_page_that_is_damaged_while_running_fails_no_write(tmp_path):
             file.seek(4096)
             file.write(b"\xff" * 4096)
         await origin.write_record("second", 7)
+    assert read_session_ids(tmp_path) == {"first", "second"}
+
+
+async def test_sessions_that_a_full_disk_refused_are_saved_later(tmp_path, monkeypatch):
+    def refuse_records(*arguments):
+        raise InsufficientSpaceError("disk is full")
+
+    async with run_origins(tmp_path) as (origin,):
+        with monkeypatch.context() as patch:
+            patch.setattr(SessionFile, "append_records", refuse_records)
+            with pytest.raises(InsufficientSpaceError):
+                await origin.write_record("first", 7)
+            assert origin.service.describe_recovery() == "disk is full"
+        await origin.write_record("second", 7)
+        await wait_until_async(lambda: not origin.service.describe_recovery())
     assert read_session_ids(tmp_path) == {"first", "second"}
 
 

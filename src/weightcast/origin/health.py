@@ -5,7 +5,6 @@ from weightcast.log.entry import get_version
 from weightcast.origin.content_service import ContentService
 from weightcast.origin.fleet_service import FleetService
 from weightcast.origin.log_service import LogService
-from weightcast.origin.session_service import CATCH_UP_REASON
 from weightcast.transport.server import HttpResponse
 
 
@@ -17,8 +16,8 @@ def get_health(log: LogService, content: ContentService, fleet: FleetService) ->
         recovery_cause = log.write_error
     elif archive_cause := content.describe_recovery():
         recovery_cause = archive_cause
-    elif not fleet.sessions.has_caught_up.is_set():
-        recovery_cause = CATCH_UP_REASON
+    else:
+        recovery_cause = fleet.sessions.describe_recovery()
     return OriginHealth(
         fleet.get_summary(),
         recovery_cause,

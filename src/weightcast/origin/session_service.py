@@ -37,6 +37,7 @@ logger = logging.getLogger(__name__)
 
 COPY_TIMEOUT_SECONDS = 2.0
 COPY_INTERVAL_SECONDS = 0.5
+SAVE_RETRY_DELAY_SECONDS = 1.0
 SETTINGS_POLL_INTERVAL_SECONDS = 0.05
 CATCH_UP_REASON = "the origin is copying sessions from the other origins"
 
@@ -59,6 +60,8 @@ class SessionService:
         for record in records:
             self._store.merge_record(record, read_seconds, is_limited=False)
         self._unsaved_ids: list[str] = []
+        self._failed_ids: set[str] = set()  # Their last save failed, with `_save_error`.
+        self._save_error = ""
         self._is_save_due = asyncio.Event()
         # With an old or empty disk, this origin may lack a write that it acknowledged.
         self.has_caught_up = asyncio.Event()
@@ -80,6 +83,12 @@ class SessionService:
         """Return the versions of the open sessions that are not evaluations."""
         return self._store.training_counts
 
+    def describe_recovery(self) -> str:
+        """Return why this origin's memory or disk may lack a session, or an empty string."""
+        if not self.has_caught_up.is_set():
+            return CATCH_UP_REASON
+        return self._save_error if self._failed_ids else ""
+
     def expire_sessions(self) -> None:
         if (settings := self._get_settings()) is not None:
             version_count = len(self._store.open_counts)
@@ -92,6 +101,7 @@ class SessionService:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._save_forever())
+            tasks.create_task(self._retry_failed_saves())
             for origin in self._other_origins:
                 tasks.create_task(self._copy_forever(origin))
 
@@ -156,9 +166,21 @@ class SessionService:
                     await self._save_sessions(session_ids)
                 except ChecksumMismatchError:  # The corrupt file has been removed.
                     await self._save_sessions(session_ids)
+                self._failed_ids.difference_update(session_ids)
                 result.set_result(None)
             except WeightcastError as error:
+                self._failed_ids.update(session_ids)
+                self._save_error = str(error)
                 result.set_result(error)
+
+    async def _retry_failed_saves(self) -> None:
+        """The records are in memory, so no peer's copy would queue them again."""
+        while True:
+            await asyncio.sleep(SAVE_RETRY_DELAY_SECONDS)
+            if self._failed_ids or self._file.has_lost_records:
+                self._failed_ids.intersection_update(self._store.get_session_ids())
+                self._unsaved_ids += self._failed_ids
+                await asyncio.shield(self._queue_save([]))
 
     async def _save_sessions(self, session_ids: list[str]) -> None:
         if self._file.has_lost_records:
