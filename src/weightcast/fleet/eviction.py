@@ -21,7 +21,7 @@ class EvictionCost(IntEnum):
     ABORT = 4  # Its requests have no known retainer; they abort unless a host reloads it.
     RETAINED_ABORT = 5  # The same, and other hosts rely on this copy.
     SKIP = 6  # It is current, but no engine has it; they get the next version instead.
-    LOAD = 7  # An engine is loading it for new requests, and would start again.
+    LOAD = 7  # An engine is loading it for new requests or as a keeper, and would start again.
     SERVICE = 8  # New requests get it until an engine has loaded a newer version.
 
 
@@ -33,7 +33,8 @@ def estimate_eviction_cost(
             return EvictionCost.SERVICE
         is_loading = any(worker.loading_version == resident.version for worker in state.workers)
         is_loading |= resident.version == state.target_version
-        if is_loading and not exceeds_lag(resident.version, state.current_version):
+        is_assigned = resident.version in plan.list_engine_loads()
+        if is_loading and (is_assigned or not exceeds_lag(resident.version, state.current_version)):
             return EvictionCost.LOAD
     # An engine that reloads in place uses its version between requests too, and moves on by itself.
     is_used = resident.pin_count > 0 or any(
@@ -50,11 +51,15 @@ def estimate_eviction_cost(
     return EvictionCost.ABORT
 
 
-def _list_skippable_versions(state: HostState) -> list[tuple[EvictionCost, ResidentVersion]]:
+def _list_skippable_versions(
+    state: HostState, plan: RetentionPlan
+) -> list[tuple[EvictionCost, ResidentVersion]]:
     """Return the current version, unless a process serves it or is reloading it in place."""
     version = state.current_version
     loaders = [worker for worker in state.workers if worker.loading_version == version]
-    is_served = any(version in (w.loaded_version, w.serving_version) for w in state.workers)
+    servers = [w for w in state.workers if w.loading_version not in plan.list_engine_loads()]
+    is_served = any(w.loaded_version == version for w in state.workers)
+    is_served |= any(w.serving_version == version for w in servers)
     if is_served or state.local_client_count or any(w.is_single_version for w in loaders):
         return []
     cost = EvictionCost.LOAD if loaders or version == state.target_version else EvictionCost.SKIP
@@ -79,7 +84,7 @@ def rank_eviction_candidates(
         or (is_urgent and resident.version != state.current_version)
     ]
     if is_urgent and any(cost >= EvictionCost.LOAD for cost, _ in candidates):
-        candidates += _list_skippable_versions(state)
+        candidates += _list_skippable_versions(state, plan)
     return sorted(candidates, key=lambda c: (c[0], not c[1].is_evicting, c[1].pin_count))
 
 
