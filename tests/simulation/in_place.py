@@ -1,5 +1,6 @@
 """Workers whose engines hold one version, under the random campaign and in schedules."""
 
+import math
 import random
 from dataclasses import replace
 from unittest.mock import patch
@@ -99,6 +100,20 @@ def leave_session_idle(world: World) -> None:
         ACTIVATION_TIMEOUT_SECONDS,
     )
     world.wait_for_outcome([world.start_request(gateway, 0.5, session_id)])
+    delete_session(world, session_id)
+
+
+@add_schedule("keeper_unreachable_from_gateway", host_count=3, **SHAPE)
+def partition_keeper_from_gateway(world: World) -> None:
+    """The origin still reaches the keeper. It fails P8: see tests/known_issues."""
+    (gateway,) = world.cluster.gateways
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    session_id = create_session(world)
+    keeper = advance_all_but_one(world, world.cluster.leaders)
+    turn = world.start_request(gateway, 3.0, session_id)
+    with world.injector.partition(keeper.machine, peers=[gateway.machine]):
+        world.wait_until(lambda: turn.end < math.inf, "P8", "the turn has ended", 150.0)
+        world.wait_for_outcome([turn])
     delete_session(world, session_id)
 
 
