@@ -101,12 +101,31 @@ def select_cancelled_evictions(state: HostState, plan: RetentionPlan) -> list[in
     return [resident.version for resident in residents[: max(_count_spare_slots(state, plan), 0)]]
 
 
+def _list_abandoned_versions(state: HostState, plan: RetentionPlan) -> list[int]:
+    """With two slots, return an old version that all workers will leave for an assigned one.
+
+    A worker that trails the current version would otherwise occupy that download's slot forever.
+    """
+    loaders = {address for address, item in plan.engine_assignments.items() if item.needs_files}
+    is_blocked = state.max_resident_versions == len(state.versions) == 2 and bool(loaders)
+    if not is_blocked or any(worker.address not in loaders for worker in state.workers):
+        return []
+    return [
+        item.version
+        for item in state.versions
+        if item.version < state.current_version and item.version not in plan.retained_versions
+        if not (item.pin_count or item.is_evicting)
+    ]
+
+
 def select_early_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
     """Return the versions to start evicting so that the next download finds a free slot.
 
     These never cost more than a hand-off. Anything else stays until a committed version needs its
     slot, because its requests may still finish.
     """
+    if abandoned_versions := _list_abandoned_versions(state, plan):
+        return abandoned_versions
     excess_count = -_count_spare_slots(state, plan)
     versions = [
         resident.version
