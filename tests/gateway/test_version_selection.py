@@ -1,6 +1,7 @@
 """`weight_version` and `min_weight_version` on real processes."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -113,9 +114,16 @@ async def test_version_that_the_archive_dropped_is_named_in_the_error(start_clus
             await asyncio.to_thread(publish_version, version)
         await wait_for_eviction(api, 1)
 
+        later_versions = itertools.count(9)
+
         async def has_dropped_version():
+            """While a host reports a pin on version 1, the archive drops a later one instead."""
+            await asyncio.sleep(2)  # Exceeds max_pin_seconds.
             name = "weightcast_origin_archive_first_version"
-            return await api.read_metric(name, cluster.origins[0]) > 1
+            if await api.read_metric(name, cluster.origins[0]) > 1:
+                return True
+            await asyncio.to_thread(publish_version, next(later_versions))
+            return False
 
         await wait_until_async(has_dropped_version)
         for result in (
