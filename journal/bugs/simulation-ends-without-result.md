@@ -1,6 +1,6 @@
 # A simulation ended with status 0 and no result
 
-**Found by** a run of `in_place_campaign` with seed 9310 on the refused branch. That seed gives another trace on this code, and passes.
+**Found by** a run of `in_place_campaign` with seed 9310 on a development branch. That seed gives another trace on this code, and passes.
 
 **Symptom.** The only report was "its process ended with status=0".
 

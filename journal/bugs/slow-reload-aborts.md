@@ -8,7 +8,7 @@ host had a slot and was downloading the version. P8 had been given an exception 
 **Cause.** The timeout counted from the hand-off. The same applied to a one-version engine whose load outlasted it.
 
 **Fix.** Hosts report the bytes of their reload. The timeout counts from the last increase on a host that is to reload the version, and does
-not run while an engine loads it. `max_pin_seconds` still bounds the wait. The reported bytes and the test come from the refused branch.
+not run while an engine loads it. `max_pin_seconds` still bounds the wait. The reported bytes and the test come from a development branch.
 
 **Cost.** One integer per heartbeat. A request whose reload is hopelessly slow now ends with `pin_timeout`, later than before.
 

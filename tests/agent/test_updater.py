@@ -154,18 +154,19 @@ async def test_member_whose_download_progresses_is_not_behind_a_standby(tmp_path
     updater._staged.is_expected = lambda update_id: True
     task = asyncio.create_task(updater._wait_for_content_and_commit(download, report_progress))
 
-    async def measure_lag_seconds(*, has_progress):
+    async def measure_lag_seconds(*, has_progress, standby_version=2):
         clock.seconds += 20
         download.progress_seconds += has_progress
         report_progress.reset_mock()
         await wait_until_async(lambda: report_progress.called)
         link.state = member._update_state(Membership("a", host.partition, ""))
-        return link.compute_lag_seconds(standby_version=2)
+        return link.compute_lag_seconds(standby_version)
 
     try:
         await measure_lag_seconds(has_progress=False)
         assert await measure_lag_seconds(has_progress=True) == 0
         assert await measure_lag_seconds(has_progress=False) == 20
+        assert await measure_lag_seconds(has_progress=True, standby_version=5) == 40
     finally:
         await cancel_tasks([task])
         await host.close()

@@ -302,6 +302,20 @@ def test_idle_sessions_lose_their_keeper_in_time_for_p4_and_keep_a_standby_copy(
     assert fleet.workers["w002:1"].loaded_version == 8
 
 
+def test_idle_sessions_keep_their_keeper_if_workers_share_two_slots():
+    class SharedHostFleet(Fleet):
+        def _build_report(self, address):
+            report = super()._build_report(address)
+            other = replace(self.workers["w001:1"], address=f"{address}0")
+            workers = (*report.state.workers, other)
+            state = replace(report.state, max_resident_versions=2, workers=workers)
+            return replace(report, state=state)
+
+    fleet = SharedHostFleet((8, 0), (HEAD_VERSION, 0))
+    fleet.run(60.0, session_counts={8: 1})
+    assert fleet.list_keepers(8) == ["w000:1"]
+
+
 @pytest.mark.parametrize(("reload_seconds", "expected_seconds"), [(2, 20), (17, 11), (60, 20)])
 def test_idle_keeper_time_starts_at_the_publish_and_leaves_time_for_the_load(
     reload_seconds, expected_seconds

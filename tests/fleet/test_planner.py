@@ -249,6 +249,15 @@ def test_wait_for_a_slot_starts_again_when_a_retained_version_drains():
     assert fleet.converge([1, 2]).unplaceable_versions.keys() == {2}
 
 
+def test_failed_reload_is_reported_although_a_retained_version_drains():
+    fleet = Fleet({4: 1, 9: 0}, slot_count=4)
+    fleet.converge([2])
+    fleet.hosts[0].failed_reload_versions = (2,)
+    assert "failed to reload" in fleet.converge([2]).unplaceable_versions[2]
+    fleet.hosts[0].pin_counts[4] = 0
+    assert fleet.plan([2]).unplaceable_versions.keys() == {2}
+
+
 def test_failed_reloads_move_to_other_hosts_and_then_give_up():
     fleet = Fleet(*[{5: 0}] * 6)
     for _ in range(3):

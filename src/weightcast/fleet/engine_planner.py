@@ -20,6 +20,7 @@ ROLLOUT_STAGE_COUNT = 10  # A rollout's permits are spread over this multiple of
 MAX_RELOADING_SHARE = 0.125  # P7 allows 15%, and prefills need some of that.
 RELEASE_RATE_SHARE = 0.25  # Of the rate of a rollout. A keeper's requests have longer prefills.
 MIN_FULL_FLEET_RATE = 0.025  # The share of a full fleet that may start within one reload.
+RESERVED_SLOT_COUNT = 2  # The current version and the next download.
 MAX_IDLE_KEEPER_SECONDS = 20.0  # Then idle sessions lose their keeper.
 IDLE_KEEPER_DEADLINE_SECONDS = 28.0  # To load the head: P4's 30 s, less a margin for notices.
 
@@ -162,6 +163,11 @@ class _PermitQueue:
 
 def _compute_idle_keeper_seconds(engines: Sequence[PlannedEngine]) -> float:
     """Leave time for the slowest reload that can meet the deadline at all."""
+    addresses = [
+        e.host.address for e in engines if e.host.state.max_resident_versions <= RESERVED_SLOT_COUNT
+    ]
+    if len(set(addresses)) < len(addresses):
+        return math.inf  # A host's other workers may never free a slot for the next keeper.
     limits = (IDLE_KEEPER_DEADLINE_SECONDS - engine.state.reload_seconds for engine in engines)
     return min([MAX_IDLE_KEEPER_SECONDS, *(limit for limit in limits if limit > 0)])
 

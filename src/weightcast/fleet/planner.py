@@ -26,7 +26,7 @@ from typing import NamedTuple
 
 from weightcast.errors import ErrorCode
 from weightcast.fleet.engine_groups import EngineGroup, EngineVersion, group_hosts
-from weightcast.fleet.engine_planner import EnginePlanner
+from weightcast.fleet.engine_planner import RESERVED_SLOT_COUNT, EnginePlanner
 from weightcast.fleet.evaluations import find_evaluation_versions
 from weightcast.fleet.keepers import (
     MAX_FAILED_RELOAD_COUNT,
@@ -37,9 +37,9 @@ from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.timing import compute_heartbeat_interval
 from weightcast.versions.state import EngineAssignment
 
-RESERVED_SLOT_COUNT = 2  # The current version and the next download.
 SLOTS_PER_VERSION_FOR_REDUNDANCY = 4  # With fewer, second copies would unbalance the load.
 REPORT_DELAY_HEARTBEAT_COUNT = 2  # Until a request that has moved is in a report again.
+_FAILED_RELOAD_CAUSE = "the hosts failed to reload it from the archive, which may have dropped it"
 
 
 class PlanningResult(NamedTuple):
@@ -148,7 +148,11 @@ class RetentionPlanner:
             groups, evaluation_versions, is_roster_complete
         )
         if self._has_version_drained(awaited_versions, session_counts):
-            unplaceable_versions = {}  # Slots are becoming free, so the wait for one starts again.
+            # Slots are becoming free, so the wait for one starts again.
+            causes = unplaceable_versions
+            unplaceable_versions = {
+                v: causes[v] for v in causes if causes[v] == _FAILED_RELOAD_CAUSE
+            }
         next_planning_seconds = math.inf
         if engines := [engine for host in self._hosts.values() for engine in host.engines]:
             causes = self._engine_planner.update_assignments(
@@ -492,7 +496,7 @@ class _PlanningRound:
                 f"every host has max_resident_versions={RESERVED_SLOT_COUNT}"
             )
         if self._has_reload_failed(version):
-            return "the hosts failed to reload it from the archive, which may have dropped it"
+            return _FAILED_RELOAD_CAUSE
         retained_count = sum(  # The slots of idle sessions will become available.
             self._retainer_counts[v] > 0 and v < self._newest_version for v in self._active_versions
         )

@@ -65,6 +65,7 @@ class MemberLink:
         has_progressed = self.state.progress_boot_seconds != self._progress_boot_seconds
         self._progress_boot_seconds = self.state.progress_boot_seconds
         newest_version = max(self.state.resident_versions, default=0)
+        has_progressed &= not exceeds_lag(newest_version, standby_version)  # It would be too late.
         if has_progressed or newest_version >= min(self._standby_version, standby_version):
             self._standby_version, self._standby_boot_seconds = standby_version, get_boot_seconds()
         return get_boot_seconds() - self._standby_boot_seconds
