@@ -1,7 +1,6 @@
 """`weight_version` and `min_weight_version` on real processes."""
 
 import asyncio
-import itertools
 
 import pytest
 
@@ -114,7 +113,7 @@ async def test_version_that_the_archive_dropped_is_named_in_the_error(start_clus
             await asyncio.to_thread(publish_version, version)
         await wait_for_eviction(api, 1)
 
-        later_versions = itertools.count(9)
+        later_versions = [9, 10, 11]
 
         async def has_dropped_version():
             """While a host reports a pin on version 1, the archive drops a later one instead."""
@@ -122,7 +121,8 @@ async def test_version_that_the_archive_dropped_is_named_in_the_error(start_clus
             name = "weightcast_origin_archive_first_version"
             if await api.read_metric(name, cluster.origins[0]) > 1:
                 return True
-            await asyncio.to_thread(publish_version, next(later_versions))
+            assert later_versions, "three more publishes did not drop version 1"
+            await asyncio.to_thread(publish_version, later_versions.pop(0))
             return False
 
         await wait_until_async(has_dropped_version)
