@@ -106,7 +106,7 @@ Steps are no faster. We have no run that separates the effects of the two change
 ## What is left
 
 Each run of 60 updates began after 6 s with under 2% steal time; no machine failed that check. Two shorter runs before the changes had 8-52% steal time, and are undecided.
-[Performance](../docs/performance.md#inference-that-saturates-every-core) has the results: P7 is still missed. The machines are AMD family 25, which
+The results are at the end of this section: P7 was missed. The machines are AMD family 25, which
 the earlier runs did not record. Percentages of the last baseline, or of the hosts' cores:
 
 | Window | Throughput | Workers' CPU time | Steps per CPU second | Agents | Idle | Control |
@@ -125,3 +125,23 @@ the earlier runs did not record. Percentages of the last baseline, or of the hos
   Preferring any idle worker is untried.
 - **The benchmark then shifts steps.** After 0.2 s without one, a worker samples its counter 0.5 s later, and the driver assigns all steps since to the last 0.1 s.
   That can take 5 points from a window. The first two misses were followed by 0.2 s at 114-117% of the usual steps per CPU second. They still count as misses.
+
+The two runs, with protocol version 4. Throughput is over the baseline after the last update. [The peaks were addressed later](bugs/pacing-peaks.md).
+
+| Machine | Update | Count | Time | Throughput | Steal time at the minimum | Control at the minimum, over its first baseline |
+|---|---|---|---|---|---|---|
+| A | Sparse | 30 | 3.5, 17.8 s | 94, 88.9% | 0.0% | 101% |
+| A | Uneven | 10 | 6.8, 9.0 s | 94, 86.8% | 0.0% | 86% |
+| A | Dense bf16 | 10 | 16.2, 17.2 s | 89, 84.3% | 0.0% | 103% |
+| A | Incompressible | 10 | 15.5, 17.2 s | 90, 84.7% | 0.0% | 93% |
+| B | Sparse | 30 | 4.5, 18.6 s | 92, 68.0% | 2.9% | 85% |
+| B | Uneven | 10 | 8.6, 12.2 s | 91, 69.6% | 0.9% | 89% |
+| B | Dense bf16 | 10 | 17.3, 21.3 s | 83, 71.2% | 0.1% | 99% |
+| B | Incompressible | 10 | 16.8, 20.8 s | 83, 71.1% | 0.8% | 68% |
+
+**3 updates on A and 25 on B fell below the 85% of P7, and one more on A was at 85.0%.** B was disturbed: in 19 of its 25, the
+control was below 95% too. Its run also preceded the selection of CUBIC before the handshake. The baseline before the first update
+is 5% lower, mostly because agents are still allocating slots; against it, A's minimum is 88.4%.
+
+In A's three seconds, the agents took 4-6% of their cores, against 1.2% between updates. In two of them, single workers had
+no request for up to 0.3 s.
