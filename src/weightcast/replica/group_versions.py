@@ -29,7 +29,6 @@ class GroupVersions(LocalVersions):
     """
 
     _pins_check_revocations = False  # A worker checks each token itself, and keeps its models.
-    _reconnects_after_fork = False  # Its links to other hosts belong to the parent.
 
     def __init__(
         self,

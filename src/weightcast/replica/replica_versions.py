@@ -3,9 +3,10 @@
 import asyncio
 import math
 import os
-from collections.abc import Awaitable
+import socket
+from collections.abc import Coroutine
 from contextlib import AsyncExitStack
-from typing import cast
+from typing import Any, cast
 
 from aiohttp import web
 
@@ -20,13 +21,17 @@ from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import cancel_tasks, create_logged_task
 from weightcast.transport.listener import open_listener
 from weightcast.transport.websocket import LinkCredentials, accept_link
+from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.pin import VersionPin
+
+_FORK_MESSAGE = "a ReplicaVersions cannot be used after fork: its links belong to the parent"
 
 
 class ReplicaPin(GroupPin):
     """One version on every host of the replica. Its files and tensors are those of partition 0."""
 
     loop_thread: LoopThread
+    _is_inherited = False
 
     def wait_until_complete(self, timeout_seconds: float = 60.0) -> None:
         """Wait for every host's pin, or raise RequestRefusedError."""
@@ -45,8 +50,17 @@ class ReplicaPin(GroupPin):
             raise RequestRefusedError(f"not every host has pinned version={self.version} yet")
         self._run(self.call_members(dict.fromkeys(range(1, self.partition.count), b"")))
 
-    def _run(self, operation: Awaitable[object], timeout_seconds: float | None = None) -> None:
+    def _reset_after_fork(self) -> None:
+        super()._reset_after_fork()
+        self._is_inherited = True
+
+    def _run(
+        self, operation: Coroutine[Any, Any, object], timeout_seconds: float | None = None
+    ) -> None:
         """A call needs no timeout of its own: its link has one."""
+        if self._is_inherited:
+            operation.close()
+            raise ConfigurationError(_FORK_MESSAGE)
         self.loop_thread.run(asyncio.wait_for(operation, timeout_seconds))
 
 
@@ -68,6 +82,7 @@ class ReplicaVersions(GroupVersions):
     """
 
     _pins_check_revocations = True
+    _is_inherited = False
 
     def __init__(
         self,
@@ -82,6 +97,7 @@ class ReplicaVersions(GroupVersions):
         config = load_config()
         address = select_advertised_address(listen_address, advertised_address)
         self._exit_stack: AsyncExitStack | None = None
+        self._listener: socket.socket | None = None
         self._loop_thread = LoopThread()
 
         async def start_group() -> None:
@@ -101,6 +117,8 @@ class ReplicaVersions(GroupVersions):
             raise
 
     def close(self) -> None:
+        if self._is_inherited:
+            return
         stack, self._exit_stack = self._exit_stack, None
         if stack is not None:
             self._loop_thread.run(stack.aclose())
@@ -137,12 +155,24 @@ class ReplicaVersions(GroupVersions):
             raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
         return pin
 
+    def read_admission_record(self) -> AdmissionRecord:
+        if self._is_inherited:  # A second link would report the parent's `listen_address`.
+            raise ConfigurationError(_FORK_MESSAGE)
+        return super().read_admission_record()
+
+    def _reset_after_fork(self) -> None:
+        """The child has no event loop, and must not keep a restarted parent from listening."""
+        super()._reset_after_fork()
+        self._is_inherited = True
+        if self._listener is not None:
+            self._listener.close()
+
     async def _serve_links(
         self, stack: AsyncExitStack, config: ClusterConfig, address: str
     ) -> None:
         credentials = LinkCredentials(config)
         tls_context = config.tls.server_context if config.tls else None
-        listener = stack.enter_context(open_listener(address))
+        listener = self._listener = stack.enter_context(open_listener(address))
         server = web.Server(
             lambda request: accept_link(request, credentials, self.leader.serve_member),
             access_log=None,

@@ -264,6 +264,11 @@ class LinkClient:
         if self._thread.is_alive() and self._thread is not threading.current_thread():
             self._thread.join(timeout=5.0)
 
+    def close_after_fork(self) -> None:
+        """The child's copy of the socket would keep the parent's report after the parent's exit."""
+        if self._connection:
+            self._connection.close()
+
     def _run(self) -> None:
         while not self._stop.is_set():
             try:

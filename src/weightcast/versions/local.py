@@ -46,7 +46,6 @@ class LocalVersions:
     """
 
     _pins_check_revocations = True
-    _reconnects_after_fork = True
 
     def __init__(self, agent_directory: str | os.PathLike[str]) -> None:
         self._directory = Path(agent_directory).absolute()
@@ -66,8 +65,7 @@ class LocalVersions:
         self._eviction_callbacks: list[Callable[[Eviction], object]] = []
         self._link = LinkClient(self._directory, self._handle_notice, self._create_report)
         self._link.start()
-        if self._reconnects_after_fork:
-            _instances.add(self)
+        _instances.add(self)
 
     def __enter__(self) -> Self:
         return self
@@ -207,6 +205,7 @@ class LocalVersions:
         """The child has no link thread, and the parent reports and releases its own pins."""
         self._condition, self._pins, self._worker_report = threading.Condition(), {}, WorkerReport()
         self.revocations.reset_after_fork()
+        self._link.close_after_fork()
         self._link = LinkClient(self._directory, self._handle_notice, self._create_report)
 
     def _admit_request(

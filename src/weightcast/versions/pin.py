@@ -1,8 +1,10 @@
 """A pin: a shared file lock that keeps one version's slot from being refilled."""
 
+import contextlib
 import fcntl
 import os
 import threading
+import weakref
 from collections.abc import Callable
 from pathlib import Path
 from types import TracebackType
@@ -80,6 +82,7 @@ class VersionPin:
             raise
         self.digest: str = entry.digest
         self.metadata: dict[str, Any] = entry.metadata
+        _instances.add(self)
 
     def is_valid(self) -> bool:
         """Return whether everything read from this version so far was intact, and may be used."""
@@ -197,8 +200,17 @@ class VersionPin:
 
     def _unlock_slot(self) -> None:
         descriptor, self._descriptor = self._descriptor, -1
-        fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
+        fcntl.flock(descriptor, fcntl.LOCK_UN)  # A child may not have closed its copy yet.
         os.close(descriptor)
+
+    def _reset_after_fork(self) -> None:
+        """The inherited descriptor shares the parent's lock. One without a lock can still check."""
+        self._lock = threading.Lock()  # Another thread of the parent may have held it.
+        descriptor, self._descriptor = self._descriptor, -1
+        if descriptor >= 0:
+            with contextlib.suppress(OSError):  # Such as EMFILE. The pin then counts as released.
+                self._descriptor = os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY)
+            os.close(descriptor)
 
     def _is_in_agent_directory(self) -> bool:
         """False once the directory was deleted or replaced, so that no agent manages this slot."""
@@ -208,3 +220,14 @@ class VersionPin:
             is_same_file = False
         self._is_orphaned |= not is_same_file
         return not self._is_orphaned
+
+
+_instances: weakref.WeakSet[VersionPin] = weakref.WeakSet()
+
+
+def _reset_instances_after_fork() -> None:
+    for pin in _instances:
+        pin._reset_after_fork()
+
+
+os.register_at_fork(after_in_child=_reset_instances_after_fork)
