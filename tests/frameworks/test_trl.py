@@ -1,6 +1,7 @@
 """TRL's real trainer and rollout process, on a cluster with the transformers engine."""
 
 import asyncio
+import contextlib
 import json
 import os
 from collections import defaultdict
@@ -175,6 +176,43 @@ def test_lora_is_published_merged_and_cast(start_fleet, model_directory, tmp_pat
     versions = weightcast.find_versions()
     assert versions[0].digest != versions[-1].digest
     assert_head_equals(cluster, trainer.model.merge_and_unload().bfloat16(), tmp_path / "head")
+
+
+@pytest.mark.parametrize(
+    ("options", "is_tied"),
+    [
+        ({"target_modules": ["embed_tokens"]}, False),
+        ({"modules_to_save": ["embed_tokens"]}, False),
+        ({"modules_to_save": ["lm_head"]}, False),
+        ({"modules_to_save": ["embed_tokens", "lm_head"]}, False),
+        ({"modules_to_save": ["embed_tokens"], "ensure_weight_tying": True}, True),
+        ({}, True),
+    ],
+)
+def test_adapter_on_a_tied_embedding_publishes_the_trainers_output_head(
+    start_cluster, monkeypatch, model_directory, tmp_path, options, is_tied
+):
+    cluster = start_cluster(origin_count=1, agent_count=0, gateway_count=0)
+    monkeypatch.setattr(weightcast.Publisher, "wait_for_fleet", lambda *arguments: None)
+    trainer = create_trainer(
+        model_directory, peft_config=LoraConfig(r=2, **options), gateway_url="http://127.0.0.1:1"
+    )
+    for parameter in trainer.model.parameters():
+        if parameter.requires_grad:
+            parameter.data += 0.1
+    with contextlib.ExitStack() as resources:
+        resources.callback(trainer.weight_transfer.destroy)
+        trainer.weight_transfer.init_weight_transfer()
+        trainer.weight_transfer.send_weights(trainer._streaming_iter())
+
+    cluster.run_command("fetch", "1", tmp_path / "head").check_returncode()
+    fetched = AutoModelForCausalLM.from_pretrained(tmp_path / "head")
+    actual_logits, expected_logits = (
+        model.get_output_embeddings()(model.get_input_embeddings()(torch.arange(8)))
+        for model in (fetched, trainer.model)
+    )
+    torch.testing.assert_close(actual_logits, expected_logits)
+    assert fetched.config.tie_word_embeddings == is_tied  # If true, vLLM skips `lm_head.weight`.
 
 
 def test_version_of_another_run_is_never_sampled(start_fleet, model_directory, tmp_path):

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
+from torch.distributed.tensor import DTensor
 from trl.trainer import async_grpo_trainer
 
 from weightcast.config import load_config, read_variable
@@ -89,6 +90,27 @@ class WeightcastGRPOTrainer(async_grpo_trainer.AsyncGRPOTrainer):  # type: ignor
         """Publish the merged model instead of loading an adapter through vLLM's routes."""
         return False
 
+    def _streaming_iter(self) -> NamedTensors:
+        """TRL yields a shared parameter once, as the embedding. Every process runs this."""
+        yield from super()._streaming_iter()
+        model = self.accelerator.unwrap_model(self.model)
+        head = model.get_output_embeddings()
+        if _is_untied_by_adapter(model) and not hasattr(head, "modules_to_save"):
+            modules = model.get_base_model().named_modules()
+            name = next(name for name, module in modules if module is head)
+            weight = head.weight.detach().to(self.accelerator.device)
+            yield f"{name}.weight", weight.full_tensor() if isinstance(weight, DTensor) else weight
+
+
+def _is_untied_by_adapter(model: Any) -> bool:
+    """Return whether PEFT trains a tied embedding or output head apart from the other."""
+    if not async_grpo_trainer.is_peft_model(model):
+        return False
+    embedding, head = model.get_input_embeddings(), model.get_output_embeddings()
+    base_weights = [getattr(item, "original_module", item).weight for item in (embedding, head)]
+    has_lora = hasattr(embedding, "base_layer")  # TRL refuses LoRA on the output head.
+    return base_weights[0] is base_weights[1] and (has_lora or embedding.weight is not head.weight)
+
 
 class _WeightTransfer:
     """The trainer's `weight_transfer`. TRL calls it on the main process only."""
@@ -116,6 +138,9 @@ class _WeightTransfer:
         self._keep_patterns = [f"*{name}*" for name in kept_modules]
         configuration = copy.deepcopy(model.config)
         configuration.dtype = self._dtype or model.dtype
+        if _is_untied_by_adapter(model):
+            configuration.tie_word_embeddings = False
+            configuration.get_text_config().tie_word_embeddings = False
         for component in (configuration, model.generation_config, trainer.processing_class):
             component.save_pretrained(self._model_files)
 
