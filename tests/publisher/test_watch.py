@@ -93,6 +93,15 @@ def test_renamed_or_copied_checkpoint_is_not_published(trainer, duplicate, name,
     assert trainer.publish_pending() == ["step_5"]
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_copy_of_the_last_published_checkpoint_supersedes_no_newer_one(trainer, restarts):
+    trainer.save_steps(*range(5, 10))
+    copy_with_new_times(trainer.directory / "step_4", trainer.directory / "best")
+    if restarts:
+        trainer.restart_watcher()
+    assert trainer.publish_pending() == ["step_9"]
+
+
 def test_repeated_weights_of_the_trainer_are_published(trainer):
     trainer.save_steps(5, value=4)  # A learning rate of zero.
     trainer.save_steps(3)  # A restart from an earlier step.

@@ -128,8 +128,9 @@ class CheckpointQueue:
         published = self._published.get(weights.fingerprint, [])
         if any(item.name == checkpoint.name for item in published):  # It was written again.
             return None
+        last_name = self._last_published.name
         if weights.checksum == self._last_published.checksum:
-            return None
+            return last_name if self._supersedes_other_weights(checkpoint, weights) else None
         similar = [
             other
             for other in list(self._weights)
@@ -138,9 +139,10 @@ class CheckpointQueue:
             and other_weights.fingerprint == weights.fingerprint
         ]
         for other in reversed(similar):
-            paths = (checkpoint.directory, other.directory)
-            if filecmp.cmpfiles(*paths, weights.file_names, shallow=False)[0] == weights.file_names:
-                return None if other.name == self._last_published.name else other.name
+            if _has_equal_files(checkpoint, other, weights.file_names):
+                if other.name != last_name or self._supersedes_other_weights(checkpoint, weights):
+                    return other.name
+                return None
         if names := [item.name for item in published if item.checksum == weights.checksum]:
             return names[0]
         # Only samples remain of the others. They prove nothing if different weights share them.
@@ -160,6 +162,14 @@ class CheckpointQueue:
                 names.add(other.name)
         self._is_starting = False
         self._record_request(request_id, checkpoint.name)
+
+    def _supersedes_other_weights(self, checkpoint: Checkpoint, weights: _Weights) -> bool:
+        """Return whether a different checkpoint is between the last published one and this one."""
+        return self._min_sort_key is not None and any(
+            self._min_sort_key < _get_sort_key(other) < _get_sort_key(checkpoint)
+            and not _has_equal_files(checkpoint, other, weights.file_names)
+            for other in self._weights.keys() - self._superseded
+        )
 
     def _record_request(self, request_id: str, name: str) -> None:
         hashes, _, marker_time = request_id.removeprefix(self._request_prefix).partition("-")
@@ -233,6 +243,10 @@ class CheckpointQueue:
         if path not in self._unreadable_paths:
             self._unreadable_paths.add(path)
             logger.warning("cannot read directory=%s error=%r", path, error.strerror)
+
+
+def _has_equal_files(first: Checkpoint, second: Checkpoint, names: list[str]) -> bool:
+    return filecmp.cmpfiles(first.directory, second.directory, names, shallow=False)[0] == names
 
 
 def _compute_checksum(files: list[SourceFile]) -> str:
