@@ -86,6 +86,29 @@ async def test_turn_does_not_end_before_the_prefills_that_followed_its_load(exec
     assert (sink.outcome, sink.token_ids) == ("version_evicted", [3])
 
 
+@pytest.mark.parametrize("max_loaded_versions", [2, 3])
+async def test_replay_is_not_protected_at_the_cost_of_a_request_that_cannot_resume(
+    tmp_path, monkeypatch, max_loaded_versions
+):
+    """With 2 loaded versions that request is on the one in service, and with 3 on an old one."""
+    engine = StandinEngine(0.005, max_loaded_versions=max_loaded_versions)
+    engine.handoff_window_seconds = 0.1
+    async with open_host(tmp_path, 6) as host, run_executor(tmp_path, engine) as executor:
+        for version in range(1, max_loaded_versions + 2):
+            await install_version(host, version)
+            await wait_for_serving_version(executor, version)
+        await wait_until_async(lambda: try_request(executor, 1))
+        replaying, stateful = executor._find_version(1), executor._find_version(3)
+        for served in (replaying, stateful):
+            monkeypatch.setattr(served._model, "start", lambda request, sink: lambda: None)
+        monkeypatch.setattr(stateful._model, "can_resume", lambda request: False)
+        monkeypatch.setattr(version_rotation, "DEMAND_LIFETIME_SECONDS", 3600)
+        assert try_request(executor, 1, token_ids=(1, 2)) and try_request(executor, 3)
+        await install_version(host, max_loaded_versions + 2)
+        await wait_for_serving_version(executor, max_loaded_versions + 2)
+        assert not stateful.is_retiring
+
+
 @pytest.mark.parametrize("is_replaying", [False, True])
 async def test_publish_does_not_interrupt_a_replay(tmp_path, monkeypatch, is_replaying):
     monkeypatch.setattr(version_rotation, "TIME_SLICE_STARTUP_RATIO", 0)

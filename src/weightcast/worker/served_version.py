@@ -72,6 +72,10 @@ class ServedVersion:
     def has_training_requests(self) -> bool:
         return not all(generation.request.is_evaluation for generation in self.generations)
 
+    def can_move_generation(self, generation: Generation) -> bool:
+        request = generation.request
+        return request.can_hand_off and (generation.is_queued or self._model.can_resume(request))
+
     def start_generation(
         self,
         request: GenerationRequest,
@@ -131,12 +135,7 @@ class ServedVersion:
         now, self._can_cancel_retirement = get_boot_seconds(), False
         if handoff_boot_seconds < self._handoff_deadline:
             self._handoff_deadline = handoff_boot_seconds
-            movable = [
-                item
-                for item in self.generations
-                if item.request.can_hand_off
-                and (item.is_queued or self._model.can_resume(item.request))
-            ]
+            movable = list(filter(self.can_move_generation, self.generations))
             # The longest go first: they have to move anyway, and the others may finish here.
             movable.sort(key=lambda item: item.remaining_token_count, reverse=True)
             for index, generation in enumerate(movable):

@@ -65,13 +65,19 @@ def select_victim_for_head(
     versions: Collection[ServedVersion], serving: ServedVersion | None
 ) -> ServedVersion:
     """`serving` comes last, unless the other versions would lose their replays at each publish."""
-    victim = min(
-        versions,
-        key=lambda s: (s is serving, not s.is_retiring, _is_amortizing_replay(s), rank_victim(s)),
-    )
+
+    def rank_version(served: ServedVersion) -> tuple[float, ...]:
+        aborts_training = not all(
+            item.request.is_evaluation or served.can_move_generation(item)
+            for item in served.generations
+        )
+        costs = aborts_training, _is_amortizing_replay(served), *rank_victim(served)
+        return served is serving, not served.is_retiring, *costs
+
+    victim = min(versions, key=rank_version)
     if serving is None or not _is_amortizing_replay(victim):
         return victim
-    return serving if all(item.request.can_hand_off for item in serving.generations) else victim
+    return serving if all(map(serving.can_move_generation, serving.generations)) else victim
 
 
 def _is_amortizing_replay(served: ServedVersion) -> bool:
