@@ -1,7 +1,10 @@
 import json
+import os
 import random
+import signal
 import socket
 import ssl
+from pathlib import Path
 
 import numpy
 import pytest
@@ -81,6 +84,23 @@ async def test_every_listener_serves_tls_only(cluster, tmp_path):
         completion = await client.generate("a", max_tokens=3)
         assert completion.token_ids == compute_tokens(1, "a", 3, completion.seed)
     assert not any("Traceback" in process.read_log() for process in cluster.processes)
+
+
+def test_new_gateway_process_uses_the_files_that_the_gateway_started_with(cluster, tmp_path):
+    gateway = cluster.gateways[0]
+    gateway.command += ["--process-count=2"]
+    gateway.restart()
+    children_path = Path(f"/proc/{gateway.pid}/task/{gateway.pid}/children")
+    wait_until(lambda: "gateway process started" in gateway.read_log())
+    (tmp_path / "other-name.key").replace(tmp_path / "valid.key")  # A renewal is in progress.
+    os.kill(int(children_path.read_text()), signal.SIGKILL)
+    wait_until(lambda: gateway.read_log().count("gateway process started") >= 2)
+
+    def has_replacement():
+        assert gateway.read_log().count("gateway process exited") == 1
+        return "weightcast_gateway_processes 2" in send_request(cluster, gateway, "/metrics")[1]
+
+    wait_until(has_replacement)
 
 
 def test_a_server_without_a_usable_certificate_does_not_start(cluster, tmp_path):

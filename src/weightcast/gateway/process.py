@@ -6,6 +6,7 @@ import logging
 import socket
 from collections.abc import Callable, Mapping
 from contextlib import closing
+from dataclasses import replace
 
 from aiohttp import web
 
@@ -27,7 +28,7 @@ from weightcast.gateway.dispatcher import Dispatcher, open_dispatcher
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.gateway.shared_metrics import SharedMetrics
 from weightcast.gateway.shared_state import SharedState, create_state_file
-from weightcast.gateway.supervisor import ChildArguments, Supervisor
+from weightcast.gateway.supervisor import ChildArguments, Supervisor, copy_tls_files
 from weightcast.sessions.messages import SessionRecord
 from weightcast.system.runtime import run_until_stopped
 from weightcast.transport.listener import accept_connections
@@ -51,7 +52,7 @@ async def serve_gateway(
 ) -> None:
     """With `process_count=None`, child processes start as the fleet or the load grows."""
     _configure_garbage_collector()
-    with create_state_file() as state_descriptor:
+    with create_state_file() as state_descriptor, copy_tls_files(config.tls) as tls_descriptors:
         state = SharedState(state_descriptor)
         async with open_dispatcher(config, limits, state) as dispatcher:
             memory = MemoryBudget(max_request_memory_bytes, state)
@@ -78,6 +79,7 @@ async def serve_gateway(
                     drain_timeout_seconds,
                     memory.limit_bytes,
                     *descriptors,
+                    tls_descriptors,
                 )
                 with closing(Supervisor(arguments, state, process_count)) as supervisor:
                     await run_until_stopped(
@@ -94,6 +96,9 @@ async def serve_child(arguments: ChildArguments, process_index: int, stop: async
     """A child leaves new connections to the other processes while it starts or drains."""
     _configure_garbage_collector()
     config = load_config(arguments.origins)
+    if config.tls is not None:
+        paths = {name: f"/proc/self/fd/{item}" for name, item in arguments.tls_descriptors.items()}
+        config = replace(config, tls=replace(config.tls, **paths))
     state = SharedState(arguments.state_descriptor, process_index)
     async with open_dispatcher(config, arguments.limits, state) as dispatcher:
         memory = MemoryBudget(arguments.max_request_memory_bytes, state)

@@ -9,13 +9,15 @@ import math
 import os
 import subprocess
 import sys
-from contextlib import suppress
-from dataclasses import dataclass
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import asdict, dataclass
+from pathlib import Path
 
 import msgspec
 
 from weightcast.api.server import SHUTDOWN_TIMEOUT_SECONDS
-from weightcast.config import KIB, MIB
+from weightcast.config import KIB, MIB, TlsConfig
 from weightcast.gateway.limits import MAX_PROCESS_COUNT, RoutingLimits
 from weightcast.gateway.shared_metrics import clear_gauges
 from weightcast.gateway.shared_state import SharedState
@@ -44,6 +46,22 @@ class ChildArguments:
     max_request_memory_bytes: int
     listener_descriptor: int
     state_descriptor: int
+    tls_descriptors: dict[str, int]  # By field of TlsConfig.
+
+
+@contextmanager
+def copy_tls_files(tls: TlsConfig | None) -> Iterator[dict[str, int]]:
+    """Yield `tls_descriptors`. A child may start at any time, also while the files are renewed."""
+    with ExitStack() as copies:
+        descriptors = {}
+        for name, path in asdict(tls or TlsConfig()).items():
+            if path and os.path.isfile(path):  # A pipe can be read only once.
+                with suppress(OSError):  # TlsConfig reports an unreadable file.
+                    copy = copies.enter_context(open(os.memfd_create("weightcast-tls"), "wb"))
+                    copy.write(Path(path).read_bytes())
+                    copy.flush()
+                    descriptors[name] = copy.fileno()
+        yield descriptors
 
 
 def compute_process_count(worker_count: int, request_count: int, child_count: int) -> int:
@@ -110,7 +128,11 @@ class Supervisor:
         try:
             child = self._children[process_index] = subprocess.Popen(
                 [*command, str(process_index), encoded_arguments],
-                pass_fds=(arguments.listener_descriptor, arguments.state_descriptor),
+                pass_fds=(
+                    arguments.listener_descriptor,
+                    arguments.state_descriptor,
+                    *arguments.tls_descriptors.values(),
+                ),
             )
         except OSError as error:
             logger.warning("cannot start a gateway process: error=%r", str(error))
