@@ -148,3 +148,14 @@ def test_accelerator_and_host_compute_equal_checksums(monkeypatch):
     expected = patches.compute_checksums(tensor)
     monkeypatch.setattr(torch.Tensor, "is_cpu", False)
     assert patches.compute_checksums(tensor) == expected
+
+
+def test_matrix_that_fills_two_parts_of_a_parameter_is_reported():
+    model, mapping = load_model(tensors := create_tensors(1))
+    assert mapping.duplicated_tensor_names == []
+
+    def load_keys_as_values(items):
+        model.load_weights(item for item in items if item[0] != "model.q")
+        model.qk[:2] = tensors["model.k"].narrow(0, 2, 2)
+
+    assert WeightMapping(model, load_keys_as_values, tensors).duplicated_tensor_names == ["model.k"]

@@ -3,9 +3,11 @@
 import pytest
 
 from tests.support.mock_server import encode_tensors
+from weightcast.engines.external.adapter_files import check_adapter_modules
 from weightcast.engines.external.expected_weights import ExpectedWeights
 from weightcast.engines.external.sglang_checksums import check_names
 from weightcast.engines.external.tensor_names import find_buffer_names
+from weightcast.engines.external.vllm import VllmApi
 from weightcast.errors import InvalidWeightsError
 
 QKV = "attn.q_proj.weight attn.k_proj.weight attn.v_proj.weight"
@@ -64,3 +66,13 @@ def test_buffers_begin_where_the_names_return_to_a_module(buffers):
     ]
     parameters = ["model.embed.weight", *layers, "model.norm.weight"]
     assert find_buffer_names([*parameters, *buffers]) == buffers
+
+
+@pytest.mark.parametrize(
+    ("prefix", "module"), [("model.", "embed_tokens"), ("transformer.", "h.0.attn.c_attn")]
+)
+def test_vllm_adapter_needs_the_prefix_of_a_module_outside_layers(prefix, module):
+    server_names = [f"{prefix}{module}.weight"]
+    check_adapter_modules([prefix + module], server_names, VllmApi, ())
+    with pytest.raises(InvalidWeightsError, match=module):
+        check_adapter_modules([module], server_names, VllmApi, ())

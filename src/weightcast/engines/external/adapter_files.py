@@ -93,6 +93,19 @@ def check_adapter_modules(
         unknown_names.update(
             name for name in names if "layers." in name and _list_wrappers(name) not in wrappers
         )
+        wrappers_by_key = {
+            key: _list_wrappers(name)
+            for name in server_names
+            if ".layers." not in name
+            for key in derive_keys(name)
+        }
+        unknown_names.update(
+            name
+            for name in names
+            for key in derive_keys(name)
+            # vLLM renames a vision tower to a path without wrappers.
+            if wrappers_by_key.get(key, ()) not in ((), _list_wrappers(name))
+        )
     refuse_unused_weights(unknown_names, ignored_patterns)
 
 
@@ -115,5 +128,6 @@ def check_modules_adapted(
     ]:
         raise InvalidWeightsError(
             f"the server would not apply the adapter's factors of {format_names(names)}: "
-            "start it with --enable-lora, and without --lora-target-modules or with these modules"
+            "start it with --enable-lora, and without --lora-target-modules or with these modules. "
+            "A matrix that serves twice, as k_proj with attention_k_eq_v, needs merged weights"
         )

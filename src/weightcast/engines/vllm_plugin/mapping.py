@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -69,6 +70,12 @@ class WeightMapping:
         self._shapes = {name: tensors[name].shape for name in sorted(tracer.read_tensor_names)}
         self.is_reload_checked = self._is_processing_traced = False
         self._copies = list(tracer.copies.values())
+        copy_counts = Counter((c.tensor_name, c.source, c.parameter_name) for c in self._copies)
+        self.duplicated_tensor_names = [  # Matrices that fill several parts of a fused parameter.
+            name
+            for (name, *_), count in copy_counts.items()
+            if count > 1 and tensors[name].ndim > 1
+        ]
         self._exclude_parameters(tracer.computed_names | self._find_replaced_names())
         if names := self.find_different_names(self.prepare_update(tensors)):
             raise InvalidWeightsError(f"the loader left other values in {format_names(names)}")

@@ -34,7 +34,7 @@ class RankReport(msgspec.Struct):
     parameter_names: list[str] = []
     incomplete_names: list[str] = []  # Parameters that the loader did not fill.
     unverified_names: list[str] = []  # Parameters that are no plain copy of published bytes.
-    unadapted_names: list[str] = []  # Parameters outside every LoRA layer.
+    unadapted_names: list[str] = []  # Tensors that no LoRA layer covers completely.
     different_names: list[str] = []  # Parameters whose values differ from the version's.
     missing_names: list[str] = []  # Tensors that the version lacks, or has in another shape.
     unused_names: list[str] = []  # Tensors of the version that this rank does not read.

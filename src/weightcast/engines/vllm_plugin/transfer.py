@@ -81,6 +81,7 @@ class SlotTransferEngine(WeightTransferEngine):  # type: ignore[misc]
         report.unverified_names = sorted(mapping.unverified_names)
         if request.directory is None:
             report.unadapted_names = _list_unadapted_names(self.model)
+            report.unadapted_names += mapping.duplicated_tensor_names  # vLLM adapts only one part.
             return
         tensors, report.missing_names, report.unused_names = mapping.match_tensors(
             map_torch_tensors(request.directory)
