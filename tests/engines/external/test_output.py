@@ -1,5 +1,7 @@
 """Where an output may be cut, and which streams are rejected."""
 
+import json
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -8,7 +10,7 @@ from tests.support.host import RecordingSink
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.output import OutputBuffer
 from weightcast.engines.external.request import ParsedRequest
-from weightcast.engines.external.server_api import Delta, ServerApi
+from weightcast.engines.external.server_api import Delta, ServerApi, ServerRequest
 
 
 def create_buffer(stop_texts=(), has_logprobs=False, max_tokens=100, **parameters):
@@ -87,6 +89,38 @@ def test_stop_string_within_min_tokens_does_not_end_the_output():
     output.add_deltas([Delta([index], text) for index, text in enumerate("abbcbd")])
     output.finish(1)
     assert (sink.token_ids, sink.text, sink.outcome) == ([0, 1, 2, 3, 4], "abbc", "stop")
+
+
+@pytest.mark.parametrize(
+    ("texts", "stop_text", "expected_data", "expected_text"),
+    [
+        (["a.bcd", "e."], ".", b"a.bcde.", "a.bcde"),
+        (["a", ".bc.d."], ".", b"a.bc.", "a.bc"),
+        (["a....b"], "..", b"a...", "a."),
+    ],
+)
+async def test_merged_event_stops_only_after_min_tokens(
+    texts, stop_text, expected_data, expected_text
+):
+    output, sink = create_buffer([stop_text], min_tokens=3)
+    deltas = [Delta(list(text.encode()), text) for text in texts]
+    await output.count_stops_after_min_tokens(deltas, list(b"."), ByteApi(None).detokenize_prompt)
+    output.add_deltas(deltas)
+    await output.remove_tokens_after_stop(list(b"."), ByteApi(None).detokenize_prompt)
+    output.finish(1)
+    assert (bytes(sink.token_ids), sink.text) == (expected_data, expected_text)
+
+
+@pytest.mark.parametrize(("stop_reason", "expected_text"), [(None, "a"), (36, "a"), ("$", "a$")])
+async def test_stop_field_does_not_add_the_text_of_an_eos_token(stop_reason, expected_text):
+    class Client:
+        async def stream_events(self, path, body, decoder, on_response):
+            choice = {"text": "a$", "token_ids": list(b"a$"), "finish_reason": "stop"}
+            yield [decoder.decode(json.dumps({"choices": [choice | {"stop_reason": stop_reason}]}))]
+
+    completion = ServerRequest(None, [1], 9, 0, False, "", {"include_stop_str_in_output": True})
+    batches = [batch async for batch in ByteApi(Client()).stream_completion(completion, None)]
+    assert batches[0][0].text == expected_text
 
 
 def test_detected_repetition_finishes_the_output():

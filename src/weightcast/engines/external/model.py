@@ -232,6 +232,9 @@ class ExternalModel(Model):
                     sink.set_prompt_details(PromptDetails(prompt_ids))
                     is_report_due = False
                 await self.api.mark_partial_endings(deltas)
+                await output.count_stops_after_min_tokens(
+                    deltas, completion.prompt_ids, self.api.detokenize_prompt
+                )
                 output.add_deltas(deltas)
                 if output.has_stop_text:
                     break

@@ -5,6 +5,7 @@ token is held while its text is incomplete, or may be the start of a stop string
 reason stop strings are matched here: a server would report a token and withhold its text.
 """
 
+import re
 from collections.abc import Awaitable, Callable
 
 from weightcast.engines.external.client import ServerError
@@ -15,6 +16,11 @@ from weightcast.engines.logprobs import select_top_logprobs
 
 # vLLM and SGLang also abort with status 200. Only repetition_detection gives "repetition".
 _FINISH_REASONS = {"length": "length", "repetition": "stop", "stop": "stop"}
+
+
+def _find_occurrences(stop_text: str, text: str) -> list[int]:
+    """Return each start index, also of occurrences that overlap."""
+    return [match.start() for match in re.finditer(f"(?={re.escape(stop_text)})", text)]
 
 
 class OutputBuffer:
@@ -36,6 +42,36 @@ class OutputBuffer:
         self._stop_text = ""
         self._last_delta_token_count = 0
         self._last_forwarded_ids: list[int] = []
+        self._late_stop_counts: dict[str, int] = {}  # From `count_stops_after_min_tokens`.
+
+    async def count_stops_after_min_tokens(
+        self,
+        deltas: list[Delta],
+        context_ids: list[int],
+        detokenize: Callable[[list[int]], Awaitable[str]],
+    ) -> None:
+        """Call it before `add_deltas`: a merged event may span the end of `min_tokens`."""
+        early_count = self._remaining_count - self._stoppable_count
+        if early_count <= 0 or not self._request.stop_texts:
+            return
+        token_ids, text = (
+            (self._last_forwarded_ids or context_ids[-1:]) + self._token_ids,
+            self._text,
+        )
+        early_count += len(token_ids)
+        for delta in deltas:
+            if len(token_ids) < early_count:
+                token_ids, text = token_ids + delta.token_ids, text + delta.text
+        stop_texts = [stop for stop in self._request.stop_texts if stop in text]
+        if stop_texts and len(token_ids) > early_count:
+            text, early_text = (
+                await detokenize(token_ids),
+                await detokenize(token_ids[:early_count]),
+            )
+            self._late_stop_counts = {
+                stop: len(_find_occurrences(stop, text)) - len(_find_occurrences(stop, early_text))
+                for stop in stop_texts
+            }
 
     def add_deltas(self, deltas: list[Delta]) -> None:
         """Forward what is final. The last tokens wait for `finish`, so that they travel with it."""
@@ -62,9 +98,10 @@ class OutputBuffer:
 
         async def count_stops(token_count: int) -> int:
             text = await detokenize(previous_ids + self._token_ids[:token_count])
-            return text.count(self._stop_text)
+            return len(_find_occurrences(self._stop_text, text))
 
-        start = len(self._token_ids) - self._last_delta_token_count
+        late_count = self._stoppable_count - self._remaining_count
+        start = len(self._token_ids) - min(self._last_delta_token_count, late_count)
         previous_stop_count, end = await count_stops(start), len(self._token_ids)
         while end - 1 > start and await count_stops(end - 1) > previous_stop_count:
             end -= 1
@@ -106,13 +143,22 @@ class OutputBuffer:
         if matches := [
             (index, len(stop))
             for stop in self._request.stop_texts
-            if (index := text.find(stop, max(0, previous_length - len(stop) + 1))) >= 0
+            if (index := self._find_stop_text(stop, previous_length)) >= 0
         ]:
             index, length = min(matches)
             self._stop_text = text[index : index + length]
             self._text = text[: index + length * self._request.includes_stop_text]
             self._finish_reason, self.has_stop_text = "stop", True
         return self.has_stop_text
+
+    def _find_stop_text(self, stop_text: str, previous_length: int) -> int:
+        """Return the index of its first occurrence that ends in the last delta's stoppable part."""
+        start = max(0, previous_length - len(stop_text) + 1)
+        if self._remaining_count + self._last_delta_token_count <= self._stoppable_count:
+            return self._text.find(stop_text, start)
+        indexes = [index for index in _find_occurrences(stop_text, self._text) if index >= start]
+        late_count = min(len(indexes), self._late_stop_counts.get(stop_text, 0))
+        return indexes[-late_count] if late_count > 0 else -1
 
     def _forward_tokens(self, token_count: int, text_length: int) -> None:
         token_ids, self._token_ids = self._token_ids[:token_count], self._token_ids[token_count:]

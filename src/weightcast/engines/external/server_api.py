@@ -89,6 +89,7 @@ class _Choice(msgspec.Struct, gc=False):
     token_ids: list[int] | None = None
     logprobs: _Logprobs | None = None
     finish_reason: str | None = None
+    stop_reason: int | str | None = None  # A string only for a stop string.
 
 
 class _Event(msgspec.Struct, gc=False):
@@ -232,7 +233,19 @@ class ServerApi:
                         deltas.append(Delta(token_ids, choice.text, logprobs, choice.finish_reason))
                         if choice.logprobs and completion.top_logprob_count:
                             deltas[-1].top_logprobs = choice.logprobs.parse_top_logprobs()
+                        keeps_stop_text = body.get("include_stop_str_in_output")
+                        if keeps_stop_text and not isinstance(choice.stop_reason, str):
+                            await self._remove_eos_text(deltas[-1])
                 yield deltas
+
+    async def _remove_eos_text(self, delta: Delta) -> None:
+        """`include_stop_str_in_output` also keeps the text of an EOS token that is not special."""
+        if delta.finish_reason == "stop" and delta.text and (eos_ids := delta.token_ids[-1:]):
+            # A tokenizer may strip the leading space of a text's first token.
+            start = len(await self.detokenize_prompt(eos_ids))
+            delta.text = delta.text.removesuffix(
+                (await self.detokenize_prompt(eos_ids * 2))[start:]
+            )
 
 
 class ReloadableServerApi(ServerApi, ABC):
