@@ -38,6 +38,7 @@ _SAMPLER_SETTINGS = {
 _WEIGHT_SUFFIXES = (".gguf", ".safetensors")
 _SHARD_INDEX = re.compile(r"-\d{5}(?=-of-\d{5}\.gguf$)")
 _FULL_CONTEXT_MESSAGE = "exceeds the available context size"
+_MAX_COMPARED_EVENT_COUNT = 4  # Their logprobs tell which of several sequences was omitted.
 _MAX_ENDING_SAMPLE_COUNT = 256
 _MAX_OVERFLOW_COUNT = 3  # Of one request. Only the first precedes the limit on the context.
 
@@ -231,7 +232,7 @@ class LlamaCppApi(ServerApi):
                 if pending_events and not is_stateful:
                     del pending_events[1:]
                     break
-        for event in pending_events:
+        for index, event in enumerate(pending_events):
             if event.error is not None:
                 raise create_stream_error(event.error)
             deltas = []
@@ -243,13 +244,29 @@ class LlamaCppApi(ServerApi):
                     bodies = _list_ending_bodies(completion, context_ids, token_count, is_stateful)
                     deltas = await self._omissions.recover_ending(completion, context_ids, bodies)
                 else:
-                    omission = Omission(token_count, event.tokens[0], event.content.encode())
+                    later_events = pending_events[index : index + _MAX_COMPARED_EVENT_COUNT]
+                    omission = Omission(
+                        token_count,
+                        event.tokens[0],
+                        event.content.encode(),
+                        _list_consecutive_logprobs(later_events),
+                    )
                     deltas = await self._omissions.recover_tokens(completion, context_ids, omission)
                 await confirm_identity()
                 streamed.token_ids += (token_id for delta in deltas for token_id in delta.token_ids)
             yield [*deltas, _append_event(streamed, event)]
         if streamed.finish_reason is None and (is_stateful or not pending_events):
             raise ServerError("the stream ended without a finish_reason")
+
+
+def _list_consecutive_logprobs(events: list[_Event]) -> list[tuple[int, float]]:
+    """Return the token IDs and logprobs of `events`, up to the next omission."""
+    return [
+        (position.id, position.logprob)
+        for token_count, event in enumerate(events, events[0].tokens_predicted)
+        if event.tokens_predicted == token_count
+        for position in event.completion_probabilities
+    ]
 
 
 def _append_event(streamed: Delta, event: _Event) -> Delta:

@@ -7,7 +7,7 @@ nearly always determine them. Generating them again would not: logits depend on 
 import codecs
 import math
 import random
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -19,6 +19,7 @@ from weightcast.engines.logprobs import select_top_logprobs
 _ALL_CANDIDATES = 1 << 20  # The server clamps it to its vocabulary.
 _CANDIDATE_COUNTS = (256, _ALL_CANDIDATES)
 _MIN_TEMPERATURE = 1e-5
+_LOGPROB_TOLERANCE = 0.02  # For one token. Logits depend on the batch.
 
 
 class _Candidate(msgspec.Struct, gc=False):
@@ -43,6 +44,7 @@ class Omission(NamedTuple):
     token_count: int
     next_token_id: int
     data: bytes  # Of the omitted tokens and the next one.
+    later_logprobs: Sequence[tuple[int, float]] = ()  # With token IDs, from the next token on.
 
 
 def _ends_inside_character(data: bytes) -> bool:
@@ -68,11 +70,9 @@ class OmissionResolver:
             raise ServerError(f"the server omitted tokens that are not valid UTF-8: {omission}")
         if len(sequences) == 1 and not completion.has_logprobs:
             return [Delta([token_id], "") for token_id in sequences[0]]
-        scored_ids = [omission.next_token_id] * (len(sequences) > 1)
-        outputs = [
-            await self._score_tokens(completion, context_ids, [*token_ids, *scored_ids])
-            for token_ids in sequences
-        ]
+        if len(sequences) == 1:
+            return await self._score_tokens(completion, context_ids, sequences[0])
+        outputs = await self._list_possible_outputs(completion, context_ids, omission, sequences)
         generator = random.Random(f"{completion.seed} {len(context_ids)}")
         return _select_output(completion, outputs, generator)[: omission.token_count]
 
@@ -105,6 +105,33 @@ class OmissionResolver:
                     Delta([], text),
                 ]
         return []
+
+    async def _list_possible_outputs(
+        self,
+        completion: ServerRequest,
+        context_ids: list[int],
+        omission: Omission,
+        sequences: list[list[int]],
+    ) -> list[list[Delta]]:
+        """Return those that fit `later_logprobs` and the truncation best, with the next token."""
+        later_ids = [token_id for token_id, _ in omission.later_logprobs]
+        candidates = []
+        for sequence in sequences:
+            token_ids = sequence + (later_ids or [omission.next_token_id])
+            positions = [
+                (token_id, await self._read_logprobs(context_ids + token_ids[:index], token_id))
+                for index, token_id in enumerate(token_ids)
+            ]
+            pairs = zip(positions[len(sequence) :], omission.later_logprobs, strict=False)
+            error = max((abs(row[key] - value) for (_, row), (key, value) in pairs), default=0.0)
+            del positions[len(sequence) + 1 :]
+            is_truncated = any(_is_truncated(completion, *position) for position in positions)
+            deltas = [_create_delta(completion, *position) for position in positions]
+            candidates.append((error, is_truncated, deltas))
+        max_error = min(error for error, _, _ in candidates) + _LOGPROB_TOLERANCE
+        candidates = [candidate for candidate in candidates if candidate[0] <= max_error]
+        outputs = [deltas for _, is_truncated, deltas in candidates if not is_truncated]
+        return outputs or [deltas for _, _, deltas in candidates]
 
     def _list_sequences(self, data: bytes, start: int, token_count: int) -> Iterator[list[int]]:
         """Yield each sequence of `token_count` omitted tokens with the bytes `data[start:]`."""
@@ -155,6 +182,23 @@ class OmissionResolver:
 def _create_delta(completion: ServerRequest, token_id: int, logprobs: dict[int, float]) -> Delta:
     top_logprobs = select_top_logprobs(logprobs.items(), completion.top_logprob_count)
     return Delta([token_id], "", [logprobs[token_id]], None, [top_logprobs])
+
+
+def _is_truncated(completion: ServerRequest, token_id: int, logprobs: dict[int, float]) -> bool:
+    """Return whether `min_p`, `top_k` or `top_p` excludes it, without penalties and grammars."""
+    parameters = completion.parameters
+    temperature = max(parameters.get("temperature", 1.0), _MIN_TEMPERATURE)
+    biases = parameters.get("logit_bias", {})
+    scores = {key: value + biases.get(str(key), 0) for key, value in logprobs.items()}
+    max_score = max(scores.values())
+    weights = {key: math.exp((score - max_score) / temperature) for key, score in scores.items()}
+    kept_weights = sorted(
+        (weight for weight in weights.values() if weight >= parameters.get("min_p", 0)),
+        reverse=True,
+    )[: parameters.get("top_k")]
+    preceding_weight = sum(weight for weight in kept_weights if weight > weights[token_id])
+    max_weight: float = parameters.get("top_p", math.inf) * sum(kept_weights)
+    return weights[token_id] < kept_weights[-1] or preceding_weight >= max_weight
 
 
 def _select_output(
