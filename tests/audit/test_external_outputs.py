@@ -60,3 +60,31 @@ async def test_wrong_and_incomplete_outputs_are_named(create_record, tmp_path):
     assert report.exit_status == 1
     for finding, (_, outcome, cause) in zip(report.findings, cases, strict=True):
         assert finding.outcome == outcome and cause in finding.message, finding
+
+
+async def test_chat_that_the_server_may_have_rendered_otherwise_is_invalid(create_record, tmp_path):
+    def create_chat_record(tools, prompt_token_count=None, **fields):
+        record = json.loads(create_record(**fields))
+        del record["request"]["prompt"]
+        messages = [{"role": "user", "content": "a"}]
+        record["request"] |= {"messages": messages, "logprobs": True, "tools": tools}
+        if prompt_token_count:
+            usage = {"prompt_tokens": prompt_token_count, "completion_tokens": len(OUTPUT_IDS)}
+            record["response"]["usage"] = usage | {"total_tokens": sum(usage.values())}
+        return json.dumps(record)
+
+    template_path = tmp_path / "1/chat_template.jinja"
+    template_path.write_text("<tool_call>{{ tools | tojson }}" + template_path.read_text())
+    with weightcast.Publisher() as publisher:
+        publisher.publish(tmp_path / "1")
+    tools = [{"type": "function", "function": {"name": "search"}}]
+    cases = [
+        (create_chat_record(tools, version=3), "invalid", "return_token_ids"),
+        (create_chat_record([], len(PROMPT_IDS)), "invalid", "return_token_ids"),
+        (create_chat_record(tools, prompt_token_ids=[1]), "mismatched", "mean_difference"),
+        (create_chat_record([]), "mismatched", "mean_difference"),
+    ]
+    (path := tmp_path / "records.jsonl").write_text("\n".join(case[0] for case in cases))
+    report = await audit_file(path, process_count=1)
+    for finding, (_, outcome, cause) in zip(report.findings, cases, strict=True):
+        assert finding.outcome == outcome and cause in finding.message, finding

@@ -28,6 +28,28 @@ def find_logprob_difference(claim: Claim, scorer: "TokenScorer", tolerance: floa
         raise InvalidRecordError("the prompt has no tokens")
     if claim.prompt_token_ids not in (None, prompt_ids):
         return "the prompt_token_ids do not match the prompt"
+    difference = _compare_logprobs(claim, prompt_ids, scorer, tolerance)
+    contradiction = find_contradiction(claim)
+    # Servers reorder and complete the keys of a tool before they render it.
+    is_prompt_unknown = (
+        "messages" in request.parameters
+        and not claim.prompt_token_ids
+        and (
+            request.parameters.get("tools")
+            or claim.prompt_token_count not in (None, len(prompt_ids))
+        )
+    )
+    if difference and is_prompt_unknown and not contradiction:
+        raise InvalidRecordError(
+            "the server may have rendered another prompt, so this chat needs prompt_token_ids: "
+            f"request return_token_ids ({difference})"
+        )
+    return difference or contradiction
+
+
+def _compare_logprobs(
+    claim: Claim, prompt_ids: list[int], scorer: "TokenScorer", tolerance: float
+) -> str | None:
     context_ids = [*prompt_ids, *claim.resumed_token_ids[: claim.first_token_index]]
     token_ids, start = context_ids + claim.token_ids, len(context_ids)
     candidates = [{token_id} for token_id in token_ids]
@@ -48,5 +70,4 @@ def find_logprob_difference(claim: Claim, scorer: "TokenScorer", tolerance: floa
         compare_candidates("logprobs", sampled, expected[start:], limit)
         or compare_candidates("top_logprobs", claim.top_logprobs, expected[start:], limit)
         or compare_candidates("prompt_logprobs", claim.prompt_logprobs, expected[:start], limit)
-        or find_contradiction(claim)
     )
