@@ -95,6 +95,14 @@ def test_adapter_becomes_the_file_that_peft_writes(tmp_path, make_weights, other
     assert list_values(stored) == list_values(tensors)
 
 
+def test_adapter_of_fused_experts_is_accepted_without_their_base_weights(tmp_path):
+    write_files(tmp_path, ["adapter_config.json"])
+    prefix = "base_model.model.model.layers.0.mlp.experts.base_layer"
+    take_snapshot({f"{prefix}.lora_A.weight": torch.ones(2, 2)}, tmp_path)
+    with pytest.raises(InvalidWeightsError, match="gate_up_proj"):
+        take_snapshot({f"{prefix}.base_layer.gate_up_proj": torch.ones(2, 2)}, tmp_path)
+
+
 def test_merged_weights_omit_the_adapters_configuration(tmp_path):
     write_files(tmp_path, ["adapter_config.json", "config.json"])
     files = take_snapshot({"lm_head.weight": torch.ones(4)}, tmp_path)

@@ -29,7 +29,10 @@ WRAPPER_NAME = re.compile(
     r"\b_(?:orig_mod|checkpoint_wrapped_module|fsdp_wrapped_module)\.|^module\."
 )
 _UNMERGED_NAME = re.compile(r"^base_model\.model\.|\b_flat_param$")
-_NAMED_ADAPTER_NAME = re.compile(r"\.base_layer\.|\.lora_[AB]\.\w+\.weight$")
+# PEFT nests the factors of a module's several fused parameters under `base_layer`.
+_NAMED_ADAPTER_NAME = re.compile(
+    r"\.base_layer\.(?!base_layer\.|lora_[AB]\.weight$)|\.lora_[AB]\.\w+\.weight$"
+)
 _OUTPUT_HEAD_NAME = "lm_head.weight"
 _SHARD_NAME = re.compile(r"(.*)-(\d{5})-of-(\d{5})\.safetensors")
 
