@@ -1,8 +1,11 @@
 """One rank of the distributed tests: rank_program.py SCENARIO RANK RANK_COUNT WORK_DIRECTORY"""
 
+import asyncio
 import json
 import os
+import signal
 import sys
+import threading
 from contextlib import nullcontext, suppress
 from itertools import chain
 from pathlib import Path
@@ -17,9 +20,12 @@ from torch.distributed.tensor import DTensor, Shard, distribute_tensor
 
 import weightcast
 from weightcast.publisher.file_pool import FilePool
+from weightcast.publisher.log_writer import LogWriter
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.pipeline import UploadPipeline
+from weightcast.publisher.ranks.gloo_group import GlooGroup
 from weightcast.publisher.ranks.local_shards import LocalShards
+from weightcast.publisher.ranks.shard_holders import HolderElection
 from weightcast.publisher.snapshot import Snapshot
 
 scenario, work_directory = sys.argv[1], Path(sys.argv[4])
@@ -70,6 +76,26 @@ def publish_with_error(publisher, owner, method_name, **options):
     """On rank 1, the method raises an exception that is not a WeightcastError."""
     with mock.patch.object(owner, method_name, raise_device_error) if rank == 1 else nullcontext():
         publish(publisher, weights, **options)
+
+
+def publish_with_interrupt(publisher, weights, owner, method_name, interrupted_ranks):
+    """SIGINT arrives in the method's first call."""
+    method, pending_ranks = getattr(owner, method_name), set(interrupted_ranks)
+
+    def interrupt_method(*arguments):
+        if rank in pending_ranks:
+            pending_ranks.clear()
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            if owner is LogWriter:
+                return asyncio.sleep(100)
+        return method(*arguments)
+
+    with (
+        mock.patch.object(owner, method_name, interrupt_method),
+        mock.patch("weightcast.publisher.ranks.gloo_group.TIMEOUT_MARGIN_SECONDS", 100),
+        suppress(KeyboardInterrupt, weightcast.WeightcastError),
+    ):
+        publisher.publish(weights)
 
 
 def train_one_step():
@@ -170,6 +196,21 @@ with weightcast.DistributedPublisher() as publisher:
         with mock.patch.object(FilePool, "acquire", raise_device_error) if rank else nullcontext():
             publish_synchronously(publisher, {f"stage{rank}": torch.ones(3)})
         publish(publisher, weights)
+    elif scenario == "interrupts":
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        weights["columns"] = weights["columns"].full_tensor()  # No rank may skip a redistribution.
+        weights["sub_mesh"] = sub_mesh_tensor
+        for interrupted_ranks in ([0], range(rank_count)):
+            for items, owner, method_name in (
+                (weights, GlooGroup, "_gather_tensors"),
+                (weights, LocalShards, "add_collection"),
+                (iter(weights.items()), HolderElection, "needs_copy"),
+                (weights, LocalShards, "read_shard"),
+                (weights, LogWriter, "commit"),
+            ):
+                publish_with_interrupt(publisher, items, owner, method_name, interrupted_ranks)
+        publish(publisher, weights)
+        save_expected_weights()
     elif scenario == "order":
         tensors = {"first": torch.arange(36.0).reshape(6, 6), "second": torch.zeros(6, 6)}
         items = [(name, distribute_tensor(t, mesh, [Shard(1)])) for name, t in tensors.items()]

@@ -121,6 +121,14 @@ def test_publisher_is_usable_after_a_generator_or_an_allocation_has_failed(clust
             assert "device error" in outcome
 
 
+def test_publisher_is_usable_after_sigint_on_one_rank_or_on_all(fetch_version, tmp_path):
+    results = run_ranks("interrupts", tmp_path)
+    assert [last["outcome"] for _, last in results] == [2] * RANK_COUNT
+    expected, actual = load_tensors(tmp_path), load_tensors(fetch_version(2))
+    actual.setdefault("11.weight", actual["0.weight"])
+    torch.testing.assert_close(actual, expected, rtol=0, atol=0)
+
+
 def test_different_orders_on_the_ranks_never_mix_tensors(fetch_version, tmp_path):
     for _, _, generator in run_ranks("order", tmp_path):
         assert "in different orders" in str(generator["outcome"])

@@ -147,11 +147,17 @@ class DistributedPublisher(Publisher):
             if any(item.cast != cast for item in arguments):
                 raise ConfigurationError("dtype or keep_dtype differs between the ranks")
             local_shards = LocalShards(model_format, cast)
-            if any(item.is_generator for item in arguments):
-                election = HolderElection(group, request, previous_ranks)
-                local_shards.add_generator(weights, election)
-                holder_ranks = election.table.ranks
-            inputs = group.run_on_all(open_inputs, _Inputs, request)
+            try:
+                if any(item.is_generator for item in arguments):
+                    election = HolderElection(group, request, previous_ranks)
+                    local_shards.add_generator(weights, election)
+                    holder_ranks = election.table.ranks
+                inputs = group.run_on_all(open_inputs, _Inputs, request)
+            except BaseException as error:
+                # If a rank has skipped an asynchronous collective, later ones would mix tensors.
+                if local_shards.redistributed_names and not isinstance(error, InvalidWeightsError):
+                    group.disconnect(error)
+                raise
             shards_by_rank = [rank_inputs.shards for rank_inputs in inputs]
             digests_by_rank = group.run_on_all(hash_replicas, dict[str, bytes], request)
             if len(set(group.run_on_all(lay_out_shards, bytes, request))) > 1:

@@ -272,7 +272,7 @@ class Publisher:
 
         def hand_over_reservation() -> ResultT:
             reservation.is_handed_over = True
-            with reservation.release_on_error(), self._group.disconnect_on_local_error():
+            with reservation.release_on_error(), self._group.disconnect_on_local_error(request):
                 self._prepare_later_publishes(snapshot)
             return publish(request, snapshot, reservation)
 
@@ -286,13 +286,16 @@ class Publisher:
             if self._is_closed:
                 raise ConfigurationError("this Publisher is closed")
             self._request = request
-            with self._group.disconnect_on_local_error():
-                self._check_request(request)
-                self._wait_for_preallocation()
-                snapshot = self._create_snapshot(weights, extra_files, request)
-                reservation.snapshot = snapshot
+            self._check_request(request)
+            self._wait_for_preallocation()
+            snapshot = self._create_snapshot(weights, extra_files, request)
+            reservation.snapshot = snapshot
             cancel = functools.partial(self._session.cancel_publish, request)
             return call_uninterrupted(hand_over_reservation, cancel)
+        except BaseException as error:
+            if self._request is request and not reservation.is_handed_over:
+                self._group.abort_publish(error, request)
+            raise
         finally:
             if not reservation.is_handed_over:
                 reservation.release()
@@ -312,7 +315,7 @@ class Publisher:
             finally:
                 future.record_thread_end()
 
-        with reservation.release_on_error(), self._group.disconnect_on_local_error():
+        with reservation.release_on_error(), self._group.disconnect_on_local_error(request):
             if (comparison := self._session.plan_comparison(snapshot, request)) is None:
                 self._group.run_on_all(snapshot.copy_all, None, request)
         self._async_publishes.append(future := PublishFuture(request))
@@ -373,7 +376,7 @@ class Publisher:
         comparison: Comparison | None = None,
     ) -> PublishedVersion:
         try:
-            with self._group.disconnect_on_local_error():
+            with self._group.disconnect_on_local_error(request):
                 entry = self._session.publish(snapshot, request, comparison)
         except BaseException:
             self.metrics.record_failure()

@@ -69,6 +69,7 @@ class PublishRequest:
         self.may_be_retry = request_id is not None
         self.request_id = uuid.uuid4().hex if request_id is None else request_id
         self.is_cancelled = False  # The call was interrupted. It counts as timed out.
+        self.has_failed_on_all_ranks = False  # They have learned that in the same exchange.
         self._start_time = time.monotonic()
         self.phase_seconds: dict[str, float] = {}
         self._has_default_timeout = timeout_seconds is None

@@ -409,7 +409,7 @@ class PublishSession:
 
     def _close_upload(self) -> None:
         if self._upload is not None:
-            self._loop.run(self._withdraw_upload())
+            self._loop.run(self._withdraw_upload(), is_cancellable=False)
 
     def _copy_payloads(self) -> dict[int, EncodedChunk]:
         assert self._upload is not None, "the publish has no upload"

@@ -24,18 +24,21 @@ class LoopThread:
             self._loop.close()
             raise
 
-    def run(self, coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+    def run(
+        self, coroutine: Coroutine[Any, Any, ResultT], *, is_cancellable: bool = True
+    ) -> ResultT:
         """Wait for `coroutine`, which has its own timeout. KeyboardInterrupt cancels it."""
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
         try:
-            self._futures.add(future)
+            if is_cancellable:
+                self._futures.add(future)
             return future.result()
         finally:
             self._futures.discard(future)
             future.cancel()
 
     def cancel_coroutines(self) -> None:
-        """Make each `run` in progress raise CancelledError."""
+        """Make each `run` in progress with `is_cancellable` raise CancelledError."""
         for future in list(self._futures):
             future.cancel()
 
@@ -45,7 +48,7 @@ class LoopThread:
         async def call_function() -> ResultT:
             return function()
 
-        return self.run(call_function())
+        return self.run(call_function(), is_cancellable=False)
 
     def call_soon(self, function: Callable[..., object], *arguments: object) -> None:
         self._loop.call_soon_threadsafe(function, *arguments)

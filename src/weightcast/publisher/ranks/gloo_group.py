@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
 from typing import Any
@@ -17,6 +18,7 @@ from weightcast.errors import ConfigurationError, RankFailedError, WeightcastErr
 from weightcast.publisher.gloo_interface import INTERFACE_VARIABLE, select_gloo_interface
 from weightcast.publisher.ranks.rank_group import RankGroup, ResultT
 from weightcast.publisher.request import PublishRequest
+from weightcast.system.interrupts import call_uninterrupted
 
 # A rank whose own timeout expires needs time to report that to the others.
 TIMEOUT_MARGIN_SECONDS = 5.0
@@ -37,7 +39,7 @@ class GlooGroup(RankGroup):
         if not (distributed.is_available() and distributed.is_initialized()):
             raise ConfigurationError("call torch.distributed.init_process_group first")
         self._failure: str | None = None
-        self._shared_error: Exception | None = None
+        self._exchange_lock = threading.Lock()  # An abort may overlap a HolderElection's round.
         self._group: Any = None
         self._backend: Any = None  # After `_group`, so that it is freed last; see `close`.
         hosts = [os.environ.get("MASTER_ADDR")]
@@ -68,35 +70,32 @@ class GlooGroup(RankGroup):
         try:
             own_outcome = _Outcome(request.call_index, msgspec.msgpack.encode(function()))
         except Exception as error:
-            shared = error if isinstance(error, WeightcastError) else RankFailedError(repr(error))
-            failure = _Outcome(request.call_index, b"", type(shared).__name__, str(shared))
-            with contextlib.suppress(RankFailedError):
-                self._gather_outcomes(failure, request)
-            self._shared_error = error
+            self._share_error(error, request)
             raise
-        outcomes = self._gather_outcomes(own_outcome, request)
-        for rank, outcome in enumerate(outcomes):
-            if outcome.error_class is not None:
-                error_class = getattr(errors, outcome.error_class, WeightcastError)
-                self._shared_error = error_class(f"rank {rank}: {outcome.error_message}")
-                raise self._shared_error
+        outcomes = self._run_exchange(lambda: self._gather_outcomes(own_outcome, request), request)
+        _raise_first_error(outcomes)
         return [msgspec.msgpack.decode(outcome.result, type=result_type) for outcome in outcomes]
 
     @contextlib.contextmanager
-    def disconnect_on_local_error(self) -> Iterator[None]:
+    def disconnect_on_local_error(self, request: PublishRequest) -> Iterator[None]:
         try:
             yield
         except BaseException as error:
-            if error is not self._shared_error:
-                self._failure = self._failure or f"an earlier publish failed with {error!r}"
-                self.close()
+            self._disconnect_unless_shared(error, request)
             raise
-        finally:
-            self._shared_error = None  # Its traceback refers to the caller's tensors.
 
-    def mark_error_as_shared(self, error: Exception) -> None:
-        if self._failure is None:
-            self._shared_error = error
+    def abort_publish(self, error: BaseException, request: PublishRequest) -> None:
+        try:
+            request.is_cancelled = True
+            self._share_error(error, request)
+        finally:
+            self._disconnect_unless_shared(error, request)
+
+    def disconnect(self, error: BaseException) -> None:
+        self._failure = self._failure or f"an earlier publish failed with {error!r}"
+        if self._group is not None:
+            self._close_connections()
+        self.close()
 
     def transfer_tensors(
         self,
@@ -105,11 +104,16 @@ class GlooGroup(RankGroup):
         request: PublishRequest,
     ) -> None:
         """Send and receive (rank, CPU tensor) pairs. Each pair of ranks lists them in one order."""
-        with self._convert_errors():
-            operations = [self._group.recv([tensor], rank, 0) for rank, tensor in receives]
-            operations += [self._group.send([tensor], rank, 0) for rank, tensor in sends]
-            for operation in operations:
-                operation.wait(_get_timeout(request))
+
+        def transfer_unless_aborted() -> None:
+            _raise_first_error(self._gather_outcomes(_Outcome(request.call_index), request))
+            with self._convert_errors():
+                operations = [self._group.recv([tensor], rank, 0) for rank, tensor in receives]
+                operations += [self._group.send([tensor], rank, 0) for rank, tensor in sends]
+                for operation in operations:
+                    operation.wait(_get_timeout(request))
+
+        self._run_exchange(transfer_unless_aborted, request)
 
     def close(self) -> None:
         """Freeing the backend closes the connections, which fails the ranks that wait.
@@ -123,6 +127,36 @@ class GlooGroup(RankGroup):
                 distributed.destroy_process_group(self._group)
         self._group = None
         self._backend = None
+
+    def _share_error(self, error: BaseException, request: PublishRequest) -> None:
+        shared = error if isinstance(error, WeightcastError) else RankFailedError(repr(error))
+        failure = _Outcome(request.call_index, b"", type(shared).__name__, str(shared))
+        with contextlib.suppress(RankFailedError):
+            self._run_exchange(lambda: self._gather_outcomes(failure, request), request)
+
+    def _disconnect_unless_shared(self, error: BaseException, request: PublishRequest) -> None:
+        if self._failure or not request.has_failed_on_all_ranks:
+            self.disconnect(error)
+
+    def _run_exchange(self, function: Callable[[], ResultT], request: PublishRequest) -> ResultT:
+        """An interrupt waits for `function`, so that the ranks stay in step."""
+
+        def call_function() -> ResultT:
+            if not self._exchange_lock.acquire(timeout=TIMEOUT_MARGIN_SECONDS):
+                raise RankFailedError("the previous exchange between the ranks has not ended")
+            try:
+                if request.has_failed_on_all_ranks:
+                    raise RankFailedError("the publish has already failed on every rank")
+                return function()
+            except WeightcastError:
+                raise
+            except BaseException as error:  # If `call_uninterrupted` cannot use its thread.
+                self._failure = self._failure or f"an exchange was interrupted by {error!r}"
+                raise
+            finally:
+                self._exchange_lock.release()
+
+        return call_uninterrupted(call_function, cancel=lambda: None)
 
     def _gather_outcomes(self, outcome: _Outcome, request: PublishRequest) -> list[_Outcome]:
         message = bytearray(msgspec.msgpack.encode(outcome))
@@ -142,6 +176,7 @@ class GlooGroup(RankGroup):
                     f"{outcome.call_index}, rank {rank} has call_index={other.call_index}"
                 )
                 raise RankFailedError(self._failure)
+        request.has_failed_on_all_ranks = any(item.error_class for item in outcomes)
         return outcomes
 
     def _gather_tensors(self, tensor: Any, request: PublishRequest) -> list[Any]:
@@ -176,6 +211,13 @@ class GlooGroup(RankGroup):
                 self._failure = f"another rank has failed, exited or timed out: {str(error)[:300]}"
                 self._close_connections()
         raise RankFailedError(self._failure)
+
+
+def _raise_first_error(outcomes: Sequence[_Outcome]) -> None:
+    for rank, outcome in enumerate(outcomes):
+        if outcome.error_class is not None:
+            error_class = getattr(errors, outcome.error_class, WeightcastError)
+            raise error_class(f"rank {rank}: {outcome.error_message}")
 
 
 def _get_timeout(request: PublishRequest) -> timedelta:

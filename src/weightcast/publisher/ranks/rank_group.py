@@ -26,12 +26,12 @@ class RankGroup:
         return [function()]
 
     @contextlib.contextmanager
-    def disconnect_on_local_error(self) -> Iterator[None]:
+    def disconnect_on_local_error(self, request: PublishRequest) -> Iterator[None]:
         """Fail the other ranks, for good, after an exception that `run_on_all` has not shared."""
         yield
 
-    def mark_error_as_shared(self, error: Exception) -> None:
-        """Stay connected after `error`: every rank has already failed at the same step."""
+    def abort_publish(self, error: BaseException, request: PublishRequest) -> None:
+        """Fail the other ranks' next `run_on_all`, or disconnect if they do not reach it soon."""
 
     def run_on_leader(
         self, function: Callable[[], ResultT], result_type: Any, request: PublishRequest

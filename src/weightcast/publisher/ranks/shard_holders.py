@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Self
 
 from weightcast.config import MIB
+from weightcast.errors import RankFailedError
 from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
 from weightcast.system.interrupts import InterruptibleCondition
@@ -76,7 +77,6 @@ class HolderElection:
         elif isinstance(error, Exception):
             self._rounds.exception()  # No round waits for a generator.
             self._generator_error = None
-            self._group.mark_error_as_shared(error)
 
     def needs_copy(self, key: ShardKey, length: int) -> bool:
         """Return whether this rank must copy the shard that its generator has just yielded."""
@@ -114,6 +114,8 @@ class HolderElection:
             )
             if self._generator_error is not None:
                 raise self._generator_error
+            if self._request.is_cancelled:
+                raise RankFailedError("the call was interrupted")
             if not (self._is_finished or self._request.remaining_seconds):
                 raise self._request.create_timeout_error("the generator of weights has not ended")
             shards, self._unreported_shards = self._unreported_shards, []
