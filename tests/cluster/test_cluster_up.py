@@ -19,9 +19,10 @@ from weightcast.cli.main import create_app
 from weightcast.config import KIB, MIB
 from weightcast.devtools.bench.synthetic_model import SyntheticModel
 from weightcast.devtools.bench.workload import ModelSpec, UpdateKind
-from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND, ClusterSpec, LocalCluster
 from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.errors import ConfigurationError
+from weightcast.log.lease_file import LEASE_FILE_NAME, MARKER_DIRECTORY
 
 
 def is_ready(opener: urllib.request.OpenerDirector, url: str) -> bool:
@@ -63,6 +64,15 @@ def test_printed_settings_publish_and_generate_until_sigterm(tmp_path, monkeypat
     assert launcher.returncode == 0
     wait_until(lambda: not find_marked_processes(f"TMPDIR={tmp_path}"))
     assert directories and not any(directory.exists() for directory in directories)
+
+
+def test_cluster_removes_the_lease_marker_of_an_origin_that_was_stopped():
+    with LocalCluster(ClusterSpec(origin_count=1, agent_count=0, gateway_count=0)) as cluster:
+        cluster.origins[0].terminate()
+        saved_hex = (cluster.origins[0].data_directory / LEASE_FILE_NAME).read_bytes().hex()
+        paths = MARKER_DIRECTORY.glob("weightcast-leases-*")
+        [marker_path] = [path for path in paths if path.name.rpartition("-")[2] in saved_hex]
+    assert not marker_path.exists()
 
 
 def test_tls_variables_apply_to_the_cluster(tmp_path):
