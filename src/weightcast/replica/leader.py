@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 from collections.abc import Collection
 from contextlib import suppress
 from typing import TYPE_CHECKING
@@ -44,6 +45,7 @@ class MemberLink:
         self.close_cause = ""
         self._standby_version, self._standby_boot_seconds = 0, 0.0  # When a standby first had it.
         self._progress_boot_seconds = 0
+        self._comparison_boot_seconds = -math.inf  # Of the last `compute_lag_seconds`.
         self._leader = leader
         self._call_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[bytes | None]] = {}
@@ -65,10 +67,16 @@ class MemberLink:
         has_progressed = self.state.progress_boot_seconds != self._progress_boot_seconds
         self._progress_boot_seconds = self.state.progress_boot_seconds
         newest_version = max(self.state.resident_versions, default=0)
-        has_progressed &= not exceeds_lag(newest_version, standby_version)  # It would be too late.
-        if has_progressed or newest_version >= min(self._standby_version, standby_version):
-            self._standby_version, self._standby_boot_seconds = standby_version, get_boot_seconds()
-        return get_boot_seconds() - self._standby_boot_seconds
+        now_seconds = get_boot_seconds()
+        is_new_standby = now_seconds - self._comparison_boot_seconds > STANDBY_TAKEOVER_SECONDS
+        self._comparison_boot_seconds = now_seconds
+        has_caught_up = newest_version >= min(self._standby_version, standby_version)
+        is_within_lag = not exceeds_lag(newest_version, standby_version)  # Else it is too late.
+        if (has_caught_up and is_new_standby) or (
+            is_within_lag and (has_progressed or has_caught_up)
+        ):
+            self._standby_version, self._standby_boot_seconds = standby_version, now_seconds
+        return now_seconds - self._standby_boot_seconds
 
     def fail_calls(self) -> None:
         for call_id in list(self._replies):
