@@ -10,6 +10,6 @@
 
 **Cost.** With loads above 6.4 s, idle sessions lose their keeper sooner.
 
-**Not fixed.** A reload (1.25 load times) of 28 s or more leaves no idle time. It keeps the 20 s, since every turn would otherwise cost two loads.
+**Later.** Loads of 22.4 s or more: [idle-keeper-near-deadline.md](idle-keeper-near-deadline.md).
 
 **Test.** `test_idle_keeper_time_starts_at_the_publish_and_leaves_time_for_the_load`.

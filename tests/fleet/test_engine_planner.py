@@ -302,7 +302,7 @@ def test_idle_sessions_lose_their_keeper_in_time_for_p4_and_keep_a_standby_copy(
     assert fleet.workers["w002:1"].loaded_version == 8
 
 
-def test_idle_sessions_keep_their_keeper_if_workers_share_two_slots():
+def test_idle_sessions_lose_their_keeper_if_workers_share_two_slots():
     class SharedHostFleet(Fleet):
         def _build_report(self, address):
             report = super()._build_report(address)
@@ -313,10 +313,12 @@ def test_idle_sessions_keep_their_keeper_if_workers_share_two_slots():
 
     fleet = SharedHostFleet((8, 0), (HEAD_VERSION, 0))
     fleet.run(60.0, session_counts={8: 1})
-    assert fleet.list_keepers(8) == ["w000:1"]
+    assert fleet.list_keepers(8) == []
 
 
-@pytest.mark.parametrize(("reload_seconds", "expected_seconds"), [(2, 20), (17, 11), (60, 20)])
+@pytest.mark.parametrize(
+    ("reload_seconds", "expected_seconds"), [(2, 20), (17, 11), (30, 1), (35, 1), (60, 20)]
+)
 def test_idle_keeper_time_starts_at_the_publish_and_leaves_time_for_the_load(
     reload_seconds, expected_seconds
 ):
@@ -327,9 +329,9 @@ def test_idle_keeper_time_starts_at_the_publish_and_leaves_time_for_the_load(
     fleet.plan(session_counts=session_counts)
     fleet.now_seconds += 100  # No report changes, so no planning round runs.
     fleet.host_versions = dict.fromkeys(fleet.workers, HEAD_VERSION)
-    fleet.run(expected_seconds - 1, session_counts=session_counts)
+    fleet.run(expected_seconds - 0.5, session_counts=session_counts)
     assert len(fleet.list_keepers(8)) == 1
-    fleet.run(2.0, session_counts=session_counts)
+    fleet.run(1.5, session_counts=session_counts)
     for address in fleet.workers:
         fleet.update_worker(address, reload_seconds=RELOAD_SECONDS)
     fleet.run(5.0, session_counts=session_counts)

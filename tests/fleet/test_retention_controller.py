@@ -1,4 +1,5 @@
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -135,6 +136,24 @@ async def test_failed_reload_is_reported(start_controller):
 
     _, controller = start_controller({5: 0}, RetentionPlan(1, (1,), (), (1,)), fail_reload)
     assert await wait_until_async(controller.get_failed_reload_versions) == (1,)
+
+
+async def test_slow_failure_is_reported_until_two_more_hosts_can_have_failed(
+    start_controller, monkeypatch
+):
+    clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
+    monkeypatch.setattr("weightcast.agent.retention.time", clock)
+
+    async def fail_reload(version):
+        clock.seconds += 60
+        raise VersionUnavailableError(f"{version=} is damaged")
+
+    host, controller = start_controller({5: 0}, RetentionPlan(1, (1,), (), (1,)), fail_reload)
+    await wait_until_async(controller.get_failed_reload_versions)
+    controller.set_plan(RetentionPlan(2))
+    for now_seconds, expected_versions in ((190, (1,)), (300, ())):
+        controller._update_reload(host.get_state(), now_seconds, tasks=None)
+        assert controller.get_failed_reload_versions() == expected_versions
 
 
 async def test_reload_is_cancelled_when_the_plan_drops_its_version(start_controller):

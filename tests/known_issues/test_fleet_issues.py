@@ -4,6 +4,7 @@ import pytest
 
 from tests.fleet import test_engine_planner, test_planner
 from tests.fleet.test_engine_planner import HEAD_VERSION
+from tests.support.cluster import wait_until_async
 from tests.support.host import (
     RecordingSink,
     install_version,
@@ -14,6 +15,7 @@ from tests.support.host import (
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.standin import StandinEngine
 from weightcast.errors import RequestRefusedError
+from weightcast.versions.state import EngineAction, EngineAssignment
 
 
 def expect_failure(reason: str):
@@ -47,12 +49,16 @@ def test_session_outlasts_a_publish_on_a_single_worker_with_one_version():
     assert not fleet.run(5.0, [HEAD_VERSION - 1]).unplaceable_versions
 
 
-@expect_failure("a gateway routes a request with weight_version as in-flight work")
-async def test_worker_that_is_too_far_behind_refuses_a_new_evaluation(tmp_path):
-    async with open_host(tmp_path) as host, run_executor(tmp_path, StandinEngine()) as executor:
+@expect_failure("an engine with one version can evaluate an old one only by being behind")
+async def test_keeper_that_is_too_far_behind_refuses_a_new_evaluation(tmp_path):
+    engine = StandinEngine(max_loaded_versions=1)
+    async with open_host(tmp_path) as host, run_executor(tmp_path, engine) as executor:
         entry = await install_version(host, 1)
         await wait_for_serving_version(executor, 1)
-        host.set_admission(0.0, "version_lag_exceeded")
+        assignment = EngineAssignment(EngineAction.KEEP, 1)
+        host.set_engine_assignments({executor.get_state().address: assignment}, 0)
+        await wait_until_async(lambda: executor.versions.get_engine_notice().assignment)
+        await install_version(host, 5)
         request = GenerationRequest(
             "a", 1, version=1, digest=entry.digest, can_hand_off=True, is_evaluation=True
         )

@@ -100,6 +100,31 @@ async def test_copy_of_a_version_that_the_log_has_lost_stops(host, executor, has
     assert sink.token_ids == compute_expected_tokens(7, 3)
 
 
+async def test_former_keeper_serves_its_load_although_earlier_deadlines_are_due(
+    host, executor, monkeypatch
+):
+    await keep_first_version_without_files(host, executor)
+    can_load, open_model = asyncio.Event(), executor.engine.open_model
+
+    def open_gated_model(pin):
+        model = open_model(pin)
+        model.load = can_load.wait
+        return model
+
+    monkeypatch.setattr(executor.engine, "open_model", open_gated_model)
+    await assign_engine(host, executor, "release", 1)
+    await wait_until_async(lambda: executor.get_state().loading_version == 2)
+    await install_version(host, 3)
+    await wait_until_async(lambda: executor.versions.get_current_version() == 3)
+    now_seconds = reload_schedule.get_boot_seconds()
+    monkeypatch.setattr(reload_schedule, "get_boot_seconds", lambda: now_seconds)
+    executor._schedule.load_seconds = 0.0
+    executor._schedule._head_boot_seconds = {2: now_seconds - 1e6 + 1, 3: now_seconds}
+    can_load.set()
+    await wait_until_async(lambda: executor.get_state().serving_version > 1)
+    assert executor.get_state().serving_version == 2
+
+
 async def test_worker_reloads_only_with_a_permit_for_its_version(host, executor):
     sink = start_request(executor, can_hand_off=True)
     await assign_engine(host, executor, "reload", 7)

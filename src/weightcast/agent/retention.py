@@ -22,11 +22,13 @@ from weightcast.errors import (
 from weightcast.fleet.eviction import (
     EvictionCost,
     HandoffWindow,
+    LoadTimes,
     rank_eviction_candidates,
     select_cancelled_evictions,
     select_early_evictions,
     select_reload,
 )
+from weightcast.fleet.keepers import MAX_FAILED_RELOAD_COUNT
 from weightcast.fleet.messages import RetentionPlan
 from weightcast.system.runtime import wait_for_event
 from weightcast.versions.state import HostState
@@ -73,6 +75,7 @@ class RetentionController:
         self._reload_version = reload_version
         self._plan = RetentionPlan()
         self._window = HandoffWindow()
+        self._load_times = LoadTimes()
         self._current_version = 0
         self._awaits_reload = False
         self._evicted_versions: dict[asyncio.Task[None], int] = {}  # By running eviction.
@@ -106,6 +109,7 @@ class RetentionController:
                 for version in select_cancelled_evictions(self._host.get_state(), self._plan):
                     self._host.cancel_eviction(version)
                 state, now_seconds = self._host.get_state(), time.monotonic()
+                self._load_times.record_state(state, now_seconds)
                 for version, window_seconds in self._select_evictions(state, now_seconds).items():
                     logger.debug(
                         "evicting: version=%d window_seconds=%.3f", version, window_seconds
@@ -116,6 +120,27 @@ class RetentionController:
                 self._update_reload(state, now_seconds, tasks)
                 await asyncio.sleep(0)  # The evictions must be in the next state.
                 await wait_for_event(self._has_changed, RECHECK_INTERVAL_SECONDS)
+
+    def should_defer_update(self) -> bool:
+        """Return whether the next download must wait for the slot of the version in service.
+
+        It would otherwise take a retained version from its requests at every publish, although the
+        engine can start no other load yet. A replica's load may itself be waiting for a download.
+        """
+        state, now_seconds = self._host.get_state(), time.monotonic()
+        self._load_times.record_state(state, now_seconds)
+        if self._host.has_free_slot or not self._load_times.has_timely_load(now_seconds):
+            return False
+        costs = [cost for cost, _ in rank_eviction_candidates(state, self._plan)]
+        if EvictionCost.SERVICE not in costs or state.local_client_count:
+            return False
+        return state.partition.is_whole and (
+            costs[0] is EvictionCost.RETAINED_ABORT
+            or (costs[0] >= EvictionCost.LOAD and self._is_reloading())
+        )
+
+    def _is_reloading(self) -> bool:
+        return self._reload is not None and not self._reload[1].done()
 
     async def free_slot(self) -> None:
         """Free a slot for a committed version now, at the least cost to requests.
@@ -183,9 +208,8 @@ class RetentionController:
     def _select_reload_victims(self, state: HostState, now_seconds: float) -> list[int]:
         """Return an evicting version, if such versions have denied a slot to an awaited reload."""
         evicting = [resident for resident in state.versions if resident.is_evicting]
-        is_reloading = self._reload is not None and not self._reload[1].done()
         is_awaited = select_reload(state, self._plan) in self._plan.awaited_versions
-        if not (evicting and is_awaited) or is_reloading or self._host.has_free_slot:
+        if not (evicting and is_awaited) or self._is_reloading() or self._host.has_free_slot:
             self._reload_drain_seconds = math.inf
         elif self._reload_drain_seconds == math.inf:
             self._reload_drain_seconds = now_seconds + RELOAD_DRAIN_SECONDS
@@ -212,6 +236,7 @@ class RetentionController:
 
     async def _run_reload(self, version: int) -> None:
         logger.info("reloading from the archive: version=%d", version)
+        start_seconds = time.monotonic()
         try:
             await self._reload_version(version)
             self.reload_counts["succeeded"] += 1
@@ -221,3 +246,6 @@ class RetentionController:
             self._reload_retry_times[version] = time.monotonic() + RELOAD_RETRY_SECONDS
             if isinstance(error, TRANSIENT_ERRORS):
                 self._deferred_versions.add(version)
+            else:  # The report must last until the other hosts have failed as slowly.
+                elapsed_seconds = time.monotonic() - start_seconds
+                self._reload_retry_times[version] += MAX_FAILED_RELOAD_COUNT * elapsed_seconds

@@ -76,7 +76,9 @@ class Updater:
         self._downloaded_version = 0  # The last that was started.
         self._next: _NextDownload | None = None  # Started while the previous one is in progress.
         self._update_error = ""
-        self._reload_throttle = ReloadThrottle(lambda: self._is_behind() and not self._update_error)
+        self._reload_throttle = ReloadThrottle(
+            lambda: self._is_behind() and not (self._update_error or self._is_deferred())
+        )
         host.add_change_callback(self._changed.set)
 
     def set_head(self, entry: LogEntry) -> None:
@@ -146,6 +148,8 @@ class Updater:
         if (started := self._next) is not None:
             self._next = None
             await self._download_version(*started)
+        elif self._is_deferred():
+            await wait_for_event(self._changed, POLL_SECONDS)
         elif head is not None and head.version > self._host.current_version:
             if self._host.get_data(head.version) is None:
                 entry = self._find_target_entry() or head
@@ -350,6 +354,10 @@ class Updater:
 
     def _is_behind(self) -> bool:
         return self._head is not None and self._head.version > self._host.current_version
+
+    def _is_deferred(self) -> bool:
+        needs_slot = self._is_behind() and self._host.get_data(get_version(self._head)) is None
+        return needs_slot and self.retention.should_defer_update()
 
     def _activate(self, entry: LogEntry) -> None:
         self._host.activate(entry.version)

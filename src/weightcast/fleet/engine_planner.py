@@ -23,6 +23,8 @@ MIN_FULL_FLEET_RATE = 0.025  # The share of a full fleet that may start within o
 RESERVED_SLOT_COUNT = 2  # The current version and the next download.
 MAX_IDLE_KEEPER_SECONDS = 20.0  # Then idle sessions lose their keeper.
 IDLE_KEEPER_DEADLINE_SECONDS = 28.0  # To load the head: P4's 30 s, less a margin for notices.
+MIN_IDLE_KEEPER_SECONDS = 1.0
+MAX_TIMELY_RELOAD_SECONDS = 36.0  # Its load, which is all that an idle keeper needs, takes 28.8 s.
 
 
 class EnginePlanner:
@@ -74,7 +76,9 @@ class EnginePlanner:
         selection = KeeperSelection(
             engines, request_counts, engine_counts, session_versions, evaluation_versions
         )
-        selection.assign_keepers(retained_versions if is_roster_complete else selection.versions)
+        selection.assign_keepers(
+            retained_versions if is_roster_complete else selection.versions, awaited_versions
+        )
         self._grant_permits(engines, selection, now_seconds)
         keepers = [engine for engine in engines if engine.assignment.kept_version]
         kept_versions = {(e.assignment.kept_version, e.state.engine_fingerprint) for e in keepers}
@@ -163,13 +167,12 @@ class _PermitQueue:
 
 def _compute_idle_keeper_seconds(engines: Sequence[PlannedEngine]) -> float:
     """Leave time for the slowest reload that can meet the deadline at all."""
-    addresses = [
-        e.host.address for e in engines if e.host.state.max_resident_versions <= RESERVED_SLOT_COUNT
-    ]
-    if len(set(addresses)) < len(addresses):
-        return math.inf  # A host's other workers may never free a slot for the next keeper.
-    limits = (IDLE_KEEPER_DEADLINE_SECONDS - engine.state.reload_seconds for engine in engines)
-    return min([MAX_IDLE_KEEPER_SECONDS, *(limit for limit in limits if limit > 0)])
+    limits = (
+        max(IDLE_KEEPER_DEADLINE_SECONDS - engine.state.reload_seconds, MIN_IDLE_KEEPER_SECONDS)
+        for engine in engines
+        if engine.state.reload_seconds <= MAX_TIMELY_RELOAD_SECONDS
+    )
+    return min([MAX_IDLE_KEEPER_SECONDS, *limits])
 
 
 def _compute_required_permit_count(waiting: list[PlannedEngine], reloading_count: int) -> int:

@@ -3,7 +3,10 @@
 from collections import deque
 from enum import IntEnum
 
+from weightcast.errors import ErrorCode
+from weightcast.fleet.engine_planner import RESERVED_SLOT_COUNT
 from weightcast.fleet.messages import RetentionPlan
+from weightcast.fleet.timing import LATE_LOAD_RATIO, MIN_LATE_LOAD_SECONDS
 from weightcast.log.lease_table import exceeds_lag
 from weightcast.versions.state import HostState, ResidentVersion
 
@@ -23,12 +26,31 @@ class EvictionCost(IntEnum):
     SKIP = 6  # It is current, but no engine has it; they get the next version instead.
     LOAD = 7  # An engine is loading it for new requests or as a keeper, and would start again.
     SERVICE = 8  # New requests get it until an engine has loaded a newer version.
+    KEEPER = 9  # Requests wait for an engine to load it, and the other engines copy their versions.
+
+
+def _list_protected_loads(state: HostState, plan: RetentionPlan) -> list[int]:
+    """Return the assigned versions that outrank all others, whose engines have their own copies.
+
+    Several workers that load each new version would otherwise occupy every slot forever.
+    """
+    needs_files = any(worker.engine_error or not worker.copies_weights for worker in state.workers)
+    if needs_files or state.local_client_count:
+        return []
+    loading_versions = {worker.loading_version for worker in state.workers}
+    resident_versions = {resident.version for resident in state.versions}
+    return sorted(
+        set(plan.list_engine_loads()),
+        key=lambda v: (v not in loading_versions, v not in resident_versions, v),
+    )[: max(state.max_resident_versions - RESERVED_SLOT_COUNT, 1)]
 
 
 def estimate_eviction_cost(
     resident: ResidentVersion, state: HostState, plan: RetentionPlan
 ) -> EvictionCost:
     if not resident.is_evicting:
+        if resident.version in _list_protected_loads(state, plan):
+            return EvictionCost.KEEPER
         if resident.is_in_service:
             return EvictionCost.SERVICE
         is_loading = any(worker.loading_version == resident.version for worker in state.workers)
@@ -54,16 +76,23 @@ def estimate_eviction_cost(
 def _list_skippable_versions(
     state: HostState, plan: RetentionPlan
 ) -> list[tuple[EvictionCost, ResidentVersion]]:
-    """Return the current version, unless a process serves it or is reloading it in place."""
+    """Return the current version, unless a process serves it or is reloading it in place.
+
+    With two slots, it yields to a protected load in any case.
+    """
     version = state.current_version
     loaders = [worker for worker in state.workers if worker.loading_version == version]
     servers = [w for w in state.workers if w.loading_version not in plan.list_engine_loads()]
     is_served = any(w.loaded_version == version for w in state.workers)
     is_served |= any(w.serving_version == version for w in servers)
-    if is_served or state.local_client_count or any(w.is_single_version for w in loaders):
-        return []
     cost = EvictionCost.LOAD if loaders or version == state.target_version else EvictionCost.SKIP
-    if cost is EvictionCost.SKIP and {w.error_version for w in state.workers} == {version}:
+    if is_served or state.local_client_count or any(w.is_single_version for w in loaders):
+        if state.max_resident_versions > RESERVED_SLOT_COUNT or not _list_protected_loads(
+            state, plan
+        ):
+            return []
+        cost = EvictionCost.SERVICE
+    elif cost is EvictionCost.SKIP and {w.error_version for w in state.workers} == {version}:
         cost = EvictionCost.UNLOADABLE
     return [(cost, resident) for resident in state.versions if resident.version == version]
 
@@ -118,6 +147,18 @@ def _list_abandoned_versions(state: HostState, plan: RetentionPlan) -> list[int]
     ]
 
 
+def _select_copied_version(state: HostState, plan: RetentionPlan) -> list[int]:
+    """If a protected load has no slot, return an old version that no engine is reading."""
+    kept_versions = {resident.version for resident in state.versions if not resident.is_evicting}
+    is_full = len(kept_versions) >= state.max_resident_versions
+    if not is_full or kept_versions.issuperset(_list_protected_loads(state, plan)):
+        return []
+    versions = kept_versions.difference(
+        plan.retained_versions, (worker.loading_version for worker in state.workers)
+    )
+    return sorted(version for version in versions if version < state.current_version)[:1]
+
+
 def select_early_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
     """Return the versions to start evicting so that the next download finds a free slot.
 
@@ -136,7 +177,8 @@ def select_early_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
     admitted_versions = {
         w.loaded_version for w in state.workers if not (w.refusal_code or w.kept_version)
     }
-    return [v for v in versions[: max(excess_count, 0)] if v not in admitted_versions]
+    versions = [v for v in versions[: max(excess_count, 0)] if v not in admitted_versions]
+    return versions or _select_copied_version(state, plan)
 
 
 def select_reload(state: HostState, plan: RetentionPlan) -> int | None:
@@ -159,6 +201,34 @@ def select_reload(state: HostState, plan: RetentionPlan) -> int | None:
         key=lambda version: (version not in urgent_versions, version),
         default=None,
     )
+
+
+class LoadTimes:
+    """Tells whether an engine's load is about to release the slot of the version in service."""
+
+    def __init__(self) -> None:
+        self._start_times: dict[tuple[str, int], float] = {}  # By worker address and version.
+        self._last_load_seconds = 0.0
+
+    def record_state(self, state: HostState, now_seconds: float) -> None:
+        previous_times = self._start_times
+        workers = [worker for worker in state.workers if not worker.is_single_version]
+        for key in previous_times.keys() & {(w.address, w.loaded_version) for w in workers}:
+            self._last_load_seconds = now_seconds - previous_times[key]
+        keys = [
+            (worker.address, worker.loading_version or state.current_version)
+            for worker in workers
+            if not worker.is_draining and worker.refusal_code != ErrorCode.WORKER_LOST
+            # Just after an activation, it has not reported its load yet.
+            if worker.loading_version
+            or max(worker.loaded_version, worker.error_version) < state.current_version
+        ]
+        self._start_times = {key: previous_times.get(key, now_seconds) for key in keys}
+
+    def has_timely_load(self, now_seconds: float) -> bool:
+        """A worker abandons a late load, but only once its host has a newer version."""
+        limit_seconds = max(MIN_LATE_LOAD_SECONDS, LATE_LOAD_RATIO * self._last_load_seconds)
+        return any(now_seconds - seconds < limit_seconds for seconds in self._start_times.values())
 
 
 class HandoffWindow:

@@ -9,6 +9,7 @@
    new requests with a single worker that has to reload.
 5. Direct requests that were admitted after a newer version's publication are load, but no demand.
 6. If the workers' `engine_parameters` differ, the requests of each kind get their own keepers.
+7. A host that refuses new requests starts no evaluation, so an awaited version gets another keeper.
 """
 
 import math
@@ -181,7 +182,9 @@ class KeeperSelection:
             *[v for v in evaluations if request_counts[v] or self._holders[v]],
         ]
 
-    def assign_keepers(self, excluded_versions: Collection[int]) -> None:
+    def assign_keepers(
+        self, excluded_versions: Collection[int], awaited_versions: Collection[int]
+    ) -> None:
         """Every version gets one keeper before any gets a second.
 
         `excluded_versions` are kept where they are, but no worker loads them.
@@ -204,6 +207,14 @@ class KeeperSelection:
             is_overloaded &= version not in self._evaluation_versions
             if is_overloaded and version not in unloadable_versions:
                 self._load_version(version, fingerprint)
+        for version, fingerprint, _, holders in demands:
+            if version in awaited_versions and holders and not holders[0].host.state.is_admitting:
+                if admitting := [e for e in holders if e.host.state.is_admitting]:
+                    self._add_keeper(admitting[0], version)
+                elif version not in unloadable_versions:
+                    self._assign_loader(
+                        version, fingerprint, [e for e in self._engines if self._is_spare(e)]
+                    )
         for version, holders in self._holders.items():
             for engine in holders:
                 if engine.assignment.kept_version and self._is_costly_to_move(engine):
@@ -284,7 +295,16 @@ class KeeperSelection:
             self.causes[version] = (
                 "the workers failed to load it again, or the archive has dropped it"
             )
-        elif candidates := [
+        else:
+            self._assign_loader(version, engine_fingerprint, candidates)
+
+    def _is_spare(self, engine: PlannedEngine) -> bool:
+        return engine.host.state.is_admitting and not engine.assignment.kept_version
+
+    def _assign_loader(
+        self, version: int, engine_fingerprint: bytes, candidates: list[PlannedEngine]
+    ) -> None:
+        if candidates := [
             e
             for e in candidates
             if e.can_load(version) and e.has_engine(engine_fingerprint)

@@ -11,6 +11,7 @@ what to evict at the moment that it activates.
 3. A version in demand that no host holds is reloaded from the archive by one host.
 4. When slots run out, requests outrank idle sessions, whose version can be reloaded later.
 5. A version that only evaluations need gets a slot only while every other old version has one.
+6. A host that is too far behind starts no evaluation, so an awaited version gets another retainer.
 
 `engine_groups` divides a fleet whose engines differ.
 `engine_planner` adds the assignments of the workers whose engines hold one version.
@@ -70,6 +71,11 @@ class _Host:
         fingerprints = frozenset(worker.engine_fingerprint for worker in workers) - {b""}
         self.engine_fingerprints = fingerprints or self.engine_fingerprints
         can_retain = any(not worker.is_single_version for worker in workers)
+        self.admits_evaluations = state.is_admitting and any(
+            worker.refusal_code != ErrorCode.VERSION_LAG_EXCEEDED
+            for worker in workers
+            if not worker.is_single_version
+        )
         self.slot_count = max(state.max_resident_versions - RESERVED_SLOT_COUNT, 0) * can_retain
         # Of the versions on which a request can resume here.
         self.pin_counts = {
@@ -294,6 +300,7 @@ class _PlanningRound:
         is_roster_complete: bool,
     ) -> None:
         self._hosts = list(hosts)
+        self._awaited_versions = awaited_versions
         self._evaluation_versions = evaluation_versions
         self._is_roster_complete = is_roster_complete
         self._holders: defaultdict[int, list[_Host]] = defaultdict(list)
@@ -343,6 +350,9 @@ class _PlanningRound:
                 )
         for version in held_versions:
             self._fill_quota(version, self._holders[version], self._quotas[version])
+        for version in held_versions:
+            if version in self._awaited_versions and self._is_roster_complete:
+                self._add_admitting_retainer(version)
         for host in self._hosts:
             if host.is_follower and len(host.retained_versions) < host.slot_count:
                 self._fill_spare_slots(host)
@@ -421,8 +431,32 @@ class _PlanningRound:
                 if self._retainer_counts[version] >= quota:
                     return
 
-    def _vacate_slot(self, host: _Host, claimant_version: int) -> bool:
+    def _add_admitting_retainer(self, version: int) -> None:
+        """If every retainer of an old `version` refuses evaluations, add one in a spare slot."""
+        retainers = [host for host in self._holders[version] if version in host.retained_versions]
+        is_blocked = retainers and not any(host.admits_evaluations for host in retainers)
+        if not is_blocked or version >= self._newest_version:
+            return
+        candidates = [
+            host
+            for host in self._hosts
+            if host.is_follower and host.admits_evaluations
+            if version in host.pin_counts or host.can_reload(version)
+        ]
+        # Each round drops the reload of a held version, so this one repeats the last choice.
+        candidates.sort(
+            key=lambda h: (version not in h.pin_counts, version not in h.plan.retained_versions)
+        )
+        for host in candidates:
+            has_slot = len(host.retained_versions) < host.slot_count
+            if has_slot or self._vacate_slot(host, version, is_required=True):
+                self._assign(host, version)
+                return
+
+    def _vacate_slot(self, host: _Host, claimant_version: int, is_required: bool = False) -> bool:
+        """A copy that `is_required` ranks as a first one, but displaces no evaluation."""
         is_first_copy = not self._retainer_counts[claimant_version]
+        is_required |= is_first_copy
         for version in sorted(host.retained_versions, key=lambda v: host.pin_counts.get(v, 0)):
             is_confirmed = version in host.confirmed_versions
             is_kept_elsewhere = self.confirmed_counts[version] > is_confirmed
@@ -430,13 +464,14 @@ class _PlanningRound:
             # The newest version needs no retainer until the next activation.
             is_newest = version >= self._newest_version
             is_outranked = (
-                version in self._evaluation_versions
+                is_first_copy
+                and version in self._evaluation_versions
                 and claimant_version not in self._evaluation_versions
                 and claimant_version < self._newest_version
                 and len(self._holders[claimant_version]) == 1
             )
-            if (is_kept_elsewhere and (is_first_copy or is_surplus)) or (
-                is_first_copy and (is_newest or is_outranked)
+            if (is_kept_elsewhere and (is_required or is_surplus)) or (
+                is_required and (is_newest or is_outranked)
             ):
                 self._unassign(host, version)
                 return True

@@ -7,6 +7,9 @@ MIN_CHANGE_INTERVAL_SECONDS = 0.005
 MIN_SILENCE_TIMEOUT_SECONDS = 3.0
 MISSED_HEARTBEAT_LIMIT = 3
 ORIGIN_REPLY_TIMEOUT_SECONDS = 2.0
+# A load is late after this multiple of the last one's duration, and the minimum.
+LATE_LOAD_RATIO = 3
+MIN_LATE_LOAD_SECONDS = 30.0
 
 
 def compute_heartbeat_interval(host_count: int) -> float:

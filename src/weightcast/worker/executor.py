@@ -22,6 +22,7 @@ from weightcast.errors import (
     RequestRefusedError,
     WeightcastError,
 )
+from weightcast.fleet.timing import LATE_LOAD_RATIO, MIN_LATE_LOAD_SECONDS
 from weightcast.log.lease_table import exceeds_lag
 from weightcast.replica.group_versions import GroupVersions
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
@@ -45,9 +46,6 @@ STALL_TIMEOUT_SECONDS = 120.0
 # A retry that unloads the version in service waits until that has served for this multiple of
 # the time that the last attempt cost.
 _SERVICE_TO_RETRY_RATIO = 10
-# A load is late after this multiple of the last one's duration, and the minimum.
-_LATE_LOAD_RATIO = 3
-MIN_LATE_LOAD_SECONDS = 30.0
 _MAX_DRAIN_HANDOFF_SECONDS = 1.0
 _CLOSE_TIMEOUT_SECONDS = 10.0
 
@@ -169,6 +167,8 @@ class Executor:
         elif error := self._revocations.find_error(request.version):
             raise error
         else:
+            if request.is_evaluation and request.can_hand_off and not request.token_ids:
+                self._check_evaluation_admission()
             served = self._select_pinned_version(request.version, request, wait_seconds)
         max_pin_seconds = self.max_pin_seconds
         if max_pin_seconds is not None and request.pin_age_seconds >= max_pin_seconds:
@@ -310,6 +310,13 @@ class Executor:
             message, ErrorCode.VERSION_LAG_EXCEEDED if is_behind else ErrorCode.NOT_READY
         )
 
+    def _check_evaluation_admission(self) -> None:
+        """P5. An engine with one version must be behind to run an old one, so its host decides."""
+        self._versions.read_admission_record().check_admitting(get_boot_seconds())
+        refusal = None if self._is_single_version else self.get_refusal()
+        if refusal is not None and refusal.code == ErrorCode.VERSION_LAG_EXCEEDED:
+            raise refusal
+
     def _select_pinned_version(
         self, version: int, request: GenerationRequest, wait_seconds: float
     ) -> ServedVersion:
@@ -391,6 +398,8 @@ class Executor:
                 for generation in served.generations:
                     generation.set_pin_timeout(record.max_pin_seconds)
         self._apply_engine_notice(record)
+        if (serving := self._get_serving_version()) is not None:  # Before its next deadline is set.
+            self._schedule.record_loaded_version(serving.version, serving.load_seconds)
         victim = None
         if record.current_version and not (self._is_draining or self._load_assigned_version()):
             self._restore_admitted_version(record)
@@ -400,7 +409,6 @@ class Executor:
         if victim is None or self._unload_if_due(victim, record):
             self._schedule.end_wait()
         if (serving := self._get_serving_version()) is not None:
-            self._schedule.record_loaded_version(serving.version, serving.load_seconds)
             self._failures.resolve_failures(serving.version, record.current_version)
 
     def _apply_engine_notice(self, record: AdmissionRecord) -> None:
@@ -460,7 +468,7 @@ class Executor:
                 self._schedule.load_seconds, self._failures.unresolved_load_seconds
             )
             if expected_seconds and loading.version < version:
-                loading.limit_load(max(MIN_LATE_LOAD_SECONDS, _LATE_LOAD_RATIO * expected_seconds))
+                loading.limit_load(max(MIN_LATE_LOAD_SECONDS, LATE_LOAD_RATIO * expected_seconds))
         elif self._failures.is_retry_due(version):
             if not self._has_engine_capacity():
                 return select_victim_for_head(self._served, self._get_serving_version())

@@ -1,0 +1,55 @@
+"""A publish while a host's three slots hold a retained, a served and a loading version."""
+
+import asyncio
+from unittest.mock import AsyncMock, MagicMock
+
+import pytest
+
+from tests.agent.test_updater import create_updater
+from tests.support.cluster import wait_until_async
+from tests.support.host import install_version, open_host, run_executor
+from tests.worker.test_executor_slow_engine import GatedEngine, serve_version, start_request
+from weightcast.fleet.eviction import LoadTimes
+from weightcast.fleet.messages import RetentionPlan
+from weightcast.versions.state import HostState, WorkerState
+
+
+async def test_download_waits_for_the_load_instead_of_evicting_a_retained_version(tmp_path):
+    engine = GatedEngine()
+    async with open_host(tmp_path, 3) as host, run_executor(tmp_path, engine) as executor:
+        await install_version(host, 1)
+        await serve_version(host, engine, executor, 1)
+        _, sink = start_request(executor)
+        await install_version(host, 2)
+        await serve_version(host, engine, executor, 2)
+        updater = create_updater(host)
+        updater.retention.set_plan(RetentionPlan(1, (1,)))
+        updater._head = MagicMock(version=4, rollback_version=0)
+        updater._acquire_committed_slot = lambda entry: updater.retention.free_slot()
+        updater._download_version = AsyncMock()
+        await install_version(host, 3)
+        for _ in range(2):  # Before and after the worker reports its load.
+            await updater._run_next_step()
+        assert host.get_versions() == [1, 2, 3]
+        await serve_version(host, engine, executor, 3)
+        await asyncio.wait_for(updater._run_next_step(), 60)
+        updater._download_version.assert_awaited_once()
+        assert (host.get_versions(), sink.outcome) == ([1, 3], None)
+
+
+@pytest.mark.parametrize(
+    ("last_load_seconds", "elapsed_seconds", "fields", "is_timely"),
+    [
+        (1, 29, {"loading_version": 2}, True),
+        (1, 31, {"loading_version": 2}, False),
+        (100, 200, {"loading_version": 2}, True),
+        (1, 1, {"error_version": 2}, False),
+        (1, 1, {"loading_version": 2, "refusal_code": "worker_lost"}, False),
+    ],
+)
+def test_late_or_failed_load_defers_nothing(last_load_seconds, elapsed_seconds, fields, is_timely):
+    times = LoadTimes()
+    times.record_state(HostState(1, workers=(WorkerState("a:1", loading_version=1),)), 0)
+    state = HostState(2, workers=(WorkerState("a:1", loaded_version=1, **fields),))
+    times.record_state(state, last_load_seconds)
+    assert times.has_timely_load(last_load_seconds + elapsed_seconds) == is_timely
