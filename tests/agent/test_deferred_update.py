@@ -14,7 +14,9 @@ from weightcast.fleet.messages import RetentionPlan
 from weightcast.versions.state import HostState, WorkerState
 
 
-async def test_download_waits_for_the_load_instead_of_evicting_a_retained_version(tmp_path):
+async def test_download_waits_for_the_load_instead_of_evicting_a_retained_version(
+    tmp_path, local_client_count=0
+):
     engine = GatedEngine()
     async with open_host(tmp_path, 3) as host, run_executor(tmp_path, engine) as executor:
         await install_version(host, 1)
@@ -22,6 +24,7 @@ async def test_download_waits_for_the_load_instead_of_evicting_a_retained_versio
         _, sink = start_request(executor)
         await install_version(host, 2)
         await serve_version(host, engine, executor, 2)
+        await wait_until_async(lambda: host.get_state().local_client_count == local_client_count)
         updater = create_updater(host)
         updater.retention.set_plan(RetentionPlan(1, (1,)))
         updater._head = MagicMock(version=4, rollback_version=0)

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.agent import test_deferred_update as deferral
 from tests.broadcast import test_schedule_fleet as fleet_model
 from tests.broadcast.test_schedule_fleet import each_update  # noqa: F401
 from tests.support.cluster import wait_until_async
@@ -32,6 +33,7 @@ from weightcast.broadcast.state.transfer import Transfer
 from weightcast.config import MIB
 from weightcast.engines.standin import StandinEngine
 from weightcast.system import available_memory
+from weightcast.versions.local import LocalVersions
 from weightcast.worker import executor as executor_module
 
 
@@ -80,6 +82,14 @@ async def test_hung_first_load_is_abandoned_for_a_newer_version(tmp_path, monkey
         await install_version(host, 2)
         await asyncio.sleep(1.0)
         assert 2 in engine.models
+
+
+@expect_failure("the host defers no download that another process may be waiting for")
+async def test_slow_load_evicts_no_retained_version_beside_a_process_with_pins(tmp_path):
+    with LocalVersions(tmp_path):
+        await deferral.test_download_waits_for_the_load_instead_of_evicting_a_retained_version(
+            tmp_path, local_client_count=1
+        )
 
 
 @expect_failure("a stalled write could later change the slot's next version")
