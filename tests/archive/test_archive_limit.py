@@ -1,13 +1,17 @@
 """Real origins keep publishing at a limit that holds the versions that requests may pin."""
 
+import time
+
 import numpy as np
 import pytest
 
+import weightcast
 from tests.support.archive import ELEMENT_COUNT
 from tests.support.cluster import wait_until
 from tests.support.weights import generate_bf16_words
 from weightcast.archive.retention import FULL_COPY_INTERVAL
 from weightcast.errors import InsufficientSpaceError
+from weightcast.origin.content_service import MAINTENANCE_INTERVAL_SECONDS
 
 SIZE_BYTES = 2 * ELEMENT_COUNT
 
@@ -49,6 +53,35 @@ def test_chain_that_fills_the_archive_is_compacted(start_archive, frozen_share):
     archive.assert_fetchable(*range(version_count - 3, version_count + 1))
     for origin in archive.origins:
         wait_until(lambda origin=origin: archive.read_state(origin).used_bytes <= limit_bytes)
+
+
+@pytest.mark.parametrize("dependent", ["evaluation", "rollback"])
+def test_chain_whose_bases_must_stay_is_not_compacted(start_archive, dependent):
+    def publish_delta() -> None:
+        words, count = archive.weights[1]["w"].copy(), ELEMENT_COUNT // 5
+        words[:count] = create_weights(len(archive.weights), 0.0)["w"][:count]
+        archive.publish({"w": words})
+
+    limit_bytes = int(2.5 * SIZE_BYTES)  # One version and seven deltas.
+    archive = start_archive(max_pin_seconds=0.2, origin_count=1)
+    (origin,) = archive.origins
+    archive.publish_dense()
+    for _ in range(6):
+        publish_delta()
+    program = "from weightcast.origin.pinned_versions import PinnedVersions\n"
+    if dependent == "evaluation":  # A real session would end after `max_pin_seconds`.
+        program += "PinnedVersions.find_versions = lambda _: {1}\n"
+    else:
+        archive.weights[weightcast.roll_back_to(1).version] = archive.weights[1]
+    origin.command += ["--archive-limit-bytes", str(limit_bytes)]
+    archive.restart_with_program(origin, program)
+    first_version = len(archive.weights) - 3
+    wait_until(lambda: archive.read_state(origin).first_protected_version == first_version)
+    time.sleep(3 * MAINTENANCE_INTERVAL_SECONDS)
+
+    assert archive.read_state(origin).used_bytes <= limit_bytes
+    publish_delta()
+    archive.assert_fetchable(1, first_version + 1, len(archive.weights))
 
 
 def test_documented_size_suffices_for_sparse_updates_within_max_pin_seconds(start_archive):

@@ -93,13 +93,18 @@ def are_deltas_kept(pack: PackSummary) -> bool:
     return pack.payload_bytes <= MAX_KEPT_DELTAS_SHARE * pack.manifest.total_size
 
 
-def is_compaction_due(chain: Sequence[PackSummary], available_bytes: int) -> bool:
+def is_compaction_due(
+    chain: Sequence[PackSummary], required_update_ids: Collection[str], available_bytes: int
+) -> bool:
     """Return whether to rewrite the last pack of `chain` in full, so that the others can go.
 
     It must make space for a full version, or at least double `available_bytes`.
+    The bases in `required_update_ids` stay after the rewrite, so they free nothing.
     """
     size = chain[-1].manifest.total_size
-    dropped_packs = chain[:-1] if are_deltas_kept(chain[-1]) else chain
+    dropped_packs = [pack for pack in chain[:-1] if pack.update_id not in required_update_ids]
+    if not are_deltas_kept(chain[-1]):
+        dropped_packs.append(chain[-1])
     freed_bytes = sum(pack.payload_bytes for pack in dropped_packs) - size
     min_freed_bytes = max(0, min(available_bytes, size - available_bytes))
     return available_bytes < size and freed_bytes > min_freed_bytes

@@ -6,7 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from weightcast.archive.retention import PinHorizon, select_packs_to_drop
+from weightcast.archive.retention import PinHorizon, find_required_packs, select_packs_to_drop
 from weightcast.archive.retention_marks import RetentionMarks, read_marks, write_marks
 from weightcast.archive.store import ArchiveStore
 from weightcast.config import MAX_VERSION_LAG
@@ -195,24 +195,31 @@ class ArchiveRetention:
             return []  # Until recovery ends, any pack may belong to an entry that is unknown here.
         self._update_horizon()
         packs = self._store.packs
-        protected = {
+        return select_packs_to_drop(
+            bases={update_id: pack.summary.base_update_id for update_id, pack in packs.items()},
+            sizes={update_id: pack.size for update_id, pack in packs.items()},
+            candidates=sorted(candidates, key=lambda item: self.get_version(item) or 0),
+            protected_update_ids=self._find_protected_packs(),
+            excess_bytes=excess_bytes,
+        )
+
+    def find_packs_required_after_compaction(self, update_id: str) -> set[str]:
+        """Return the packs that must stay even if a full copy replaces that of `update_id`."""
+        bases = {key: pack.summary.base_update_id for key, pack in self._store.packs.items()}
+        return find_required_packs(bases | {update_id: None}, self._find_protected_packs())
+
+    def _find_protected_packs(self) -> set[str]:
+        return {
             *(entry.update_id for entry in self.get_pending_entries()),
             *self._store.get_writing_update_ids(),
             *self._get_upload_ids(),
             *(self._log.get_update_id(version) for version in self.list_pinned_versions()),
             *(
                 update_id
-                for update_id in packs
+                for update_id in self._store.packs
                 if (self.get_version(update_id) or 0) >= self.horizon.first_protected_version
             ),
         }
-        return select_packs_to_drop(
-            bases={update_id: pack.summary.base_update_id for update_id, pack in packs.items()},
-            sizes={update_id: pack.size for update_id, pack in packs.items()},
-            candidates=sorted(candidates, key=lambda item: self.get_version(item) or 0),
-            protected_update_ids=protected,
-            excess_bytes=excess_bytes,
-        )
 
     def list_pinned_versions(self) -> list[int]:
         head_version = get_version(self._log.head)

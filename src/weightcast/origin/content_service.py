@@ -284,7 +284,8 @@ class ContentService:
             chain = [pack.summary for pack in store.get_chain(update_id) or ()]
             # After a refused upload, any gain may be the one that it needs.
             is_refusing = bool(store.storage_error) and store.available_bytes < size
-            if is_compaction_due(chain, 0 if is_refusing else store.available_bytes):
+            required_ids = self._retention.find_packs_required_after_compaction(update_id)
+            if is_compaction_due(chain, required_ids, 0 if is_refusing else store.available_bytes):
                 async with store.unlimited_writer_lock:
                     await write_full_copy(store, chain[-1], may_exceed_limit=True)
                 logger.info("compacted the archive: version=%d", version)
