@@ -2,6 +2,7 @@
 
 import asyncio
 import sqlite3
+import threading
 from contextlib import asynccontextmanager
 from dataclasses import replace
 
@@ -206,6 +207,31 @@ async def test_sessions_that_a_full_disk_refused_are_saved_later(tmp_path, monke
         await origin.write_record("second", 7)
         await wait_until_async(lambda: not origin.service.describe_recovery())
     assert read_session_ids(tmp_path) == {"first", "second"}
+
+
+async def test_refilling_origin_is_unhealthy_until_it_has_saved_the_sessions(tmp_path, monkeypatch):
+    def refuse_records(*arguments):
+        is_write_finished.wait(60)
+        raise InsufficientSpaceError("disk is full")
+
+    is_write_finished = threading.Event()
+    async with run_origins(tmp_path / "peer") as (peer,):
+        await peer.write_record("first", 7)
+        monkeypatch.setattr(SessionFile, "append_records", refuse_records)
+        service = SessionService(tmp_path, Router(), [peer], lambda: SETTINGS, lambda: None)
+        task = asyncio.create_task(service.run())
+        try:
+            await wait_until_async(service.has_caught_up.is_set)
+            assert service.describe_recovery()
+            is_write_finished.set()
+            await wait_until_async(lambda: service.describe_recovery() == "disk is full")
+            monkeypatch.undo()
+            await wait_until_async(lambda: not service.describe_recovery())
+        finally:
+            is_write_finished.set()
+            await cancel_tasks([task])
+            service._file.close()
+    assert read_session_ids(tmp_path) == {"first"}
 
 
 def test_corrupt_file_is_removed_without_foreign_files(tmp_path):

@@ -68,8 +68,8 @@ class SessionService:
         self._copied_origins: dict[PersistentConnection, bool] = {}  # True if it had caught up.
         self._check_caught_up()
         self._save_result = asyncio.Future[WeightcastError | None]()  # Of `_unsaved_ids`.
-        if self._file.has_lost_records:
-            self._is_save_due.set()
+        # The last save of records that the disk lacked at the start.
+        self._refill_result = self._queue_save(records) if self._file.has_lost_records else None
         router.add(ReadSessionClock, lambda *_: SessionClock(get_boot_seconds(), read_boot_id()))
         router.add(WriteSession, self._write_session)
         router.add(ReadSession, self._read_session)
@@ -87,6 +87,8 @@ class SessionService:
         """Return why this origin's memory or disk may lack a session, or an empty string."""
         if not self.has_caught_up.is_set():
             return CATCH_UP_REASON
+        if self._refill_result is not None and not self._refill_result.done():
+            return "the origin is saving the sessions that its disk lacked"
         return self._save_error if self._failed_ids else ""
 
     def expire_sessions(self) -> None:
@@ -216,7 +218,9 @@ class SessionService:
                 if (reply_seconds := get_boot_seconds()) - start_seconds > COPY_TIMEOUT_SECONDS:
                     continue  # This process was paused, so the ages in the reply are too low.
                 if new_records := self._merge_records(changes.records, reply_seconds):
-                    self._queue_save(new_records)
+                    save_result = self._queue_save(new_records)
+                    if not self.has_caught_up.is_set():
+                        self._refill_result = save_result
                 cursor = changes.cursor
                 if changes.has_more:
                     continue
