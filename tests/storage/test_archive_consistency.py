@@ -215,6 +215,22 @@ def test_a_superseded_cluster_revokes_nothing(start_archive):
     assert list_revoked_versions(old.bucket) == set()
 
 
+def test_a_superseded_cluster_is_fenced_after_a_restart(start_archive):
+    old = start_archive(origin_count=1)
+    old.publish_dense(2)
+    take_over_archive(old, start_archive)
+    (origin,), config = old.origins, old.cluster.config
+    origin.restart()
+    old.cluster.wait_until_listening([origin])
+    wait_until(lambda: "has taken over" in send_request(old.cluster, origin, "/health")[1])
+    with pytest.raises(PublisherFencedError, match="has taken over the archive"):
+        old.publisher.publish(old.weights[1], timeout_seconds=20)
+    for command in (weightcast.roll_back_to, weightcast.revoke_version):
+        with pytest.raises(PublisherFencedError, match="has taken over the archive"):
+            command(1, origins=config.origins, publish_token=config.publish_token)
+    assert not read_replica_state(old, 0).is_active  # Its log may be a backup's.
+
+
 def test_a_publish_whose_record_a_new_cluster_has_taken_is_fenced(start_archive, origin_proxy):
     old = start_archive(origin_count=1)
     old.publish_dense()

@@ -15,6 +15,7 @@ from weightcast.errors import (
     InsufficientSpaceError,
     NotReadyError,
     OperationTimeoutError,
+    PublisherFencedError,
     WeightcastError,
 )
 from weightcast.log.rounds import Backoff, Operation, ResultT, Round
@@ -32,7 +33,12 @@ MIN_BACKOFF_SECONDS = 0.002
 MAX_BACKOFF_SECONDS = 0.2
 CALL_RETRY_SECONDS = 0.1
 MAX_CONTENTION_ROUND_COUNT = 4
-_PERSISTENT_ERROR_TYPES = (AuthenticationError, ConfigurationError, InsufficientSpaceError)
+_PERSISTENT_ERROR_TYPES = (
+    AuthenticationError,
+    ConfigurationError,
+    InsufficientSpaceError,
+    PublisherFencedError,
+)
 
 
 async def run_operation(

@@ -15,7 +15,12 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from weightcast.errors import ChecksumMismatchError, ConfigurationError, WeightcastError
+from weightcast.errors import (
+    ChecksumMismatchError,
+    ConfigurationError,
+    PublisherFencedError,
+    WeightcastError,
+)
 from weightcast.log import messages
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import ClusterSettings, LogEntry, get_version
@@ -78,6 +83,7 @@ class LogService:
         self.archiving_requested = asyncio.Event()  # By a new chosen entry.
         self.write_error = ""  # Why the last write of the log failed.
         self._archived_version = 0
+        self._is_superseded = False  # Recovery has found another cluster's claim on the archive.
         self._own_index = peers.config.origins.index(address)
         self._peers = peers
         self._data_directory = data_directory
@@ -217,8 +223,15 @@ class LogService:
             save_leases(self._data_directory, leases)
 
     def _handle_read_request(
-        self, _: Connection, request: msgspec.Struct
+        self, connection: Connection, request: msgspec.Struct
     ) -> Reply | Awaitable[Reply]:
+        # The error means that nothing was published, and no proposal precedes these requests.
+        if (
+            self._is_superseded
+            and connection.role is Role.PUBLISH
+            and isinstance(request, messages.ReadSettings | messages.ReadTail)
+        ):
+            raise PublisherFencedError(self.inactive_reason)
         try:
             return self._hide_unarchived_entry(self._replica.handle_request(request))
         except EvictedEntriesError:
@@ -330,6 +343,7 @@ class LogService:
                 return await self._save_replica()
             except WeightcastError as error:
                 self._replica.inactive_reason = str(error)
+                self._is_superseded = isinstance(error, PublisherFencedError)
                 self._log_wait(str(error))
                 await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
 

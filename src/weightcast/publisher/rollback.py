@@ -62,9 +62,10 @@ async def commit_rollback(
             request.request_id, timeout_seconds=request.read_timeout_seconds
         )
         while entry is None:
+            head = await log.read_head(timeout_seconds=request.read_timeout_seconds)
             # A publish, or a new publisher's epoch, came first. Neither error commits anything.
             with contextlib.suppress(HeadChangedError, PublisherFencedError):
-                entry = await _append_after_head(origins, log, target, request)
+                entry = await _append_after_head(origins, log, head, target, request)
         check_retry_digest(entry, target.digest)
         if archive_url := (await log.read_settings()).archive_url:
             await ObjectStorage(archive_url, origins).archive_entry(entry, request)
@@ -72,9 +73,12 @@ async def commit_rollback(
 
 
 async def _append_after_head(
-    origins: OriginConnections, log: LogClient, target: LogEntry, request: PublishRequest
+    origins: OriginConnections,
+    log: LogClient,
+    head: LogEntry | None,
+    target: LogEntry,
+    request: PublishRequest,
 ) -> LogEntry:
-    head = await log.read_head(timeout_seconds=request.read_timeout_seconds)
     if head is None or head.version < target.version:
         raise VersionUnavailableError(f"the origins no longer have version {target.version}")
     if target.version in await log.read_revoked_versions(
