@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+import weightcast
 from tests.support import s3
 from tests.support.cluster import wait_until
 from tests.support.weights import generate_bf16_words
@@ -37,6 +38,50 @@ def test_the_scrub_finds_damage_and_a_host_repairs_it(start_archive, version, da
     archive.wait_for_hosts(7)
     damage_first_object(archive, "segments", version, damage)
     archive.wait_until_fetchable(1, 2, 7)
+
+
+def test_damage_in_two_packs_of_a_chain_is_repaired(start_archive):
+    archive = start_archive(origin_count=1, agent_count=1, workers_per_agent=0)
+    archive.publish_dense()
+    archive.publish_sparse()
+    session = archive.publisher._session
+    session._storage.start_full_copy(session._bases.base)
+    archive.publish_sparse(5)
+    archive.wait_for_hosts(7)
+    for version in (1, 2):  # The second is the full copy.
+        damage_first_object(archive, "segments", version, "corrupt")
+    archive.restart_with_scrub_interval(0.1)
+    archive.wait_until_fetchable(1, 2, 7)
+
+
+def test_base_is_repaired_after_the_repair_of_a_later_delta(start_archive):
+    archive = start_archive(origin_count=1)
+    archive.restart_with_scrub_interval(0.1)
+    archive.publish_dense()
+    archive.publish_sparse(3)
+    archive.add_host()
+    archive.wait_for_hosts(4)
+    for version in (3, 1):
+        damage_first_object(archive, "segments", version, "missing")
+        archive.wait_until_fetchable()
+
+
+def test_repair_uses_the_branch_that_has_not_replaced_the_chunk(start_archive):
+    archive = start_archive(origin_count=1)
+    archive.restart_with_scrub_interval(0.1)
+    old, new, shared = np.random.default_rng(0).integers(0, 1 << 16, (3, MIB), np.uint16)
+    for words in (old, new):
+        archive.publish({"w": np.concatenate([words, shared])})
+    session = archive.publisher._session
+    session._storage.start_full_copy(session._bases.base)
+    session._storage.wait_for_full_copy()
+    archive.weights[weightcast.roll_back_to(1).version] = archive.weights[1]
+    archive.publish_sparse()
+    assert archive.count_stored_bytes(4) < MIB
+    archive.add_host()
+    archive.wait_for_hosts(4)
+    damage_first_object(archive, "segments", 1, "missing")
+    archive.wait_until_fetchable()
 
 
 def fail_reads(proxy, name):

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import AsyncGenerator
 from functools import partial
 from typing import NamedTuple
 
@@ -132,39 +133,56 @@ class ObjectRepair:
             manifest = catalog.get_pack(name.update_id).summary.manifest
             byte_range = ChunkLayout(manifest).locate_chunk(index)
             other_name = name._replace(is_full_copy=not name.is_full_copy)
-            content = await self._recover_range(other_name, byte_range, MAX_SUBTRACTED_DELTA_COUNT)
-            if content is not None and hash_chunk(content) == header.row.digest:
-                await catalog.call_storage(catalog.store_repaired_chunk, name, index, content)
-                return True
+            contents = self._recover_range(other_name, byte_range, MAX_SUBTRACTED_DELTA_COUNT)
+            async with contextlib.aclosing(contents):
+                async for content in contents:
+                    if hash_chunk(content) != header.row.digest:
+                        continue
+                    if header.encoding is Encoding.DELTA and manifest.base_extents is None:
+                        await catalog.call_storage(self._store_base_content, name, manifest, index)
+                    await catalog.call_storage(catalog.store_repaired_chunk, name, index, content)
+                    return True
         return False
+
+    def _store_base_content(self, name: PackName, manifest: Manifest, index: int) -> None:
+        """Store the result of subtracting a lost delta, for a later repair of its bases."""
+        byte_range = ChunkLayout(manifest).locate_chunk(index)
+        content = numpy.empty(byte_range.length, numpy.uint8).data
+        with contextlib.suppress(*_UNREADABLE_ERRORS):
+            base = PackSource.open_pack(self._catalog, manifest.base_update_id or "")
+            base.read_range(byte_range, content)
+            self._catalog.bucket.write_object(name.get_base_content_name(index), [content])
 
     async def _recover_range(
         self, name: PackName, byte_range: ChunkRange, delta_count: int
-    ) -> memoryview | None:
-        """Return whole chunks of the upload of `name`: from that pack, a host, or a successor.
+    ) -> AsyncGenerator[memoryview, None]:
+        """Yield whole chunks of the upload of `name`: from that pack, a host, or each successor.
 
-        Subtraction does not restore what a delta has replaced, so the caller verifies the result.
+        Subtraction does not restore what a delta has replaced, so the caller verifies each result.
         """
         catalog = self._catalog
         manifest = catalog.get_pack(name.update_id).summary.manifest
         if name in catalog.stored_packs:
             with contextlib.suppress(*_UNREADABLE_ERRORS):
-                return await catalog.call_storage(self._read_range, name, manifest, byte_range)
+                yield await catalog.call_storage(self._read_range, name, manifest, byte_range)
+                return
         for address in self._hosts.list_holders(manifest, byte_range.file_index):
             table = await catalog.call_storage(catalog.read_table, name.update_id)
             if content := await self._hosts.read_range(address, manifest, table, byte_range):
-                return content
+                yield content
+                return
         for successor in self._successors.get(name.update_id, ()) if delta_count else ():
             with contextlib.suppress(*_UNREADABLE_ERRORS):
                 later_manifest = catalog.get_pack(successor.update_id).summary.manifest
                 later_range = _extend_to_chunks(later_manifest, byte_range)
                 copy_name = successor._replace(is_full_copy=True)
-                if content := await self._recover_range(copy_name, later_range, delta_count - 1):
-                    await catalog.call_storage(
-                        self._subtract_deltas, successor, later_manifest, later_range, content
-                    )
-                    return content[byte_range.offset - later_range.offset :][: byte_range.length]
-        return None
+                contents = self._recover_range(copy_name, later_range, delta_count - 1)
+                async with contextlib.aclosing(contents):
+                    async for content in contents:
+                        await catalog.call_storage(
+                            self._subtract_deltas, successor, later_manifest, later_range, content
+                        )
+                        yield content[byte_range.offset - later_range.offset :][: byte_range.length]
 
     def _read_range(self, name: PackName, manifest: Manifest, byte_range: ChunkRange) -> memoryview:
         open_payload = partial(self._catalog.open_stored_payload, name)
@@ -178,7 +196,10 @@ class ObjectRepair:
         layout = ChunkLayout(manifest)
         for index in layout.find_chunks(byte_range):
             header, read_payload = self._catalog.open_stored_payload(name, index)
+            _, offset, length = layout.locate_chunk(index)
+            chunk = content[offset - byte_range.offset :][:length]
             if header.encoding is Encoding.DELTA:
-                _, offset, length = layout.locate_chunk(index)
-                chunk = content[offset - byte_range.offset :][:length]
                 subtract_delta(read_payload(), chunk, chunk)
+            else:  # The result is empty unless a repair has replaced a delta.
+                base = self._catalog.bucket.read_range(name.get_base_content_name(index), 0, length)
+                chunk[: len(base)] = base

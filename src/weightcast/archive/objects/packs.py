@@ -3,6 +3,7 @@
     segments/NAME/NUMBER    payloads of one rank; NUMBER is the index of the first chunk
     indexes/NAME            a pack file without payloads, written last and only if absent
     segments/NAME/INDEX.raw the content of a chunk, which replaces its damaged payload
+    segments/NAME/INDEX.base the same range of the base, if that payload was a delta
 
 An empty index is a tombstone: it prevents a pack whose segments are being removed from completing.
 """
@@ -25,7 +26,7 @@ SEGMENT_STRIDE = 1 << 32  # A record's offset is this times its segment's number
 _PACK_NAME = re.compile(
     rf"([0-9]{{20}})-([0-9]{{10}})-([0-9a-f]{{{UPDATE_ID_LENGTH}}})\.(upload|full)"
 )
-_SEGMENT_NAME = re.compile(r"([0-9]{8})(\.raw)?")
+_SEGMENT_NAME = re.compile(r"([0-9]{8})(\.raw|\.base)?")
 
 
 class PackName(NamedTuple):
@@ -58,11 +59,14 @@ class PackName(NamedTuple):
     def get_repaired_chunk_name(self, index: int) -> str:
         return f"{self.get_segment_name(index)}.raw"
 
+    def get_base_content_name(self, index: int) -> str:
+        return f"{self.get_segment_name(index)}.base"
+
 
 class PackObjects(NamedTuple):
     segment_sizes: dict[int, int]  # By segment number.
     repaired_indexes: frozenset[int]
-    names: list[str]  # Of both kinds, under the pack's `segment_prefix`.
+    names: list[str]  # Of all kinds, under the pack's `segment_prefix`.
 
     def find_missing_chunks(self, records: Iterable[ChunkRecord]) -> list[int]:
         """Return the indexes of the chunks whose segment is absent or ends too early."""
@@ -86,7 +90,7 @@ def list_pack_objects(bucket: Bucket, name: PackName) -> PackObjects:
     matches = list(filter(None, map(_SEGMENT_NAME.fullmatch, sizes)))
     return PackObjects(
         {int(match[1]): sizes[match[0]] for match in matches if not match[2]},
-        frozenset(int(match[1]) for match in matches if match[2]),
+        frozenset(int(match[1]) for match in matches if match[2] == ".raw"),
         [match[0] for match in matches],
     )
 
