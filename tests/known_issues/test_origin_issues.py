@@ -6,22 +6,16 @@ import shutil
 import tracemalloc
 
 import pytest
-from msgspec.structs import replace
 
 from tests.archive.conftest import start_archive  # noqa: F401
 from tests.log.test_abandoned_log import append_everywhere, start_origins, stop_origins
 from tests.log.test_log_follower import run_host
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, LogOrigins, run_log_origins
-from tests.support.log_scenarios import create_entry, create_log
+from tests.support.log_scenarios import create_log
 from weightcast.errors import OperationTimeoutError, VersionUnavailableError, WeightcastError
-from weightcast.log import messages
-from weightcast.log.entry import ClusterSettings
 from weightcast.log.evicted_entries import EvictedEntries
 from weightcast.log.lease_file import consume_leases
-from weightcast.log.recovery import resolve_next_version
-from weightcast.log.replica import Replica
-from weightcast.log.rounds import Quorum, Round
 
 
 def mark_open_bug(reason: str) -> pytest.MarkDecorator:
@@ -77,28 +71,6 @@ async def test_host_that_is_cut_off_stops_admitting_at_a_restore(tmp_path):
             host.connections.close()
             await copy_disks(origins, is_restore=True)
             assert host.get_refusal_code() is not None
-
-
-@mark_open_bug("an entry that one origin has accepted may be chosen, so a repair completes it")
-def test_rollback_is_refused_although_one_origin_has_missed_the_revocation():
-    settings, entries = ClusterSettings("cluster", 60, 900), create_log(2)
-    acceptor = messages.AcceptorState(settings, epoch=1)
-    replicas = [Replica(3, str(i), acceptor, entries, float, lambda _: True) for i in range(3)]
-    for replica in replicas:
-        replica.is_active = True
-    for replica in replicas[1:]:
-        replica.handle_request(messages.RevokeVersion("cluster", 1, awaits_hosts=False))
-    rollback = replace(create_entry(entries[-1], "rollback"), rollback_version=1)
-    proposal = messages.Proposal(messages.Ballot(1), rollback)
-    replicas[0].handle_request(messages.Accept("cluster", proposal, entries[-1]))
-
-    repair, replies = resolve_next_version(replicas[0], Quorum(settings), "repair"), None
-    with contextlib.suppress(StopIteration):
-        while True:
-            if isinstance(action := repair.send(replies), Round):
-                replies = {i: replicas[i].handle_request(action.request) for i in action.targets}
-
-    assert replicas[1].head == entries[-1]
 
 
 @mark_open_bug("a starting origin of three needs both peers")

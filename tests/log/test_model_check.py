@@ -29,6 +29,8 @@ DETECTING_SCENARIOS = {
     "parent_restores_lost_entry": "restore_during_append",
     "lower_epochs_propose": "fencing",
     "epoch_is_granted_twice": "epoch_uniqueness",
+    "discarded_proposal_is_completed": "discard",
+    "prepare_ignores_revocations": "rollback_after_revocation",
     "accept_ignores_leases": "lease_expiry",
     "lease_ignores_accepted_version": "lease_expiry",
     "lease_is_not_confirmed": "lease_and_restart",

@@ -7,12 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 import weightcast
+from tests.log.test_abandoned_log import append_everywhere
 from tests.log.test_log_follower import run_host
 from tests.support.cluster import wait_until_async
 from tests.support.http_api import open_http_api, publish_version
 from tests.support.log_origins import Appender, run_log_origins
 from tests.support.log_scenarios import create_entry
 from weightcast.errors import (
+    NotReadyError,
     OperationTimeoutError,
     PublishOutcomeUnknownError,
     VersionUnavailableError,
@@ -23,10 +25,12 @@ from weightcast.log.messages import (
     Accept,
     Ballot,
     Outcome,
+    Prepare,
     Proposal,
     RevokeVersion,
     Vote,
 )
+from weightcast.publisher.revocation import commit_revocation
 from weightcast.versions.admission import (
     AdmissionRecord,
     read_admission_record,
@@ -86,6 +90,35 @@ async def test_rollback_that_may_be_chosen_before_the_revocation_is_completed(tm
         assert votes[0].outcome is Outcome.GRANTED
         await origins.stop_origin(2)  # Every majority now includes the origin that accepted it.
         assert await appender.client.read_head() == entry
+
+
+@pytest.mark.parametrize("stops_informed_origin", [False, True])
+async def test_rollback_is_refused_although_one_origin_has_missed_the_revocation(
+    tmp_path, monkeypatch, stops_informed_origin
+):
+    def refuse_request(request):
+        raise NotReadyError("unreachable")
+
+    async with run_log_origins(tmp_path) as origins:
+        appender = await append_everywhere(origins, "target", "head")
+        entry = replace(create_entry(appender.head, "rollback"), rollback_version=1)
+        proposal = Proposal(Ballot(appender.epoch, 1, "proposer"), entry)
+        for service in origins.services.values():
+            service._replica.handle_request(Prepare("cluster", proposal.ballot, appender.head))
+        replica = origins.services[0]._replica
+        with monkeypatch.context() as patch:
+            patch.setattr(replica, "handle_request", refuse_request)
+            patch.setattr(replica, "learn_revocations", lambda versions: None)
+            await commit_revocation(origins.config, 1, 60)
+            if stops_informed_origin:
+                await origins.stop_origin(2)
+
+        vote = replica.handle_request(Accept("cluster", proposal, appender.head))
+
+        assert vote.outcome is Outcome.GRANTED
+        await wait_until_async(lambda: replica.acceptor.accepted is None)
+        assert await appender.client.read_head() == appender.head
+        assert (await appender.append("next")).version == 3
 
 
 async def test_replacement_host_does_not_confirm_for_its_predecessor(start_cluster, tmp_path):

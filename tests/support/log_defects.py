@@ -97,6 +97,12 @@ DEFECTS = {
     ),
     "epoch_is_granted_twice": Defect(Replica._grant_epoch, "epoch <= self", "epoch < self"),
     "request_id_is_ignored": Defect(Replica._check_entry, "(entry.request_id)", "(None)"),
+    "discarded_proposal_is_completed": Defect(
+        Proposer._prepare_proposal, " and v.accepted.ballot >= discarded", ""
+    ),
+    "prepare_ignores_revocations": Defect(
+        Proposer._prepare_proposal, "rollback_version in revoked_versions", "rollback_version < 0"
+    ),
     # Leases.
     "accept_ignores_leases": Defect(LeaseTable.request_version, "if not blocking:", "if True:"),
     "lease_ignores_accepted_version": Defect(

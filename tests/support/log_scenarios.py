@@ -4,8 +4,10 @@ import contextlib
 from dataclasses import replace
 from typing import Any
 
+import msgspec
+
 from tests.support.log_model_checker import LEASE_SECONDS, Context, Program, Scenario
-from weightcast.errors import HeadChangedError, PublisherFencedError
+from weightcast.errors import HeadChangedError, PublisherFencedError, VersionUnavailableError
 from weightcast.log import proposer, reads, revocations
 from weightcast.log.entry import LogEntry, compute_entry_digest, get_version
 from weightcast.log.lease_holder import LeaseHolder
@@ -95,6 +97,48 @@ def read_revocations(context: Context):
 
 def check_revocation(facts: Facts, *_: object) -> str | None:
     return "a read missed a stored revocation" if facts[1].get("revoked_count") == 0 else None
+
+
+def run_rollback(name: str, *, is_prepared: bool = False) -> Program:
+    def run(context: Context):
+        entry = msgspec.structs.replace(create_entry(SHORT_LOG[-1], name), rollback_version=1)
+        instance = create_proposer(context, 1, SHORT_LOG[-1], name)
+        try:
+            if is_prepared:
+                yield from instance.propose_entry(Proposal(Ballot(epoch=1), entry))
+            else:
+                yield from instance.run_ballot(entry)
+        except VersionUnavailableError:
+            context.facts["failed"] = name
+
+    return Program(run)
+
+
+def discard_proposals(context: Context):
+    instance = proposer.Proposer(context.quorum, 1, SHORT_LOG[-1], "b", should_discard=True)
+    context.get_live_facts = lambda: {"chosen": instance.chosen}
+    yield from instance.run_ballot(None)
+    context.facts["has_discarded"] = instance.has_discarded
+
+
+def revoke_and_discard(context: Context):
+    yield from revoke_first_version(context)
+    yield from discard_proposals(context)
+
+
+def repair_short_log(context: Context):
+    yield from create_proposer(context, 1, SHORT_LOG[-1], "d").run_ballot(None)
+
+
+def has_first_discarded(facts: Facts) -> bool:
+    return facts[0].get("has_discarded", False)
+
+
+def check_discard(facts: Facts, replicas: list[Replica], now_seconds: float) -> str | None:
+    entries = get_chosen(facts, replicas)
+    if has_first_discarded(facts) and any(entry not in SHORT_LOG for entry in entries):
+        return "a discarded proposal, or a later rollback to a revoked version, is chosen"
+    return check_agreement(facts, replicas, now_seconds)
 
 
 def create_holder(context: Context) -> LeaseHolder:
@@ -189,6 +233,18 @@ def has_first_chosen(facts: Facts) -> bool:
 
 
 LAGGING_LOG = create_log(4)
+SHORT_LOG = create_log(2)
+DISCARD = Scenario(
+    (
+        Program(discard_proposals),
+        run_rollback("a", is_prepared=True),
+        Program(repair_short_log, has_first_discarded),
+    ),
+    check_discard,
+    lambda facts, *_: has_first_discarded(facts),
+    initial_entries=SHORT_LOG,
+    disk_kinds=("initial",),
+)
 BALLOTS = Scenario((run_one_ballot("a"), run_one_ballot("b")), check_agreement, have_all_decided)
 FIRST_ROUND = replace(BALLOTS, programs=(run_first_round("a"), run_one_ballot("b")))
 LEASE = Scenario(
@@ -291,6 +347,21 @@ SCENARIOS = {
         lambda facts, replicas, _: "revoked_count" in facts[1] and has_recovered(replicas),
         initial_entries=create_log(2),
     ),
+    "discard": replace(DISCARD, restart_count=0),
+    "rollback_after_revocation": replace(
+        DISCARD,
+        programs=(
+            Program(revoke_and_discard),
+            replace(run_rollback("c"), can_start=has_first_discarded),
+        ),
+        check=lambda _, replicas, __: (
+            "an origin has accepted a rollback after its revocation"
+            if any(replica.acceptor.accepted for replica in replicas)
+            else None
+        ),
+        is_goal=lambda facts, *_: "failed" in facts[1],
+        restart_count=0,
+    ),
     "lease_and_restart": LEASE,
     "lease_and_cluster_restart": replace(RESTARTED_LEASE, disk_kinds=("current",), tick_count=1),
     # In these two, origin 0 returns with an outdated table.
@@ -315,6 +386,7 @@ SCENARIOS = {
     ),
 }
 LONG_SCENARIOS = {
+    "discard_and_restart": DISCARD,
     "lease_shortens_and_restart": replace(SHORTENED_LEASE, restart_count=1),
     "two_ballots_and_restart": BALLOTS,
     "first_round_and_two_restarts": replace(FIRST_ROUND, restart_count=2, disk_kinds=("initial",)),

@@ -101,6 +101,13 @@ class LogClient:
             timeout_seconds,
         )
 
+    async def resolve_rollbacks(self, timeout_seconds: float) -> None:
+        await self._run(
+            lambda quorum: revocations.resolve_rollbacks(quorum, secrets.token_hex(16)),
+            "decide the rollbacks in progress",
+            timeout_seconds,
+        )
+
     async def acquire_epoch(
         self, *, min_epoch: int = 1, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     ) -> int:

@@ -40,6 +40,7 @@ class AcceptorState(msgspec.Struct, frozen=True):
     promised: Ballot = Ballot()
     accepted: Proposal | None = None
     revoked_versions: tuple[int, ...] = ()  # Ascending.
+    discarded: Ballot = Ballot()  # No proposal with a lower ballot is ever chosen.
 
 
 class LeaseRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -67,6 +68,9 @@ class Vote(msgspec.Struct, frozen=True, omit_defaults=True):
     chosen: LogEntry | None = None
     reason: str = ""
     lease_count: int = 0  # Of all holders; only in the reply to AcquireLease.
+    # Those of AcceptorState; only in the reply to Prepare.
+    discarded: Ballot = Ballot()
+    revoked_versions: tuple[int, ...] = ()
 
 
 class ClusterRequest(msgspec.Struct, frozen=True):
@@ -88,6 +92,14 @@ class Accept(ClusterRequest, frozen=True):
     proposal: Proposal
     parent: LogEntry | None
     is_completion: bool = False  # An origin has accepted the entry before, so it may be chosen.
+
+
+class DiscardProposals(ClusterRequest, frozen=True):
+    """The accept phase of a prepared ballot that has no entry. The version stays undecided."""
+
+    ballot: Ballot
+    parent: LogEntry | None
+    revoked_versions: tuple[int, ...]  # Every later ballot learns of them in its prepare phase.
 
 
 class Commit(ClusterRequest, frozen=True):

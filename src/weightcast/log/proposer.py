@@ -15,6 +15,7 @@ from weightcast.log.messages import (
     AcquireEpoch,
     Ballot,
     Commit,
+    DiscardProposals,
     Outcome,
     Prepare,
     Proposal,
@@ -65,8 +66,16 @@ class Proposer:
     """Decides the version after the chosen entry `parent`. `proposer_id` is never reused."""
 
     def __init__(
-        self, quorum: Quorum, epoch: int, parent: LogEntry | None, proposer_id: str
+        self,
+        quorum: Quorum,
+        epoch: int,
+        parent: LogEntry | None,
+        proposer_id: str,
+        *,
+        should_discard: bool = False,
     ) -> None:
+        """With `should_discard`, a ballot without an entry keeps all lower ones from winning."""
+        self._should_discard = should_discard
         self._quorum = quorum
         self._epoch = epoch
         self._parent = parent
@@ -77,6 +86,7 @@ class Proposer:
         self._is_completion = False  # The prepared proposal is one that an origin had accepted.
         self._revoked_round_count = 0
         self.has_proposed = False  # Whether some origin may have accepted the candidate.
+        self.has_discarded = False  # Whether a majority has granted DiscardProposals.
         self.chosen: LogEntry | None = None
 
     def append_entry(self, entry: LogEntry, may_skip_prepare: bool) -> Operation[LogEntry]:
@@ -100,6 +110,17 @@ class Proposer:
         if self._is_open and self.has_proposed:
             yield from self._wait_for_decision(entry)
         return self.get_result(entry)
+
+    def resolve_proposals(self) -> Operation[bool]:
+        """Choose or discard every earlier proposal. Return False after a new epoch or a restore."""
+        while True:
+            yield from self.run_ballot(candidate=None)
+            if self.has_discarded or self.chosen is not None:
+                return True
+            version = get_version(self._parent) + 1
+            yield Backoff(f"version {version} is undecided", is_contended=True)
+            if self._is_fenced or self._is_parent_lost:
+                return False
 
     def get_result(self, entry: LogEntry) -> LogEntry:
         chosen = self.chosen
@@ -173,10 +194,31 @@ class Proposer:
         self._observe_votes(votes)
         if self.chosen is not None or not (yield from self._quorum.confirm_votes(request, votes)):
             return None
-        proposals = [vote.accepted for vote in votes.values() if vote.accepted]
+        discarded = max(vote.discarded for vote in votes.values())
+        proposals = [
+            v.accepted for v in votes.values() if v.accepted and v.accepted.ballot >= discarded
+        ]
+        revoked_versions = sorted({v for vote in votes.values() for v in vote.revoked_versions})
+        is_revoked = candidate is not None and candidate.rollback_version in revoked_versions
+        # An origin that has missed an earlier discard may have a proposal that blocks reads.
+        is_discard_due = candidate is None and (self._should_discard or discarded > Ballot())
+        if not proposals and (is_revoked or is_discard_due):
+            yield from self._discard_proposals(ballot, tuple(revoked_versions))
+            if candidate is not None and self.has_discarded:
+                cause = f"version {candidate.rollback_version} has been revoked"
+                raise VersionUnavailableError(cause)
+            return None
         entry = max(proposals, key=lambda p: p.ballot).entry if proposals else candidate
         self._is_completion = bool(proposals)
         return Proposal(ballot, entry) if entry else None
+
+    def _discard_proposals(
+        self, ballot: Ballot, revoked_versions: tuple[int, ...]
+    ) -> Operation[None]:
+        request = DiscardProposals(self._quorum.cluster_id, ballot, self._parent, revoked_versions)
+        votes = yield from self._quorum.request_votes(request)
+        self._observe_votes(votes)
+        self.has_discarded = yield from self._quorum.confirm_votes(request, votes)
 
     def _wait_for_decision(self, entry: LogEntry) -> Operation[None]:
         # Every replica refuses the lowest ballot, and reveals the chosen entry if it has one.

@@ -23,6 +23,7 @@ DURABLE_REQUEST_TYPES = (
     messages.AcquireEpoch,
     messages.Prepare,
     messages.Accept,
+    messages.DiscardProposals,
     messages.Commit,
     messages.RevokeVersion,
 )
@@ -146,7 +147,9 @@ class Replica:
         if entry.version == self.head_version + 1:
             self._check_parent(entry)
             self.entries.append(entry)
-            self.acceptor = replace(self.acceptor, promised=Ballot(), accepted=None)
+            self.acceptor = replace(
+                self.acceptor, promised=Ballot(), accepted=None, discarded=Ballot()
+            )
         elif 0 < entry.version <= self.head_version and not self._matches_entry(entry):
             raise ProtocolError(f"two different entries are chosen as version {entry.version}")
 
@@ -202,6 +205,7 @@ class Replica:
             promised=max(acceptor.promised for acceptor in acceptors),
             accepted=max(proposals, key=lambda proposal: proposal.ballot, default=None),
             revoked_versions=self.acceptor.revoked_versions,
+            discarded=max(acceptor.discarded for acceptor in acceptors),
         )
         own_leases = self.leases.get_records()
         self.leases = LeaseTable(settings.lease_seconds, self._clock)
@@ -259,6 +263,10 @@ class Replica:
                     or (None if is_completion else self._check_revocation(proposal.entry))
                     or self._check_entry(proposal.entry)
                     or self._accept_proposal(proposal)
+                )
+            case messages.DiscardProposals(_, ballot, parent, versions):
+                return self._check_ballot(ballot, parent) or self._discard_proposals(
+                    ballot, versions
                 )
             case messages.Commit(_, entry):
                 self._learn_from_proposer(entry)
@@ -342,7 +350,18 @@ class Replica:
 
     def _promise_ballot(self, ballot: Ballot) -> Vote:
         self.acceptor = replace(self.acceptor, epoch=ballot.epoch, promised=ballot)
-        return self._create_vote(Outcome.GRANTED, accepted=self.acceptor.accepted)
+        return replace(
+            self._create_vote(Outcome.GRANTED, accepted=self.acceptor.accepted),
+            discarded=self.acceptor.discarded,
+            revoked_versions=self.acceptor.revoked_versions,
+        )
+
+    def _discard_proposals(self, ballot: Ballot, revoked_versions: Iterable[int]) -> Vote:
+        self.learn_revocations(revoked_versions)
+        self.acceptor = replace(
+            self.acceptor, epoch=ballot.epoch, promised=ballot, accepted=None, discarded=ballot
+        )
+        return self._create_vote(Outcome.GRANTED)
 
     def _accept_proposal(self, proposal: messages.Proposal) -> Vote:
         ballot = proposal.ballot

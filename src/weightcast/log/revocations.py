@@ -1,7 +1,10 @@
 """Operations on the revoked versions: a set that only grows, and that origins merge. No I/O."""
 
+import itertools
+
 from weightcast.log.messages import RevokeVersion
-from weightcast.log.reads import read_majority_tails
+from weightcast.log.proposer import Proposer
+from weightcast.log.reads import read_head, read_majority_tails
 from weightcast.log.rounds import Backoff, Operation, Quorum, describe_refusals
 
 
@@ -17,6 +20,18 @@ def store_revocation(quorum: Quorum, version: int, *, awaits_hosts: bool) -> Ope
         if (yield from quorum.confirm_votes(request, votes)):
             return
         yield Backoff(describe_refusals(votes))
+
+
+def resolve_rollbacks(quorum: Quorum, proposer_id: str) -> Operation[None]:
+    """Afterward, a rollback to a version that was revoked before is chosen already, or never is."""
+    for attempt_index in itertools.count():
+        head = yield from read_head(quorum)
+        tails = yield from read_majority_tails(quorum)
+        epoch = max(tail.epoch for tail in tails)
+        attempt_id = f"{proposer_id}.{attempt_index}"
+        proposer = Proposer(quorum, epoch, head, attempt_id, should_discard=True)
+        if (yield from proposer.resolve_proposals()):
+            return
 
 
 def read_revoked_versions(quorum: Quorum) -> Operation[set[int]]:

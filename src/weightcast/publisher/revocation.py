@@ -59,6 +59,7 @@ async def commit_revocation(config: ClusterConfig, version: int, timeout_seconds
         if (await log.read_settings()).archive_url:
             await _archive_revocation(ArchiveClient(origins), version, request)
         try:
+            await log.resolve_rollbacks(request.remaining_seconds)
             await log.store_revocation(version, request.remaining_seconds, awaits_hosts=True)
         except WeightcastError as error:
             raise OperationTimeoutError(
