@@ -5,6 +5,7 @@ import re
 import pytest
 from msgspec.structs import replace
 
+import weightcast
 from tests.support import s3
 from tests.support.cluster import wait_until
 from tests.support.operations import send_request
@@ -114,3 +115,13 @@ def test_a_restart_does_not_protect_old_versions_again(start_archive):
     origin.command.append("--archive-limit-bytes=1")
     origin.start()
     wait_until(lambda: len(archive.list_objects("indexes")) == 4)
+
+
+def test_old_versions_are_removed_while_the_head_is_a_rollback(start_archive):
+    archive = start_archive("--max-pin-seconds=0.5", "--lease-seconds=1", origin_count=1)
+    archive.publish_dense(6)
+    archive.weights[weightcast.roll_back_to(1).version] = archive.weights[1]
+    archive.origins[0].command.append("--archive-limit-bytes=1")
+    archive.origins[0].restart()
+    wait_until(lambda: len(archive.list_objects("indexes")) == 4)
+    archive.assert_fetchable(4, 5, 6, 7)

@@ -160,8 +160,12 @@ class ObjectRetention:
         """An upload of a lower order is in this origin's log, or is never committed."""
         if (head := self._log.head) is None:
             return 0, 0
-        name = self._catalog.names.get(head.update_id)
-        return name.order if name else (head.publisher_epoch, 0)
+        orders = (  # If the head is a rollback, its own upload is not the latest.
+            name.order
+            for update_id, name in self._catalog.names.items()
+            if update_id == head.update_id or 0 < self._versions.get(update_id, 0) <= head.version
+        )
+        return max([(head.publisher_epoch, 0), *orders])
 
     def _index_versions(self, names: set[PackName]) -> None:
         versions = {
