@@ -18,6 +18,7 @@ from weightcast.archive.messages import ArchiveEntries
 from weightcast.archive.objects.log import ArchivedLog
 from weightcast.archive.objects.revocations import list_revoked_versions
 from weightcast.errors import (
+    ConfigurationError,
     NotReadyError,
     OperationTimeoutError,
     PublisherFencedError,
@@ -69,6 +70,18 @@ def restore_origins(archive):
         shutil.copytree(f"{origin.data_directory}.backup", origin.data_directory)
         origin.start()
     archive.cluster.wait_until_listening(archive.origins)
+
+
+def start_copy(original, start_archive):
+    """Restore the backups of `original` at other addresses."""
+    copy = start_archive(should_initialize=False, origin_count=len(original.origins))
+    for origin, source in zip(copy.origins, original.origins, strict=True):
+        origin.kill()
+        shutil.rmtree(origin.data_directory)
+        shutil.copytree(f"{source.data_directory}.backup", origin.data_directory)
+    for origin in copy.origins:
+        origin.start()
+    return copy
 
 
 def take_over_archive(old, start_archive):
@@ -146,16 +159,55 @@ def test_a_backup_at_other_addresses_starts_only_once_the_original_has_stopped(s
     original.publish_dense()
     back_up_origins(original)
     wait_until(lambda: original.list_objects("heartbeats"))
-    copy = start_archive(should_initialize=False, origin_count=1)
+    copy = start_copy(original, start_archive)
     (origin,) = copy.origins
-    origin.kill()
-    shutil.rmtree(origin.data_directory)
-    shutil.copytree(f"{original.origins[0].data_directory}.backup", origin.data_directory)
-    origin.start()
     wait_until(lambda: "stop one of" in origin.read_log() or "log recovered" in origin.read_log())
     assert not read_replica_state(copy, 0).is_active
     original.kill_cluster()
     copy.wait_for_origins()
+
+
+def test_a_copy_does_not_replace_one_stopped_origin(start_archive):
+    original = start_archive("--lease-seconds=1")
+    original.publish_dense()
+    back_up_origins(original)
+    wait_until(lambda: len(original.list_objects("heartbeats")) == 3)
+    original.origins[0].kill()
+    copy = start_copy(original, start_archive)
+    origin = copy.origins[0]
+    wait_until(lambda: "stop one of" in origin.read_log() or "log recovered" in origin.read_log())
+    assert not read_replica_state(copy, 0).is_active
+
+
+def test_origins_that_resume_after_their_copy_has_started_change_nothing(start_archive):
+    original = start_archive(
+        "--lease-seconds=1",
+        "--max-pin-seconds=0.5",
+        origin_count=1,
+        origin_arguments=["--archive-limit-bytes=1"],
+    )
+    original.publish_dense()
+    back_up_origins(original)
+    wait_until(lambda: original.list_objects("heartbeats"))
+    (origin,) = original.origins
+    origin.pause()
+    copy = start_copy(original, start_archive)
+    copy.weights = dict(original.weights)
+    copy.publish_dense(5)
+    origin.resume()
+    wait_until(lambda: "taken over" in origin.read_log() or "dropping pack" in origin.read_log())
+    assert "dropping pack" not in origin.read_log()
+    assert send_request(original.cluster, origin, "/health")[0] == 503
+    config = original.cluster.config
+    with (
+        weightcast.Publisher(
+            origins=config.origins, publish_token=config.publish_token
+        ) as publisher,
+        pytest.raises(ConfigurationError, match="has taken over the archive"),
+    ):
+        publisher.publish(original.weights[1])
+    copy.publish_dense()
+    copy.assert_fetchable()
 
 
 def test_fetch_waits_while_a_restarted_origin_reads_the_indexes(start_archive, origin_proxy):

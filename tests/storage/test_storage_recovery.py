@@ -74,6 +74,21 @@ def test_missing_and_corrupt_records_are_written_again(start_archive):
     wait_until(lambda: read_log_objects(archive) == expected)
 
 
+def test_consecutive_missing_records_with_claims_are_written_again(start_archive):
+    old = start_archive(origin_count=1)
+    old.publish_dense()
+    old.kill_cluster()
+    old.bucket.remove_objects("heartbeats", ["0"])  # Otherwise `init` watches it for 7 s.
+    archive = start_archive("--max-pin-seconds=0.5", origin_count=1)
+    archive.publish_dense(2)
+    expected = read_log_objects(archive)
+    archive.origins[0].pause()
+    for name in list(expected)[:-1]:
+        archive.damage_object(name, "missing")
+    archive.origins[0].resume()
+    wait_until(lambda: read_log_objects(archive) == expected)
+
+
 def test_a_full_storage_loses_its_old_versions_and_failed_uploads(
     start_archive, origin_proxy, proxy
 ):

@@ -8,6 +8,7 @@ from weightcast.archive.objects.log import ArchivedLog, LogRecord
 from weightcast.archive.objects.ownership import claim_archive, list_claimants
 from weightcast.archive.objects.revocations import list_revoked_versions, write_revocation
 from weightcast.errors import ChecksumMismatchError, ConfigurationError, PublisherFencedError
+from weightcast.origin.copy_fence import CopyFence
 from weightcast.origin.log_service import LogService
 
 logger = logging.getLogger(__name__)
@@ -19,7 +20,10 @@ VERIFIED_RECORD_COUNT = 8  # Per call, besides the last record.
 class LogArchiver:
     """Every origin runs one. They write equal records, so whichever is first succeeds."""
 
-    def __init__(self, log: LogService, catalog: ObjectCatalog, cluster_id: str) -> None:
+    def __init__(
+        self, log: LogService, catalog: ObjectCatalog, cluster_id: str, fence: CopyFence
+    ) -> None:
+        self._fence = fence
         self._successor_id = ""
         self._log = log
         self._catalog = catalog
@@ -37,14 +41,15 @@ class LogArchiver:
 
     @property
     def is_superseded(self) -> bool:
-        return bool(self._successor_id)
+        return bool(self._successor_id) or self._fence.is_fenced
 
     def raise_if_superseded(self) -> None:
-        if self.is_superseded:
+        if self._successor_id:
             raise PublisherFencedError(
                 f"cluster_id={self._successor_id} has taken over the archive {self._bucket.url}, "
                 f"so this cluster (cluster_id={self._cluster_id}) can change nothing more"
             )
+        self._fence.raise_if_fenced()
 
     async def synchronize_log(self, last_version: int = 0) -> None:
         """Return once both logs are equal, and no other cluster had a claim after this call began.
@@ -52,11 +57,13 @@ class LogArchiver:
         Archived entries that the origins have lost, for instance in a restore, return to their log.
         With `last_version`, it returns as soon as that one is archived.
         """
+        self._fence.raise_if_fenced()
         await self._follow_records(last_version, may_append=True)
 
     async def import_log(self) -> None:
         """Like `synchronize_log`, but it appends no entry, so it succeeds on a full storage."""
         await self._follow_records(0, may_append=False)
+        await self._fence.confirm_ownership()
 
     async def import_revocations(self) -> set[int]:
         """Return the archived ones. Call it after the claim, which an earlier cluster checks."""
@@ -111,14 +118,12 @@ class LogArchiver:
         call, read_record = self._catalog.call_storage, self._archived.read_record
         previous = await call(read_record, number - 1) if number > 1 else LogRecord(0, "", 0, None)
         if claimants := await call(list_claimants, self._bucket, number):
-            following = await call(read_record, number + 1)
-            if following.entry is None:  # Then the record is a claim only if it added no version.
-                is_claim = following.head_version == previous.head_version
-                cluster_id = claimants[0]
-            else:
-                is_claim = following.cluster_id != previous.cluster_id
-                cluster_id = following.cluster_id
-            if is_claim:
+            following = await call(self._archived.read_next_intact_record, number)
+            # Each record between the two is a claim unless it has added a version.
+            version_count = following.head_version - previous.head_version - bool(following.entry)
+            if (claim_count := following.number - number - version_count) > 0:
+                is_last_claim = claim_count == 1 and following.entry is not None
+                cluster_id = following.cluster_id if is_last_claim else min(claimants)
                 return LogRecord(number, cluster_id, previous.head_version, None)
         if (version := previous.head_version + 1) > self._log.chosen_version or number == 1:
             raise ChecksumMismatchError(
@@ -158,7 +163,8 @@ class LogArchiver:
     async def _check_record(self, record: LogRecord) -> LogRecord:
         if record.cluster_id != self._cluster_id:
             self._successor_id = record.cluster_id
-        self.raise_if_superseded()
+        if self._successor_id:  # A copy's records are imported, because its takeover may end.
+            self.raise_if_superseded()
         version = record.head_version
         is_known = record.entry is not None and version <= self._log.chosen_version
         if is_known and record.entry != await self._log.read_entry(version):

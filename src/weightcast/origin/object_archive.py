@@ -15,8 +15,6 @@ from weightcast.archive.objects.catalog import LOADING_CAUSE, ObjectCatalog
 from weightcast.archive.objects.holds import list_active_removers, write_hold
 from weightcast.archive.objects.ownership import (
     HEARTBEAT_INTERVAL_SECONDS,
-    HEARTBEAT_TIMEOUT_SECONDS,
-    read_heartbeat,
     write_heartbeat,
 )
 from weightcast.archive.objects.packs import PackName
@@ -34,6 +32,7 @@ from weightcast.errors import (
 )
 from weightcast.format.manifest import validate_manifest
 from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest, get_version
+from weightcast.origin.copy_fence import CopyFence
 from weightcast.origin.host_reader import HostReader
 from weightcast.origin.log_archiver import LogArchiver
 from weightcast.origin.log_service import LogService
@@ -73,8 +72,8 @@ class ObjectArchive:
         self._announcer = announcer
         self._origin_index = origin_index
         self._cluster_id = settings.cluster_id
-        self._addresses = ",".join(peers.config.origins)
-        self._archiver = LogArchiver(log, self.catalog, settings.cluster_id)
+        self._fence = CopyFence(self.catalog, settings.cluster_id, peers.config.origins)
+        self._archiver = LogArchiver(log, self.catalog, settings.cluster_id, self._fence)
         self._retention = ObjectRetention(
             log,
             self.catalog,
@@ -104,7 +103,7 @@ class ObjectArchive:
 
     async def import_archive(self) -> None:
         try:
-            await self._check_no_copy_runs()
+            await self._fence.take_ownership()
             await self._archiver.import_log()
             await self._archiver.import_revocations()
         except WeightcastError as error:
@@ -156,7 +155,13 @@ class ObjectArchive:
         self._announcer.check_epoch(message.publisher_epoch)
         catalog, update_id = self.catalog, message.update_id
         name = PackName(message.publisher_epoch, message.upload_index, update_id)
-        await run_all([self._archiver.synchronize_log(), catalog.load_packs([name])])
+        await run_all(
+            [
+                self._archiver.synchronize_log(),
+                self._fence.confirm_ownership(),
+                catalog.load_packs([name]),
+            ]
+        )
         if (pack := catalog.stored_packs.get(name)) is None or pack.is_corrupt:
             raise ConfigurationError(
                 f"{update_id=} is missing or incomplete in the archive {catalog.bucket.url}: "
@@ -178,6 +183,7 @@ class ObjectArchive:
     async def hold_upload(self, update_id: str, version: int) -> None:
         """Afterward no origin removes the upload's chain while `version` can be pinned."""
         catalog = self.catalog
+        await self._fence.confirm_ownership()
         self._archiver.raise_if_superseded()
         if not catalog.is_usable_base(update_id):
             await self._check_chain(update_id)
@@ -243,18 +249,6 @@ class ObjectArchive:
                 self._record_error(error)
                 await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 
-    async def _check_no_copy_runs(self) -> None:
-        """A backup that is restored at other addresses has the original's cluster_id."""
-        read = partial(read_heartbeat, self.catalog.bucket, self._origin_index)
-        heartbeat = await self.catalog.call_storage(read)
-        if heartbeat.cluster_id == self._cluster_id and heartbeat.addresses != self._addresses:
-            await asyncio.sleep(HEARTBEAT_TIMEOUT_SECONDS)
-            if await self.catalog.call_storage(read) != heartbeat:
-                raise ConfigurationError(
-                    f"the origins {heartbeat.addresses!r:.300} run a copy of this cluster on the "
-                    f"archive {self.catalog.bucket.url}: stop one of the two"
-                )
-
     def _record_error(self, error: WeightcastError) -> None:
         if not self.catalog.storage_error:
             logger.error("cannot use the archive's storage: error=%r", str(error))
@@ -272,7 +266,7 @@ class ObjectArchive:
             self.catalog.bucket,
             self._origin_index,
             self._cluster_id,
-            self._addresses,
+            self._fence.addresses,
         )
         self.catalog.last_chunks.clear()
         await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)

@@ -66,6 +66,14 @@ class ArchivedLog:
                 return self.read_record(number)
         return None
 
+    def read_next_intact_record(self, number: int) -> LogRecord:
+        for next_number in filter(lambda item: item > number, self.list_numbers()):
+            with contextlib.suppress(ChecksumMismatchError):
+                return self.read_record(next_number)
+        raise ChecksumMismatchError(
+            f"no intact record follows {_get_name(number)} in the archive {self._bucket.url}"
+        )
+
     def list_numbers(self) -> list[int]:
         names = filter(_RECORD_NAME.fullmatch, self._bucket.list_objects(LOG_PREFIX))
         return sorted(map(int, names))

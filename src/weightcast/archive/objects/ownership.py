@@ -8,13 +8,17 @@ import contextlib
 import secrets
 from typing import NamedTuple
 
+from blake3 import blake3
+
 from weightcast.archive.objects.bucket import REGISTRATION_PREFIX, Bucket
 from weightcast.archive.objects.log import ArchivedLog, LogRecord
 from weightcast.errors import ChecksumMismatchError, ConfigurationError
+from weightcast.format.digest import DIGEST_SIZE
 
 HEARTBEAT_INTERVAL_SECONDS = 3
 HEARTBEAT_TIMEOUT_SECONDS = 7
 _HEARTBEAT_PREFIX = "heartbeats"
+_OWNER_PREFIX = "owners"
 
 
 class Heartbeat(NamedTuple):
@@ -40,6 +44,20 @@ def read_heartbeat(bucket: Bucket, origin_index: int) -> Heartbeat:
 def read_heartbeats(bucket: Bucket) -> dict[str, bytes | None]:
     names = filter(str.isdecimal, bucket.list_objects(_HEARTBEAT_PREFIX))
     return {name: bucket.read_object(f"{_HEARTBEAT_PREFIX}/{name}") for name in names}
+
+
+def write_owner_addresses(bucket: Bucket, cluster_id: str, addresses: str) -> None:
+    body = addresses.encode()
+    bucket.write_object(f"{_OWNER_PREFIX}/{cluster_id}", [blake3(body).digest(), body])
+
+
+def read_owner_addresses(bucket: Bucket, cluster_id: str) -> str:
+    """Return an empty string if the cluster has never moved, or if the object is damaged."""
+    content = b""
+    with contextlib.suppress(ChecksumMismatchError):
+        content = bucket.read_object(f"{_OWNER_PREFIX}/{cluster_id}") or b""
+    body = content[DIGEST_SIZE:]
+    return body.decode() if blake3(body).digest() == content[:DIGEST_SIZE] else ""
 
 
 def register_cluster(bucket: Bucket, cluster_id: str) -> None:
