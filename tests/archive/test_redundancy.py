@@ -313,3 +313,22 @@ def test_retries_for_a_lost_version_leave_the_origin_healthy(start_archive):
         paths = set(origin.data_directory.glob("archive/*.partial"))
         assert "refilling" not in read_health(archive, origin)[1]
         partial_paths |= paths
+
+
+def test_origin_is_healthy_without_a_version_that_no_peer_has_reported(start_archive):
+    archive = start_archive(max_pin_seconds=0.2, origin_count=4)
+    archive.publish_dense(6)
+    archive.wait_for_packs()
+    paths = [archive.get_pack_path(origin, 2) for origin in archive.origins]
+    for origin, path in zip(archive.origins, paths, strict=True):
+        origin.terminate()
+        path.unlink()  # As retention does while an evaluation pins version 1.
+    for origin in archive.origins:
+        origin.start()
+    archive.wait_for_origins()
+
+    archive.origins[3].kill()
+    archive.origins[0].restart()
+
+    for origin in archive.origins[:3]:
+        wait_until(lambda origin=origin: archive.cluster.is_healthy(origin))

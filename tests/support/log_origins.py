@@ -60,6 +60,7 @@ class LogOrigins:
         async with OriginConnections(self.config, Role.PUBLISH) as peers:
             service = LogService(address, self.directories[index], router, peers)
             service.can_accept = lambda _: index not in self.indexes_without_content
+            service.has_content = service.can_accept
             self.services[index] = service
             with contextlib.closing(service):
                 async with Server(self.config, address, router):

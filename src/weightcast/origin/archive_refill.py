@@ -75,6 +75,7 @@ class ArchiveRefill:
         self._complete_versions = range(0)  # None of them is missing.
         self._history_retry_seconds = 0.0  # Until this boot time, the disk is too full for history.
         # By update ID, the boot time since which no peer that answered has had the upload.
+        # It is infinite from a peer's return until the next attempt.
         self._unavailable_seconds: dict[str, float] = {}
         self._attempted_update_id = ""  # While it is being refilled.
         self._failed_update_ids: set[str] = set()  # Until their next attempt.
@@ -105,7 +106,7 @@ class ArchiveRefill:
 
     def _handle_peer_return(self) -> None:
         """The peer may hold what no other had."""
-        self._unavailable_seconds.clear()
+        self._unavailable_seconds = dict.fromkeys(self._unavailable_seconds, math.inf)
         self._retries.clear()
         self.wakeup.set()
 
@@ -137,7 +138,17 @@ class ArchiveRefill:
                     self._unavailable_seconds.get(entry.update_id, math.inf) >= contact_seconds
                     or entry.update_id == awaited_update_id
                 )
+                and not self._is_dropped_everywhere(entry)
             }
+        )
+
+    def _is_dropped_everywhere(self, entry: _MissingEntry) -> bool:
+        """Retention leaves such gaps after an old version that a pin or a rollback keeps."""
+        return (
+            entry.update_id in self._unavailable_seconds
+            and entry.update_id not in self._store.packs
+            and not self._retention.horizon.is_protected(entry.version)
+            and not self._progress.is_stored_by_peer(entry.version)
         )
 
     def is_expected_intact(self, update_id: str) -> bool:
@@ -215,7 +226,9 @@ class ArchiveRefill:
             if not was_unavailable:
                 logger.warning("cannot refill: version=%d error=%r", entry.version, str(error))
             self._failed_update_ids.add(entry.update_id)
-            self._unavailable_seconds.setdefault(entry.update_id, get_boot_seconds())
+            self._unavailable_seconds[entry.update_id] = min(
+                self._unavailable_seconds.get(entry.update_id, math.inf), get_boot_seconds()
+            )
         except Exception as error:
             logger.warning("cannot refill: version=%d error=%r", entry.version, repr(error))
             self._failed_update_ids.add(entry.update_id)

@@ -65,9 +65,18 @@ class ArchiveRetention:
 
     def find_first_stored_version(self) -> int:
         """Return the oldest version with a pack here, or the one after the head if none has."""
+        return min(self._find_stored_versions(), default=get_version(self._log.head) + 1)
+
+    def _find_stored_versions(self) -> Iterable[int]:
         for update_id in self._store.packs.keys() - self._versions.keys():
             self.get_version(update_id)
-        return min(self._versions.values(), default=get_version(self._log.head) + 1)
+        return self._versions.values()
+
+    def list_stored_ranges(self) -> list[tuple[int, int]]:
+        versions = set(self._find_stored_versions())
+        first_versions = sorted(version for version in versions if version - 1 not in versions)
+        last_versions = sorted(version for version in versions if version + 1 not in versions)
+        return list(zip(first_versions, last_versions, strict=True))
 
     def add_proposal(self, entry: LogEntry) -> None:
         """Keep the bytes of `entry` while it is being proposed. Once accepted, the log names it."""

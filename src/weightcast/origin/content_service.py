@@ -122,6 +122,7 @@ class ContentService:
             archive_limit_bytes,
         )
         log_service.can_accept = self._can_accept
+        log_service.has_content = lambda entry: self._store.is_rebuildable(entry.update_id)
         server.router.add(messages.HoldUpload, self._hold_upload, Role.PUBLISH)
         server.router.add(messages.ReadManifest, self._read_manifest)
         server.router.add(messages.ReadChunkTable, self._read_chunk_table)
@@ -202,6 +203,7 @@ class ContentService:
             is_active=self._log.is_active,
             head_version=get_version(self._log.head),
             first_stored_version=self._retention.find_first_stored_version(),
+            stored_ranges=self._retention.list_stored_ranges(),
             first_protected_version=horizon.first_protected_version,
             head_ages=horizon.list_head_ages(get_boot_seconds())
             if message.includes_head_ages

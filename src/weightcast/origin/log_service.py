@@ -77,6 +77,8 @@ class LogService:
     ) -> None:
         # Whether this origin has fsynced everything that is needed to rebuild the version.
         self.can_accept: Callable[[LogEntry], bool] = lambda _: False
+        # The same for a chosen entry and the archive on this origin's disk. It starts no refill.
+        self.has_content: Callable[[LogEntry], bool] = lambda _: True
         # With an archive URL: learns the archived entries and revocations, and calls
         # `set_archived_version`. The replica is inactive until that has succeeded.
         self.import_archive: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
@@ -218,6 +220,10 @@ class LogService:
 
     def close(self) -> None:
         self._storage_thread.shutdown()
+        acceptor, new_entries = self._select_state_to_save()
+        if self.is_active and new_entries:  # Their weights have arrived since the last save.
+            with contextlib.suppress(WeightcastError):
+                self._storage.save_state(acceptor, new_entries)
         self._storage.close()
         if (leases := self._replica.stop_voting()) is not None:
             save_leases(self._data_directory, leases)
@@ -282,12 +288,10 @@ class LogService:
         return reply
 
     async def _save_replica(self) -> None:
-        """Return once the replica's present state, or a later one, is durable."""
+        """Return once the replica's present votes, or later ones, are durable."""
         async with self._storage_lock:
-            replica, acceptor = self._replica, self._replica.acceptor
-            new_versions = range(self._saved_version + 1, replica.head_version + 1)
-            if new_versions or acceptor != self._saved_acceptor:
-                new_entries = replica.get_entries(new_versions)
+            acceptor, new_entries = self._select_state_to_save()
+            if new_entries or acceptor != self._saved_acceptor:
                 try:
                     await self._call_storage(self._storage.save_state, acceptor, new_entries)
                 except WeightcastError as error:
@@ -296,7 +300,33 @@ class LogService:
                 self.write_error = ""
                 self._saved_acceptor = acceptor
                 self._saved_version += len(new_entries)
-                replica.evict_entries(self._saved_version - RESIDENT_ENTRY_COUNT)
+                self._replica.evict_entries(self._saved_version - RESIDENT_ENTRY_COUNT)
+
+    def _select_state_to_save(self) -> tuple[messages.AcceptorState, list[LogEntry]]:
+        """Omit the last entries while their weights are missing, so that a backup has its head's.
+
+        The majority that accepted those entries has stored them, so only a vote on a later
+        version, or a revocation, needs them on this disk.
+        """
+        replica, acceptor, saved = self._replica, self._replica.acceptor, self._saved_acceptor
+        entries = replica.get_entries(range(self._saved_version + 1, replica.head_version + 1))
+        if (
+            not replica.is_active
+            or self._has_archive_url
+            or acceptor.promised != messages.Ballot()
+            or len(entries) >= messages.MAX_PAGE_ENTRY_COUNT
+        ):
+            return acceptor, entries
+        count, last_revoked_version = len(entries), max(acceptor.revoked_versions, default=-1)
+        while (
+            count
+            and entries[count - 1].version > last_revoked_version + 1
+            and not self.has_content(entries[count - 1])
+        ):
+            count -= 1
+        if count or not entries or saved.accepted or saved.discarded != messages.Ballot():
+            return acceptor, entries[: max(count, 1)]
+        return replace(acceptor, promised=saved.promised), []
 
     async def _save_full_page(self) -> None:
         """Bound the memory of a replica that learns many entries in one operation."""

@@ -12,6 +12,7 @@ class OriginProgress(Struct, frozen=True):
     is_active: bool
     head_version: int
     first_stored_version: int
+    stored_ranges: list[tuple[int, int]]  # The first and the last of consecutive versions.
     first_protected_version: int
     head_ages: list[tuple[float, int]]  # See PinHorizon.
     pinned_versions: list[int]  # By the requests and sessions that this origin knows of.

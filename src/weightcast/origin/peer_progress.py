@@ -50,6 +50,12 @@ class PeerProgress:
         """A peer that has become silent still has its versions."""
         return [items[-1][1].first_stored_version for items in self._replies.values() if items]
 
+    def is_stored_by_peer(self, version: int) -> bool:
+        ranges = (
+            r for items in self._replies.values() if items for r in items[-1][1].stored_ranges
+        )
+        return any(first <= version <= last for first, last in ranges)
+
     def get_contact_seconds(self) -> float:
         """Return the boot time since which every peer has answered as an active one."""
         times = (items[-1][0] if items else -math.inf for items in self._replies.values())
