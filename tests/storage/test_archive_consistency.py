@@ -16,6 +16,7 @@ from tests.support.operations import send_request
 from tests.support.storage import call_origin
 from weightcast.archive.messages import ArchiveEntries
 from weightcast.archive.objects.log import ArchivedLog
+from weightcast.archive.objects.ownership import read_heartbeats
 from weightcast.archive.objects.revocations import list_revoked_versions
 from weightcast.errors import (
     ConfigurationError,
@@ -265,6 +266,36 @@ def test_a_superseded_cluster_revokes_nothing(start_archive):
     with pytest.raises(PublisherFencedError, match="has taken over the archive"):
         weightcast.revoke_version(1, origins=config.origins, publish_token=config.publish_token)
     assert list_revoked_versions(old.bucket) == set()
+
+
+def test_a_superseded_cluster_refuses_rollbacks_and_leases(start_archive):
+    old = start_archive(origin_count=1)
+    old.publish_dense(2)
+    take_over_archive(old, start_archive)
+    wait_until(lambda: "taken over" in send_request(old.cluster, old.origins[0], "/health")[1])
+    result = old.cluster.run_command("rollback", "1", "--timeout-seconds=20", timeout_seconds=40)
+    assert "has taken over the archive" in result.stderr
+    request = messages.AcquireLease(read_cluster_id(old), "host", 1, 2, 1.0)
+    with pytest.raises(NotReadyError, match="has lost its archive"):
+        old.call_origin(old.origins[0], request, messages.Vote)
+
+
+def test_a_new_cluster_waits_for_the_hosts_of_the_previous_one(start_archive):
+    old = start_archive("--lease-seconds=600", origin_count=1)
+    old.publish_dense()
+    request = messages.AcquireLease(read_cluster_id(old), "host", 1, 1, 600.0)
+    old.call_origin(old.origins[0], request, messages.Vote)
+    for _ in range(2):  # The first may have been in flight.
+        heartbeats = read_heartbeats(old.bucket)
+        wait_until(lambda heartbeats=heartbeats: read_heartbeats(old.bucket) != heartbeats)
+    old.kill_cluster()
+    new = start_archive(origin_count=1)
+    new.publish_dense(3)
+    weightcast.revoke_version(2)
+    with pytest.raises(OperationTimeoutError, match="previous-cluster"):
+        weightcast.revoke_version(1, timeout_seconds=2)
+    with pytest.raises(PublishOutcomeUnknownError, match="previous-cluster"):
+        weightcast.roll_back_to(3, timeout_seconds=3)
 
 
 def test_a_superseded_cluster_is_fenced_after_a_restart(start_archive):

@@ -16,6 +16,13 @@ from weightcast.log.lease_table import (
 from weightcast.log.messages import LeaseRecord
 
 HOST_RECORD_VERSION = -1  # Marks this table's records, which are saved and copied with the leases.
+# With the head of a cluster whose archive this one continues, it stands for all of its hosts.
+PREVIOUS_CLUSTER_PREFIX = "previous-cluster-"
+
+
+def _may_hold_version(holder_id: str, version: int) -> bool:
+    suffix = holder_id.removeprefix(PREVIOUS_CLUSTER_PREFIX)
+    return suffix == holder_id or not suffix.isdecimal() or version <= int(suffix)
 
 
 class _Host(NamedTuple):
@@ -61,6 +68,7 @@ class HostTable:
             record
             for record in self.get_records()
             if version not in self._hosts[record.holder_id].applied_versions
+            and _may_hold_version(record.holder_id, version)
         ]
         if not records:
             return ""

@@ -1,7 +1,6 @@
 """Keeps a cluster and its backup at other addresses, which share a cluster_id, apart."""
 
 import asyncio
-import contextlib
 from collections.abc import Sequence
 
 from weightcast.archive.objects import ownership
@@ -18,6 +17,7 @@ class CopyFence:
         self._origins = frozenset(origins)
         self._owner_addresses = ""  # As of the last read.
         self._is_takeover_due = False
+        self._has_seen_running_copy = False
 
     @property
     def is_fenced(self) -> bool:
@@ -33,9 +33,11 @@ class CopyFence:
 
     async def take_ownership(self) -> None:
         """Call it at each start. Raises ConfigurationError while any origin of a copy runs."""
-        if heartbeats := await self._read_copy_heartbeats():
-            await asyncio.sleep(ownership.HEARTBEAT_TIMEOUT_SECONDS)
+        heartbeats = await self._read_copy_heartbeats()
+        for _ in range(ownership.HEARTBEAT_TIMEOUT_SECONDS if heartbeats else 0):
+            await asyncio.sleep(1)  # In steps, so that a stall of the storage does not count.
             if new_heartbeats := await self._read_copy_heartbeats() - heartbeats:
+                self._has_seen_running_copy = True
                 raise ConfigurationError(
                     f"the origins {new_heartbeats.pop().addresses!r:.300} run a copy of this "
                     f"cluster on the archive {self._bucket.url}: stop one of the two"
@@ -48,11 +50,14 @@ class CopyFence:
         if not self._is_takeover_due:
             await self._read_owner()
             return self.raise_if_fenced()
-        with contextlib.suppress(InsufficientSpaceError):  # Only an active origin frees space.
+        try:
             await self._catalog.call_storage(
                 ownership.write_owner_addresses, self._bucket, self._cluster_id, self.addresses
             )
             self._owner_addresses, self._is_takeover_due = self.addresses, False
+        except InsufficientSpaceError:  # Only an active origin frees space, so it retries later.
+            if self._has_seen_running_copy:  # The full storage may have stopped its heartbeats.
+                raise
 
     async def _read_owner(self) -> None:
         self._owner_addresses = await self._catalog.call_storage(

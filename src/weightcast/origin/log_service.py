@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from weightcast.errors import (
     ChecksumMismatchError,
     ConfigurationError,
+    NotReadyError,
     PublisherFencedError,
     WeightcastError,
 )
@@ -26,6 +27,7 @@ from weightcast.log.driver import run_operation
 from weightcast.log.entry import ClusterSettings, LogEntry, get_version
 from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT, EvictedEntriesError
 from weightcast.log.lease_file import consume_leases, save_leases
+from weightcast.log.lease_holder import USABLE_LEASE_FRACTION
 from weightcast.log.reads import read_page
 from weightcast.log.recovery import Recovery, catch_up, resolve_next_version
 from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
@@ -82,6 +84,7 @@ class LogService:
         # With an archive URL: learns the archived entries and revocations, and calls
         # `set_archived_version`. The replica is inactive until that has succeeded.
         self.import_archive: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        self.has_lost_archive: Callable[[], bool] = lambda: False  # To a new cluster or a copy.
         self.archiving_requested = asyncio.Event()  # By a new chosen entry.
         self.write_error = ""  # Why the last write of the log failed.
         self._archived_version = 0
@@ -175,6 +178,29 @@ class LogService:
         is_pending = leases.requested_version > self._replica.head_version
         return leases.describe_wait(leases.requested_version) if is_pending else ""
 
+    def summarize_leases(self) -> list[messages.LeaseRecord]:
+        """Return at most one lease and one host record, which cover all and their renewals."""
+        replica, settings = self._replica, self.settings
+        assert settings is not None, "only an initialized replica has leases"
+        host_seconds = (settings.lease_seconds + settings.max_pin_seconds) / USABLE_LEASE_FRACTION
+        return [
+            messages.LeaseRecord(
+                holder_id="",
+                sequence=0,
+                version=min(record.version for record in records),
+                remaining_seconds=max(seconds, *(record.remaining_seconds for record in records)),
+            )
+            for records, seconds in (
+                (replica.leases.get_records(), settings.lease_seconds),
+                (replica.hosts.get_records(), host_seconds),
+            )
+            if records
+        ]
+
+    def assume_leases(self, records: list[messages.LeaseRecord]) -> None:
+        self._replica.leases.merge(records)
+        self._replica.hosts.merge_records(records)
+
     def get_update_id(self, version: int) -> str:
         """`version` must be between 1 and the head's."""
         return self._replica.get_update_id(version)
@@ -238,6 +264,8 @@ class LogService:
             and isinstance(request, messages.ReadSettings | messages.ReadTail)
         ):
             raise PublisherFencedError(self.inactive_reason)
+        if isinstance(request, messages.AcquireLease) and self.has_lost_archive():
+            raise NotReadyError("the cluster has lost its archive, so its head may be outdated")
         try:
             return self._hide_unarchived_entry(self._replica.handle_request(request))
         except EvictedEntriesError:

@@ -90,6 +90,7 @@ class ObjectArchive:
         self._connection: Connection | None = None  # Of the latest upload's publisher.
         self._base_check: tuple[str, asyncio.Task[bool]] | None = None  # With that upload's ID.
         log.add_head_callback(self._scan_requested.set)
+        log.has_lost_archive = lambda: self._archiver.is_superseded
 
     async def run(self) -> None:
         steps = [self._write_heartbeat, self._archive_chosen_entry, self._scan_storage]
@@ -267,6 +268,7 @@ class ObjectArchive:
             self._origin_index,
             self._cluster_id,
             self._fence.addresses,
+            self._log.summarize_leases(),
         )
         self.catalog.last_chunks.clear()
         await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)

@@ -97,6 +97,8 @@ class StorageService:
             await self._check_no_cluster_runs(bucket)
             await asyncio.to_thread(ownership.register_cluster, bucket, message.cluster_id)
         await asyncio.to_thread(ownership.check_registration, bucket, message.cluster_id)
+        if self._log.settings is None:
+            self._log.assume_leases(await asyncio.to_thread(ownership.read_previous_leases, bucket))
 
     async def _check_no_cluster_runs(self, bucket: Bucket) -> None:
         heartbeats = await asyncio.to_thread(ownership.read_heartbeats, bucket)

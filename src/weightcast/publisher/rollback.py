@@ -62,23 +62,23 @@ async def commit_rollback(
             request.request_id, timeout_seconds=request.read_timeout_seconds
         )
         while entry is None:
-            head = await log.read_head(timeout_seconds=request.read_timeout_seconds)
+            head = await _prepare_rollback(origins, log, target, request)
             # A publish, or a new publisher's epoch, came first. Neither error commits anything.
             with contextlib.suppress(HeadChangedError, PublisherFencedError):
-                entry = await _append_after_head(origins, log, head, target, request)
+                entry = await log.append_rollback(
+                    head, target, request.request_id, timeout_seconds=request.remaining_seconds
+                )
         check_retry_digest(entry, target.digest)
         if archive_url := (await log.read_settings()).archive_url:
             await ObjectStorage(archive_url, origins).archive_entry(entry, request)
         return entry
 
 
-async def _append_after_head(
-    origins: OriginConnections,
-    log: LogClient,
-    head: LogEntry | None,
-    target: LogEntry,
-    request: PublishRequest,
+async def _prepare_rollback(
+    origins: OriginConnections, log: LogClient, target: LogEntry, request: PublishRequest
 ) -> LogEntry:
+    """Return the head, once the upload of `target` is held for the version after it."""
+    head = await log.read_head(timeout_seconds=request.read_timeout_seconds)
     if head is None or head.version < target.version:
         raise VersionUnavailableError(f"the origins no longer have version {target.version}")
     if target.version in await log.read_revoked_versions(
@@ -91,9 +91,7 @@ async def _append_after_head(
             f"serves version {head.version} with partition_count={head.partition_count}"
         )
     await _hold_upload(ArchiveClient(origins), target, head.version + 1, request)
-    return await log.append_rollback(
-        head, target, request.request_id, timeout_seconds=request.remaining_seconds
-    )
+    return head
 
 
 async def _hold_upload(

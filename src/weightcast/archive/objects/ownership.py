@@ -8,12 +8,15 @@ import contextlib
 import secrets
 from typing import NamedTuple
 
+import msgspec
 from blake3 import blake3
 
 from weightcast.archive.objects.bucket import REGISTRATION_PREFIX, Bucket
 from weightcast.archive.objects.log import ArchivedLog, LogRecord
 from weightcast.errors import ChecksumMismatchError, ConfigurationError
 from weightcast.format.digest import DIGEST_SIZE
+from weightcast.log.host_table import PREVIOUS_CLUSTER_PREFIX
+from weightcast.log.messages import LeaseRecord
 
 HEARTBEAT_INTERVAL_SECONDS = 3
 HEARTBEAT_TIMEOUT_SECONDS = 7
@@ -27,10 +30,14 @@ class Heartbeat(NamedTuple):
     nonce: str  # It differs each time, so that no reader compares clocks.
     cluster_id: str = ""
     addresses: str = ""  # Of the origins. They tell a restored copy of a cluster from the original.
+    leases: str = ""  # JSON of the records that a cluster must assume if it continues the archive.
 
 
-def write_heartbeat(bucket: Bucket, origin_index: int, cluster_id: str, addresses: str) -> None:
-    content = " ".join(Heartbeat(secrets.token_hex(8), cluster_id, addresses)).encode()
+def write_heartbeat(
+    bucket: Bucket, origin_index: int, cluster_id: str, addresses: str, leases: list[LeaseRecord]
+) -> None:
+    text = msgspec.json.encode(leases).decode()
+    content = " ".join(Heartbeat(secrets.token_hex(8), cluster_id, addresses, text)).encode()
     bucket.write_object(f"{_HEARTBEAT_PREFIX}/{origin_index}", [content])
 
 
@@ -38,12 +45,28 @@ def read_heartbeat(bucket: Bucket, origin_index: int) -> Heartbeat:
     content = b""
     with contextlib.suppress(ChecksumMismatchError):
         content = bucket.read_object(f"{_HEARTBEAT_PREFIX}/{origin_index}") or b""
-    return Heartbeat(*content.decode(errors="replace").split(" ", 2))
+    return Heartbeat(*content.decode(errors="replace").split(" ", 3))
 
 
 def read_heartbeats(bucket: Bucket) -> dict[str, bytes | None]:
     names = filter(str.isdecimal, bucket.list_objects(_HEARTBEAT_PREFIX))
     return {name: bucket.read_object(f"{_HEARTBEAT_PREFIX}/{name}") for name in names}
+
+
+def read_previous_leases(bucket: Bucket) -> list[LeaseRecord]:
+    """Return those in the last heartbeats of the cluster that owns the archive."""
+    if (last := ArchivedLog(bucket).find_last_intact_record()) is None:
+        return []
+    records: list[LeaseRecord] = []
+    for name in filter(str.isdecimal, bucket.list_objects(_HEARTBEAT_PREFIX)):
+        if (heartbeat := read_heartbeat(bucket, int(name))).cluster_id == last.cluster_id:
+            with contextlib.suppress(msgspec.DecodeError):
+                records += msgspec.json.decode(heartbeat.leases, type=list[LeaseRecord])
+    holder_id = f"{PREVIOUS_CLUSTER_PREFIX}{last.head_version}"
+    oldest = sorted(records, key=lambda record: record.version)
+    leases = [record for record in oldest if record.version > 0][:1]
+    hosts = [record for record in oldest if record.version < 0]
+    return [msgspec.structs.replace(record, holder_id=holder_id) for record in leases + hosts]
 
 
 def write_owner_addresses(bucket: Bucket, cluster_id: str, addresses: str) -> None:
