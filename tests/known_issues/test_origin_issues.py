@@ -8,7 +8,13 @@ import tracemalloc
 import pytest
 
 from tests.archive.conftest import start_archive  # noqa: F401
-from tests.log.test_abandoned_log import append_everywhere, start_origins, stop_origins
+from tests.log.test_abandoned_log import (
+    append_everywhere,
+    replace_directory,
+    restore_backup,
+    start_origins,
+    stop_origins,
+)
 from tests.log.test_log_follower import run_host
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, LogOrigins, run_log_origins
@@ -149,3 +155,15 @@ def test_version_that_no_host_holds_survives_corruption_on_every_origin(start_ar
     with contextlib.suppress(VersionUnavailableError):
         directory = archive.fetch(1)
     assert directory is not None
+
+
+@mark_open_bug("the same disks result if one origin has lagged and another has an old disk")
+async def test_abandoned_disk_stays_inactive_while_a_peer_restarts(tmp_path):
+    async with run_log_origins(tmp_path) as origins:
+        await restore_backup(origins)
+        await stop_origins(origins, 0, 1)
+        consume_leases(origins.directories[1])
+        replace_directory(origins, 0, "abandoned")
+        await origins.start_origin(0)
+        await start_origins(origins, 1)
+        assert origins.services[1].head.version == 1

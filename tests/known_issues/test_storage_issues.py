@@ -9,8 +9,12 @@ import numpy as np
 import pytest
 
 import weightcast
+from tests.storage.test_archive_consistency import read_cluster_id
 from tests.support.storage import StoredArchive
+from weightcast.archive.objects.ownership import claim_archive, register_cluster
 from weightcast.config import MIB
+from weightcast.errors import NotReadyError
+from weightcast.log.messages import AcquireLease, Outcome, Vote
 from weightcast.publisher import log_writer
 
 
@@ -74,3 +78,26 @@ def test_a_new_learner_fences_the_survivor_of_a_restore_that_lost_two_epochs(
         new_publisher.publish(weights)
         error = survivor.publish_async(weights).exception()
     assert isinstance(error, weightcast.PublisherFencedError)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a storage outage")
+def test_superseded_cluster_without_its_storage_grants_no_lease(start_archive):
+    old = start_archive()
+    old.publish_dense()
+    marker_path = old.directory / "outage"
+    old.restart_with_program(
+        old.origins[0],
+        "import os, time\n"
+        "from weightcast.archive.objects.bucket import Bucket\n"
+        "def read_object(*arguments, function=Bucket.read_object):\n"
+        f"    while os.path.exists({str(marker_path)!r}): time.sleep(0.05)\n"
+        "    return function(*arguments)\n"
+        "Bucket.read_object = read_object\n",
+    )
+    marker_path.touch()
+    time.sleep(1)  # The reads in progress end.
+    register_cluster(old.bucket, "new")
+    claim_archive(old.bucket, "new")
+    request = AcquireLease(read_cluster_id(old), "host", 1, 1, 1.0)
+    with contextlib.suppress(NotReadyError):
+        assert old.call_origin(old.origins[0], request, Vote).outcome is not Outcome.GRANTED

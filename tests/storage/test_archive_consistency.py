@@ -278,6 +278,8 @@ def test_a_superseded_cluster_refuses_rollbacks_and_leases(start_archive):
     request = messages.AcquireLease(read_cluster_id(old), "host", 1, 2, 1.0)
     with pytest.raises(NotReadyError, match="has lost its archive"):
         old.call_origin(old.origins[0], request, messages.Vote)
+    weightcast.revoke_version(1)  # In the new cluster.
+    wait_until(lambda: read_replica_state(old, 0).acceptor.revoked_versions == (1,))
 
 
 def test_a_new_cluster_waits_for_the_hosts_of_the_previous_one(start_archive):

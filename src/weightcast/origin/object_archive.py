@@ -282,6 +282,8 @@ class ObjectArchive:
     async def _scan_storage(self) -> None:
         """A removal is decided before the ownership is confirmed, so it harms no later cluster."""
         self._scan_requested.clear()
+        if self._archiver.is_superseded:  # Its hosts' running requests must end too.
+            await self._archiver.import_revocations()
         start_seconds = time.monotonic()
         removals = await self._retention.plan_removals()
         await self._archiver.import_log()
