@@ -5,6 +5,6 @@
 - **Cause:** recovery asked only for entries above its own head, so it compared none if it was ahead.
 - **Fix:** peers report their head. An origin stays inactive if its log conflicts with an active quorum or with a majority of disks, or if it has a chosen entry that no member of an active quorum has accepted. Its peers then see an empty disk. With a conflict that no majority decides, nothing is merged until the operator empties a directory.
 - **Not chosen:** discarding the log automatically. That disk may have the only copy of the versions that were given up.
-- **What remains:** if the disk returns in a whole restart before any number was reused, the newest disk decides, as in any restore.
+- **What remains:** if the disk returns without an active quorum, before any number was reused, the newest disk decides, as in any restore. The same three disks result if one origin has lagged and another has an old disk, and then those versions must be kept.
 - **Cost:** none.
 - **Tests:** `tests/log/test_abandoned_log.py`.

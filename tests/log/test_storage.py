@@ -57,7 +57,7 @@ def test_entries_of_format_2_chain_onto_a_log_of_format_1(tmp_path):
     assert load_state(tmp_path)[1] == [FIRST, SECOND, THIRD, fourth, fifth]
     with contextlib.closing(sqlite3.connect(tmp_path / LOG_FILE_NAME)) as database:
         # Release 0.1.0 would drop `table_digest`, so it must refuse the file.
-        assert database.execute("PRAGMA user_version").fetchone() == (3,)
+        assert database.execute("PRAGMA user_version").fetchone() == (4,)
 
 
 def test_entry_digest_covers_a_later_field_only_if_it_is_set():
