@@ -144,6 +144,15 @@ def test_keepers_are_as_few_as_the_requests_fit_on(active_count, capacity, expec
     assert max(worker.active_count for worker in fleet.workers.values()) <= capacity
 
 
+def test_every_worker_tries_a_failed_reload_before_any_repeats_it():
+    fleet, addresses = Fleet(*[(HEAD_VERSION, 0)] * 4), []
+    for _ in range(4):
+        fleet.plan([2])
+        addresses += fleet.list_keepers(2)
+        fleet.failed_versions = dict.fromkeys(fleet.workers, ()) | {addresses[-1]: (2,)}
+    assert addresses == list(fleet.workers)
+
+
 def test_busiest_worker_keeps_its_requests():
     fleet = Fleet((8, 1), (8, 20), (8, 2))
     fleet.plan()

@@ -219,6 +219,19 @@ def test_deferred_reloads_move_to_other_hosts_and_are_never_given_up():
     assert not fleet.converge([2], session_counts={1: 1, 3: 1, 4: 1}).unplaceable_versions
 
 
+@pytest.mark.parametrize("has_idle_sessions", [False, True])
+def test_every_host_tries_a_stalled_reload_before_any_repeats_it(has_idle_sessions):
+    fleet = Fleet(*[{version: 0, 9: 0} for version in (3, 4, 5)])
+    session_counts = dict.fromkeys((3, 4, 5) if has_idle_sessions else (), 1)
+    addresses = []
+    for _ in range(6):
+        fleet.converge([2], session_counts=session_counts)
+        for host in fleet.hosts:  # The previous host's report expires during this attempt.
+            host.deferred_reload_versions = host.plan.reload_versions
+            addresses += [host.address] * len(host.plan.reload_versions)
+    assert addresses == [host.address for host in fleet.hosts] * 2
+
+
 def create_mixed_fleet(fingerprints, *pin_counts):
     fleet = Fleet(*pin_counts)
     for host, fingerprint in zip(fleet.hosts, fingerprints, strict=True):

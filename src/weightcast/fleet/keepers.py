@@ -14,8 +14,8 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from weightcast.fleet.engine_groups import EngineVersion
@@ -47,6 +47,8 @@ class PlannedEngine:
     state: WorkerState
     is_follower: bool
     assignment: EngineAssignment
+    # By version; higher if its host's reload failed later.
+    failure_numbers: Mapping[int, int] = field(default_factory=dict)
 
     @property
     def is_waiting(self) -> bool:
@@ -326,6 +328,7 @@ class KeeperSelection:
             is_needed,
             bool(state.engine_error),
             not engine.has_files(version),
+            engine.failure_numbers.get(version, 0),
             bool(engine.assignment.kept_version),
             state.active_count,
             state.address,

@@ -40,6 +40,7 @@ from weightcast.versions.state import EngineAssignment
 
 SLOTS_PER_VERSION_FOR_REDUNDANCY = 4  # With fewer, second copies would unbalance the load.
 REPORT_DELAY_HEARTBEAT_COUNT = 2  # Until a request that has moved is in a report again.
+_MAX_REMEMBERED_FAILURE_COUNT = 64  # Of versions, for each host.
 _FAILED_RELOAD_CAUSE = "the hosts failed to reload it from the archive, which may have dropped it"
 
 
@@ -57,6 +58,16 @@ class _Host:
         self.confirmed_versions: set[int] = set()  # Retained, resident and acknowledged.
         self.retained_versions: set[int] = set()
         self.engine_fingerprints: frozenset[bytes] = frozenset()  # They outlast a worker's restart.
+        # By version: the number of the last report that its reload has failed or was deferred.
+        # Such reports expire, so two impaired hosts would otherwise alternate forever.
+        self.failure_numbers: dict[int, int] = {}
+
+    def record_failures(self, report_number: int) -> None:
+        for version in self.report.failed_reload_versions + self.report.deferred_reload_versions:
+            self.failure_numbers.pop(version, None)
+            self.failure_numbers[version] = report_number
+            if len(self.failure_numbers) > _MAX_REMEMBERED_FAILURE_COUNT:
+                del self.failure_numbers[next(iter(self.failure_numbers))]
 
     def update(self, report: HostReport, is_follower: bool, adopts_plan: bool) -> None:
         state = report.state
@@ -92,7 +103,13 @@ class _Host:
         self.confirmed_versions.intersection_update(self.pin_counts)
         assignments, default = self.plan.engine_assignments, EngineAssignment()
         self.engines = [
-            PlannedEngine(report, worker, is_follower, assignments.get(worker.address, default))
+            PlannedEngine(
+                report,
+                worker,
+                is_follower,
+                assignments.get(worker.address, default),
+                self.failure_numbers,
+            )
             for worker in workers
             if worker.is_single_version
         ]
@@ -110,6 +127,7 @@ class RetentionPlanner:
     def __init__(self) -> None:
         self._hosts: dict[str, _Host] = {}
         self._engine_planner = EnginePlanner()
+        self._report_count = 0
         self._retained_versions: set[int] = set()  # The old ones, after the last round.
 
     def update_host(self, report: HostReport, *, is_follower: bool, adopts_plan: bool) -> None:
@@ -118,6 +136,8 @@ class RetentionPlanner:
         if host is None:
             host, adopts_plan = self._hosts.setdefault(report.address, _Host(report)), True
         host.update(report, is_follower, adopts_plan)
+        self._report_count += 1
+        host.record_failures(self._report_count)
 
     def remove_host(self, address: str) -> None:
         del self._hosts[address]
@@ -414,11 +434,14 @@ class _PlanningRound:
         if self._retainer_counts[version] >= quota:
             return
 
-        def rank_host(host: _Host) -> tuple[bool, int]:
+        def rank_host(host: _Host) -> tuple[int, bool, int]:
+            failure_number = (
+                0 if version in host.pin_counts else host.failure_numbers.get(version, 0)
+            )
             if len(host.retained_versions) < host.slot_count:
-                return False, -host.pin_counts.get(version, 0)
+                return failure_number, False, -host.pin_counts.get(version, 0)
             lost_count = min([host.pin_counts.get(v, 0) for v in host.retained_versions])
-            return True, lost_count - host.pin_counts.get(version, 0)
+            return failure_number, True, lost_count - host.pin_counts.get(version, 0)
 
         candidates = [
             host
@@ -496,7 +519,13 @@ class _PlanningRound:
             not in (host.pin_counts if version in host.pin_counts else self._active_versions)
         ]
         if candidates:
-            host, other = min(candidates, key=lambda item: item[1] not in self._evaluation_versions)
+            host, other = min(
+                candidates,
+                key=lambda item: (
+                    item[0].failure_numbers.get(version, 0),
+                    item[1] not in self._evaluation_versions,
+                ),
+            )
             self._unassign(host, other)
             self._assign(host, version)
 
