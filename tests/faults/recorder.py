@@ -156,6 +156,14 @@ class Recorder:
         except TimeoutError as error:
             raise TimeoutError(f"{error}; lagging: {find_lagging_workers()}") from None
 
+    def wait_for_earlier_load(self) -> None:
+        """Wait until the load's present requests and sessions have ended. The load continues."""
+        start = get_time()
+        wait_until(
+            lambda: min(self._workload.step_start_times.copy().values()) > start,
+            "every client of the load had started a new request or session",
+        )
+
     def run_command(self, *arguments: str) -> tuple[str | None, str]:
         """Run `weightcast`; return its output, or None if it failed, and its error output."""
         try:

@@ -39,6 +39,7 @@ class Workload:
         self._gateways = history.setup.gateways
         self._workers = list(history.setup.worker_hosts)
         self._is_stopping = False
+        self.step_start_times: dict[int, float] = {}  # Of each client's request or session.
 
     def stop(self) -> None:
         """Make `run` return once the requests in flight have ended."""
@@ -57,14 +58,15 @@ class Workload:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._sample_throughput())
             for index, step in enumerate(steps):
-                generator = random.Random(f"{self._history.setup.seed}-{index}")
-                tasks.create_task(self._repeat_step(step, generator))
+                tasks.create_task(self._repeat_step(step, index))
 
     async def _repeat_step(
-        self, step: Callable[[random.Random], Awaitable[bool]], generator: random.Random
+        self, step: Callable[[random.Random], Awaitable[bool]], index: int
     ) -> None:
+        generator = random.Random(f"{self._history.setup.seed}-{index}")
         await asyncio.sleep(generator.random() * RETRY_INTERVAL_SECONDS)
         while not self._is_stopping:
+            self.step_start_times[index] = get_time()
             if not await step(generator):
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
