@@ -145,3 +145,14 @@ is 5% lower, mostly because agents are still allocating slots; against it, A's m
 
 In A's three seconds, the agents took 4-6% of their cores, against 1.2% between updates. In two of them, single workers had
 no request for up to 0.3 s.
+
+After the peaks were addressed, a run at `5d99648` was disturbed in its last 11 updates. Throughput is over its first baseline:
+
+| Update | Count | Time | Throughput | Steal time at the minimum | Control at the minimum |
+|---|---|---|---|---|---|
+| Sparse | 30 | 4.9, 17.7 s | 99, 75.7% | 10.9% | 81% |
+| Uneven | 10 | 9.3, 12.3 s | 98, 72.8% | 12.3% | 74% |
+| Dense bf16 | 10 | 17.9, 19.4 s | 96, 73.6% | 13.9% | 70% |
+| Incompressible | 10 | 17.9, 20.0 s | 99, 75.7% | 11.7% | 79% |
+
+Three undisturbed runs at `4bf50f7` followed, and [missed none](../docs/performance.md#inference-that-saturates-every-core).
