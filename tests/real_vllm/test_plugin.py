@@ -5,6 +5,7 @@ import json
 import re
 import shlex
 import shutil
+from unittest import mock
 
 import pytest
 import torch
@@ -15,7 +16,7 @@ import weightcast
 from tests.support.cluster import wait_until_async
 from tests.support.tiny_model import write_tiny_model
 from tests.support.vllm_fleet import FAULT_ARGUMENT, VLLM_ARGUMENTS, VLLM_COMMAND, open_vllm_fleet
-from weightcast.engines.vllm_plugin.protocol import PLUGIN_ARGUMENTS
+from weightcast.engines.vllm_plugin.protocol import PLUGIN_ARGUMENTS, PluginRequest, RankReport
 
 pytestmark = pytest.mark.timeout(560)
 
@@ -207,3 +208,18 @@ async def test_chat_template_gets_the_reasoning_content(fleet, learner):
     assert (
         transformers.AutoTokenizer.from_pretrained(learner.directory).decode(token_ids) == "plan."
     )
+
+
+def test_plugin_reports_latent_attention_and_refuses_long_rope_factors():
+    from weightcast.engines.vllm_plugin.transfer import SlotTransferEngine
+
+    names = [f"model.layers.0.self_attn.{module}.weight" for module in ("kv_b_proj", "o_proj")]
+    engine, report = mock.Mock(model=torch.nn.Module()), RankReport(0)
+    engine.model.weightcast_mapping = mock.MagicMock(parameter_names=names)
+    engine.model.weightcast_mapping.duplicated_tensor_names = []
+    engine.parallel_config.enable_eplb, engine.model_config.use_mla = False, True
+    SlotTransferEngine._run_request(engine, PluginRequest(""), False, report)
+    assert report.unadapted_names == names[:1]
+    engine.model.use_long_rope = True
+    with pytest.raises(weightcast.ConfigurationError, match="--max-model-len"):
+        SlotTransferEngine._run_request(engine, PluginRequest(""), False, report)

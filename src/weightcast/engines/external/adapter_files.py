@@ -129,5 +129,5 @@ def check_modules_adapted(
         raise InvalidWeightsError(
             f"the server would not apply the adapter's factors of {format_names(names)}: "
             "start it with --enable-lora, and without --lora-target-modules or with these modules. "
-            "A matrix that serves twice, as k_proj with attention_k_eq_v, needs merged weights"
+            "kv_b_proj, and k_proj with attention_k_eq_v, need merged weights"
         )

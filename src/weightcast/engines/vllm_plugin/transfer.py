@@ -76,12 +76,20 @@ class SlotTransferEngine(WeightTransferEngine):  # type: ignore[misc]
             raise ConfigurationError(f"start vLLM with --load-format {PLUGIN_NAME}")
         if self.parallel_config.enable_eplb:
             raise ConfigurationError("start vLLM without --enable-eplb, which moves experts")
+        modules = () if is_update else self.model.modules()
+        if any(getattr(module, "use_long_rope", False) for module in modules):
+            raise ConfigurationError(
+                "vLLM would apply LongRoPE's long factors to short sequences too: start it with a "
+                "--max-model-len of at most the model's original_max_position_embeddings"
+            )
         report.parameter_names = mapping.parameter_names
         report.incomplete_names = sorted(mapping.incomplete_names)
         report.unverified_names = sorted(mapping.unverified_names)
         if request.directory is None:
             report.unadapted_names = _list_unadapted_names(self.model)
             report.unadapted_names += mapping.duplicated_tensor_names  # vLLM adapts only one part.
+            if self.model_config.use_mla:  # Its attention uses copies of the base weight.
+                report.unadapted_names += (n for n in mapping.parameter_names if ".kv_b_proj." in n)
             return
         tensors, report.missing_names, report.unused_names = mapping.match_tensors(
             map_torch_tensors(request.directory)
