@@ -9,7 +9,7 @@ import transformers
 import weightcast
 from tests.support.tiny_model import write_tiny_model
 from weightcast.audit.auditor import audit_file
-from weightcast.audit.scoring import STEP_TOKEN_COUNT
+from weightcast.audit.scoring import STEP_TOKEN_COUNT, TokenScorer
 
 PROMPT_IDS = [1 + index % 250 for index in range(STEP_TOKEN_COUNT - 50)]
 OUTPUT_IDS = list(range(250, 50, -1))
@@ -88,3 +88,16 @@ async def test_chat_that_the_server_may_have_rendered_otherwise_is_invalid(creat
     report = await audit_file(path, process_count=1)
     for finding, (_, outcome, cause) in zip(report.findings, cases, strict=True):
         assert finding.outcome == outcome and cause in finding.message, finding
+
+
+def test_longrope_scores_equal_those_of_one_forward_pass(tmp_path):
+    path = write_tiny_model(tmp_path, 1) / "config.json"
+    rope = {"rope_type": "longrope", "short_factor": [1.0] * 8, "long_factor": [8.0] * 8}
+    rope |= {"rope_theta": 1e4, "original_max_position_embeddings": STEP_TOKEN_COUNT}
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"rope_parameters": rope}))
+    model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path, dtype=torch.float32)
+    scorer = TokenScorer(tmp_path)
+    for token_ids in (PROMPT_IDS + OUTPUT_IDS, PROMPT_IDS):
+        expected = model(torch.tensor([token_ids])).logits[0].log_softmax(-1)[:, 1].tolist()
+        positions = scorer.compute_logprobs(token_ids, [{1}] * len(token_ids))
+        assert [position[1] for position in positions] == pytest.approx(expected, abs=1e-3)

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Sequence
 from pathlib import Path
+from typing import Any
 
 import torch
 from torch.nn.utils.parametrize import register_parametrization
@@ -24,7 +25,10 @@ class TokenScorer:
 
     def __init__(self, directory: Path) -> None:
         self._network, self._tokenizer = ModelLoader().load_model(directory)
+        self._last_position = 0  # Of the sequence in progress.
         for module in list(self._network.modules()):
+            if getattr(module, "rope_type", None) == "longrope":
+                module.register_forward_hook(self._compute_rotary_embeddings, with_kwargs=True)
             for name, parameter in list(module.named_parameters(recurse=False)):
                 if parameter.is_floating_point():
                     register_parametrization(module, name, _CastToFloat32(), unsafe=True)
@@ -44,6 +48,7 @@ class TokenScorer:
         if len(token_ids) > (max_length := getattr(config, "max_position_embeddings", 1 << 20)):
             raise InvalidRequestError(f"token_count={len(token_ids)} exceeds {max_length=}")
         logprobs, cache = [], None
+        self._last_position = len(token_ids) - 1
         for start in range(0, len(token_ids), STEP_TOKEN_COUNT):
             if start and cache is None:
                 raise InvalidWeightsError(f"{config.model_type=} returns no past_key_values")
@@ -55,3 +60,11 @@ class TokenScorer:
                 values = logits.log_softmax(-1)[ids].tolist() if ids else []
                 logprobs.append(dict(zip(ids, values, strict=True)))
         return logprobs
+
+    def _compute_rotary_embeddings(
+        self, module: Any, arguments: Any, options: dict[str, Any], _output: Any
+    ) -> tuple[torch.Tensor, ...]:
+        """LongRoPE selects its factors by the last position, which each step must so include."""
+        positions = options["position_ids"] if "position_ids" in options else arguments[1]
+        positions = torch.nn.functional.pad(positions, (0, 1), value=self._last_position)
+        return tuple(item[:, :-1] for item in module.forward(arguments[0], positions))
