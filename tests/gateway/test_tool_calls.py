@@ -157,3 +157,25 @@ def test_stock_client_gets_tool_calls_that_the_audit_verifies(start_cluster, tmp
     (path := tmp_path / "records.jsonl").write_text("\n".join(lines))
     report = json.loads(cluster.run_command("audit", path, "--json").stdout)
     assert (report["verified_count"], report["mismatched_count"]) == (6, 8), report
+
+
+@pytest.mark.parametrize(
+    ("schema", "expected"),
+    [
+        ({"$ref": "#/$defs/Release"}, "3.10"),
+        ({"allOf": [{"$ref": "#/definitions/Release"}]}, "3.10"),
+        ({"enum": ["3.10"]}, "3.10"),
+        ({"const": "3.10"}, "3.10"),
+        ({"type": ["null", "string"]}, "3.10"),
+        ({"enum": [3.1, "latest"]}, 3.1),
+        ({"$ref": "#/$defs/Cycle"}, 3.1),
+    ],
+)
+def test_string_type_is_found_behind_references_and_enumerations(schema, expected):
+    definitions = {"Release": {"type": "string"}, "Cycle": {"anyOf": [{"$ref": "#/$defs/Cycle"}]}}
+    parameters = {"properties": {"a": schema}, "$defs": definitions, "definitions": definitions}
+    text = "<tool_call><function=run><parameter=a>3.10</parameter></function></tool_call>"
+    _, (call,) = extract_tool_calls(
+        text, [{"name": "run", "parameters": parameters}], is_whole=True
+    )
+    assert json.loads(call.arguments) == {"a": expected}

@@ -39,6 +39,8 @@ class _JsonCall(msgspec.Struct, forbid_unknown_fields=True):  # Those may be its
 
 class _Schema(msgspec.Struct, frozen=True):
     properties: dict[str, Any] = {}
+    definitions: Any = msgspec.field(default=None, name="$defs")
+    legacy_definitions: Any = msgspec.field(default=None, name="definitions")
 
 
 class _Function(msgspec.Struct, frozen=True):
@@ -120,21 +122,38 @@ def _parse_call(body: str, functions: Mapping[str, _Function], *, is_closed: boo
     is_unterminated = any(opening_tag in value for _, value in pairs)
     if remainder.strip() or is_unterminated or len({name for name, _ in pairs}) != len(elements):
         raise ValueError(f"an argument of function={match[1]!r} is malformed")
-    properties = (functions.get(match[1], _Function()).parameters or _Schema()).properties
-    arguments = {name: _convert_value(value, properties.get(name)) for name, value in pairs}
+    root = functions.get(match[1], _Function()).parameters or _Schema()
+    arguments = {
+        name: _convert_value(value, root.properties.get(name), root) for name, value in pairs
+    }
     return _create_call(match[1], arguments)
 
 
-def _convert_value(text: str, schema: Any) -> Any:
+def _convert_value(text: str, schema: Any, root: _Schema) -> Any:
     """These formats do not quote strings, so only the tool's schema tells "7" from 7."""
-    if schema is None or _allows_string(schema):
+    if schema is None or _allows_string(text, schema, root):
         return text
     with contextlib.suppress(ValueError):
         return msgspec.json.decode(text)
     return _PYTHON_CONSTANTS.get(text, text)
 
 
-def _allows_string(schema: Any) -> bool:
-    if isinstance(schema, dict):
-        schema = [schema.get("type"), schema.get("anyOf"), schema.get("oneOf")]
-    return any(map(_allows_string, schema)) if isinstance(schema, list) else schema == "string"
+def _allows_string(text: str, schema: Any, root: _Schema) -> bool:
+    sections = {"#/$defs": root.definitions, "#/definitions": root.legacy_definitions}
+    pending, visited_references = [schema], set()
+    while pending:
+        if (item := pending.pop()) == "string":
+            return True
+        if isinstance(item, list):
+            pending += item
+        elif isinstance(item, dict):
+            values = item.get("enum", [item.get("const")])
+            if isinstance(values, list) and text in values:
+                return True
+            pending += map(item.get, ("type", "allOf", "anyOf", "oneOf"))
+            if (reference := str(item.get("$ref"))) not in visited_references:
+                visited_references.add(reference)
+                section, _, name = reference.rpartition("/")
+                if isinstance(definitions := sections.get(section), dict):
+                    pending.append(definitions.get(name))
+    return False
