@@ -12,8 +12,8 @@ from hypothesis import strategies as st
 
 from weightcast.api.requests import decode_request_body, parse_completion_request
 from weightcast.api.responses import ResponseFormatter, assemble_stream
-from weightcast.api.resume_token import verify_resume_token
-from weightcast.api.trajectory import Trajectory
+from weightcast.api.resume_token import ResumeTokenSigner, verify_resume_token
+from weightcast.api.trajectory import TokenBatch, Trajectory
 from weightcast.audit.records import parse_record
 from weightcast.errors import InvalidRequestError, RequestAbortedError, RequestRefusedError
 
@@ -159,6 +159,19 @@ async def test_resumption_and_audit_get_the_time_of_the_first_request(monkeypatc
     resumed = create_trajectory(body).create_generation_request(can_hand_off=True)
     (claim,) = parse_record(json.dumps({"request": BODY, "response": event}), 1)
     assert resumed.created_unix_seconds == claim.request.created_unix_seconds == 86_400
+
+
+async def test_resume_token_binds_the_key_order_that_a_template_can_print():
+    function = {"name": "search", "description": "Search."}
+    body = {"messages": [{"role": "user", "content": "a"}], "tools": [{"function": function}]}
+    trajectory = Trajectory(parse_completion_request(body, is_chat=True))
+    trajectory.set_source(5, DIGEST, {"engine": "transformers"})
+    token = ResumeTokenSigner(KEY, trajectory).sign_batch(TokenBatch(0, [1], "", None, None))
+    body["resume"] = {"resume_token": token, "token_ids": [1]}
+    assert verify_resume_token(KEY, parse_completion_request(body, is_chat=True)).version == 5
+    sorted_body = json.loads(json.dumps(body, sort_keys=True))
+    with pytest.raises(InvalidRequestError, match="key order"):
+        verify_resume_token(KEY, parse_completion_request(sorted_body, is_chat=True))
 
 
 async def test_resume_token_restores_the_pin_whatever_the_field_order():

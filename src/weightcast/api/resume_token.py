@@ -10,6 +10,8 @@ import struct
 from collections.abc import Sequence
 from functools import cache
 
+import msgspec
+
 from weightcast.api.requests import CompletionRequest
 from weightcast.api.token_format import (
     SIGNATURE_BYTES,
@@ -36,9 +38,22 @@ def _hash_boot_id() -> bytes:
     return compute_clock_id(read_boot_id())
 
 
+def _hash_key_order(request: CompletionRequest) -> bytes:
+    """`encode_inputs` sorts keys, but a template prints these objects in the request's order."""
+    parameters = request.parameters
+    values = [parameters.get("tools"), parameters.get("chat_template_kwargs")]
+    values += (message.get("tool_calls") for message in parameters.get("messages", ()))
+    if not any(values):
+        return b""
+    encoded = msgspec.msgpack.encode(values)
+    return hashlib.blake2b(encoded, digest_size=hashlib.blake2b.SALT_SIZE).digest()
+
+
 class _OutputHash:
-    def __init__(self, key: bytes, request: CompletionRequest) -> None:
-        self._hash = hashlib.blake2b(request.encode_inputs(), key=key, digest_size=SIGNATURE_BYTES)
+    def __init__(self, key: bytes, request: CompletionRequest, salt: bytes) -> None:
+        self._hash = hashlib.blake2b(
+            request.encode_inputs(), key=key, salt=salt, digest_size=SIGNATURE_BYTES
+        )
         if request.resume is not None:
             self.add_tokens(request.resume.token_ids)
 
@@ -56,7 +71,9 @@ class ResumeTokenSigner:
 
     def __init__(self, key: bytes, trajectory: Trajectory) -> None:
         self._trajectory = trajectory
-        self._output_hash = _OutputHash(key, trajectory.request)
+        self._output_hash = _OutputHash(
+            key, trajectory.request, _hash_key_order(trajectory.request)
+        )
 
     def sign_batch(self, batch: TokenBatch) -> str:
         trajectory, now_seconds = self._trajectory, get_boot_seconds()
@@ -92,9 +109,13 @@ def verify_resume_token(key: bytes, request: CompletionRequest) -> TrajectoryPin
             f"follows {fields.token_count} tokens, "
             f"but resume.token_ids has {len(request.resume.token_ids)}"
         )
-    if not hmac.compare_digest(signature, _OutputHash(key, request).compute_signature(payload)):
+    if not any(
+        hmac.compare_digest(signature, _OutputHash(key, request, salt).compute_signature(payload))
+        for salt in (_hash_key_order(request), b"")  # Earlier releases signed without a salt.
+    ):
         raise create_token_error(
-            "was issued for another prompt, seed, sampling parameters, token_ids or cluster"
+            "was issued for another prompt, seed, sampling parameters, token_ids or cluster, "
+            "or for another key order in tools, tool_calls or chat_template_kwargs"
         )
     if fields.is_stopped:
         raise create_token_error("belongs to an output that has already stopped")
