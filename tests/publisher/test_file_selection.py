@@ -7,6 +7,7 @@ import safetensors.numpy
 
 from tests.publisher.test_inputs import ONES, take_snapshot, write_files
 from weightcast import ConfigurationError, InvalidWeightsError
+from weightcast.tensors.base_model import _hash_files
 
 MODEL = "config.json generation_config.json model.safetensors tokenizer.json chat_template.jinja"
 RUN_FILES = (
@@ -156,3 +157,20 @@ def test_adapter_is_bound_to_the_values_of_its_base_model_in_any_sharding(tmp_pa
     expected = bind_adapter("single", {"a": ONES, "b": ONES})
     assert bind_adapter("sharded", {"b": ONES}, {"a": ONES}) == expected
     assert bind_adapter("other", {"a": ONES, "b": 2 * ONES}) != expected
+
+
+def test_existing_base_model_file_must_match_a_base_that_this_host_has(tmp_path):
+    (base := tmp_path / "base").mkdir()
+    safetensors.numpy.save_file({"a": ONES}, base / "model.safetensors")
+    (directory := tmp_path / "adapter").mkdir()
+    settings, tensors = {"base_model_name_or_path": str(base)}, {"a.lora_A.weight": ONES}
+    (directory / "adapter_config.json").write_text(json.dumps(settings))
+    expected = take_snapshot(tensors, directory)
+    (directory / "base_model.json").write_bytes(expected["base_model.json"])
+    assert take_snapshot(tensors, directory) == expected
+    safetensors.numpy.save_file({"b": ONES}, base / "model.safetensors")
+    _hash_files.cache_clear()  # The file's change time may be equal.
+    with pytest.raises(InvalidWeightsError, match=r"base_model\.json"):
+        take_snapshot(tensors, directory)
+    (base / "model.safetensors").unlink()
+    assert take_snapshot(tensors, directory) == expected

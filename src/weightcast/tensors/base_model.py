@@ -43,6 +43,18 @@ def create_base_model_file(adapter_configuration: SourceFile) -> SourceFile | No
     return SourceFile(BASE_MODEL_NAME, [MemorySegment.from_buffer(content)])
 
 
+def check_base_model_file(adapter_configuration: SourceFile, file: SourceFile) -> None:
+    """`file` may remain from a fetched adapter, which another has overwritten."""
+    settings = read_configuration(adapter_configuration)
+    name = str(settings.get("base_model_name_or_path") or "")
+    digest = compute_base_digest(name, settings.get("revision"))
+    if digest is not None and digest != read_configuration(file).get(DIGEST_FIELD):
+        raise InvalidWeightsError(
+            f"{BASE_MODEL_NAME} is for another model than base_model_name_or_path={name!r}: "
+            "remove that file, or correct the path"
+        )
+
+
 def compute_base_digest(name_or_path: str, revision: str | None = None) -> str | None:
     """Hash the tensors of a local model, whatever its sharding. Unchanged files are read once."""
     if (directory := find_model_directory(name_or_path, revision)) is None:
