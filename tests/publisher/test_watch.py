@@ -10,6 +10,7 @@ import pytest
 import safetensors.numpy
 
 from tests.publisher.test_publish_command import write_checkpoint
+from weightcast.tensors.file_selection import FilePatterns
 from weightcast.watcher import checkpoint_queue, watch
 from weightcast.watcher.checkpoint_queue import CheckpointQueue
 from weightcast.watcher.watch import CheckpointWatcher
@@ -23,7 +24,9 @@ class Trainer:
         self.restart_watcher()
 
     def restart_watcher(self):
-        queue = CheckpointQueue(self.directory, "STABLE")
+        queue = CheckpointQueue(
+            self.directory, "STABLE", FilePatterns.from_arguments(None, "STABLE")
+        )
         queue.restore_history(self.entries)
         self.watcher = CheckpointWatcher(queue, self.append_entry)
 
@@ -165,11 +168,12 @@ def test_marker_from_the_future_neither_blocks_nor_reorders(trainer):
 
 @pytest.mark.parametrize("is_superseded", [False, True])
 @pytest.mark.parametrize("visible_length", [None, 100])
+@pytest.mark.parametrize("configuration_name", ["config.json", "adapter_config.json"])
 def test_checkpoint_that_is_completed_after_its_marker(
-    trainer, monkeypatch, visible_length, is_superseded
+    trainer, monkeypatch, visible_length, is_superseded, configuration_name
 ):
     path = trainer.save_steps(5) / "model.safetensors"
-    (path.parent / "config.json").write_text("{}")
+    (path.parent / configuration_name).write_text("{}")
     content = path.read_bytes()
     path.unlink()
     if visible_length:

@@ -15,7 +15,7 @@ from xxhash import xxh3_128_digest
 
 from weightcast.config import KIB, MAX_VERSION_LAG, MIB
 from weightcast.errors import ConfigurationError, InvalidWeightsError, WeightcastError
-from weightcast.format.model_files import CONFIGURATION_NAME
+from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, CONFIGURATION_NAME
 from weightcast.log.entry import LogEntry
 from weightcast.system.heap import allocate_buffer
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
@@ -190,8 +190,9 @@ class CheckpointQueue:
             source = Source(input_files.open_files(checkpoint.directory))
             check_model_layout(source)
             files = [file for file in source.files if is_weight_file(file.name)]
-            if not files and any(file.name == CONFIGURATION_NAME for file in source.files):
-                raise InvalidWeightsError(f"it has {CONFIGURATION_NAME}, but no weights")
+            for name in (CONFIGURATION_NAME, ADAPTER_CONFIGURATION_NAME):
+                if not files and any(file.name == name for file in source.files):
+                    raise InvalidWeightsError(f"it has {name}, but no weights")
             files = files or [file for file in source.files if file.name != self._marker_name]
             if not files:
                 raise InvalidWeightsError(f"it has no file other than {self._marker_name}")
