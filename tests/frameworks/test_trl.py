@@ -231,6 +231,22 @@ def test_version_of_another_run_is_never_sampled(start_fleet, model_directory, t
     assert not (tmp_path / "audit.jsonl").exists()
 
 
+def test_rollback_beyond_max_staleness_fails_the_run(start_fleet, model_directory):
+    class RollbackPublisher(weightcast.Publisher):
+        def wait_for_fleet(self, version, *arguments):
+            super().wait_for_fleet(weightcast.roll_back_to(version).version, timeout_seconds=200)
+            trainer.model_version += 10  # As if that version were 10 syncs old.
+            trainer.rollout_worker.update_model_version(trainer.model_version)
+
+    start_fleet()
+    with RollbackPublisher() as publisher:
+        config = {"vllm_server_timeout": 5}
+        trainer = create_trainer(model_directory, config=config, publisher=publisher)
+        with pytest.raises(RuntimeError) as raised:
+            trainer.train()
+    assert "max_staleness" in str(raised.value.__cause__)
+
+
 def test_completion_outside_the_session_of_its_group_fails_the_run(start_fleet, model_directory):
     start_fleet()
     with pytest.raises(RuntimeError) as raised:

@@ -149,13 +149,22 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
             self._open_session_ids.add(session["session_id"])
             version = session["weight_version"]
             metadata = await self._read_metadata(version, session["weight_digest"])
-            if metadata.get("run_id") == self._run_id:
+            max_staleness = self.config.max_staleness
+            if metadata.get("run_id") != self._run_id:
+                cause = f"which run_id={self._run_id} did not publish"
+            elif (
+                metadata["is_rollback"]
+                and metadata["model_version"] < self.model_version - max_staleness
+            ):
+                # TRL would drop every sample, so no step and no publish would follow.
+                cause = f"a rollback by more than {max_staleness=} syncs: resume from a checkpoint"
+            else:
                 return _Session(session["session_id"], metadata["model_version"])
             await self._delete_session(session["session_id"])
             if time.monotonic() >= deadline:
                 raise OperationTimeoutError(
                     f"after vllm_server_timeout={timeout_seconds}, the fleet serves {version=}, "
-                    f"which run_id={self._run_id} did not publish"
+                    + cause
                 )
             await asyncio.sleep(SESSION_RETRY_DELAY_SECONDS)
 
@@ -173,7 +182,8 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
             entry = await self._log.read_entry(version, timeout_seconds=timeout_seconds)
             if len(cache) >= MAX_CACHED_VERSION_COUNT:
                 del cache[min(cache)]
-            cache[version, digest] = entry.metadata if entry.digest == digest else {}
+            metadata = entry.metadata | {"is_rollback": bool(entry.rollback_version)}
+            cache[version, digest] = metadata if entry.digest == digest else {}
         return cache[version, digest]
 
     async def _send_request(
