@@ -332,3 +332,15 @@ def test_origin_is_healthy_without_a_version_that_no_peer_has_reported(start_arc
 
     for origin in archive.origins[:3]:
         wait_until(lambda origin=origin: archive.cluster.is_healthy(origin))
+
+
+def test_disk_error_while_sealing_is_logged_without_a_traceback(start_archive, tmp_path):
+    archive, marker_path = start_archive(), tmp_path / "failing"
+    statement = f"if os.path.exists({str(marker_path)!r}): raise OSError(5, 'Input/output error')"
+    archive.restart_with_statement(origin := archive.origins[0], "unlink", statement)
+    marker_path.touch()
+    archive.publish_dense()
+    wait_until(lambda: "Input/output error" in origin.read_log())
+    marker_path.unlink()
+    archive.wait_for_packs()
+    assert "Traceback" not in origin.read_log(1000)

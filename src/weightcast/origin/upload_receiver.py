@@ -188,6 +188,9 @@ class UploadReceiver:
             if isinstance(error, WeightcastError):
                 logger.error("upload failed: update_id=%s error=%r", update_id, str(error))
                 upload.error = error
+            elif isinstance(error, OSError):
+                logger.error("upload failed: update_id=%s error=%r", update_id, str(error))
+                upload.error = WeightcastError(f"cannot store {update_id=}: {error}")
             else:
                 logger.exception("upload failed: update_id=%s", update_id)
                 upload.error = WeightcastError(f"cannot receive {update_id=}: {error!r}")
