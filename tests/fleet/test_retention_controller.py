@@ -8,6 +8,7 @@ from tests.support.fleet import SimulatedHost
 from weightcast.agent.retention import RetentionController
 from weightcast.errors import (
     ConnectionFailedError,
+    InsufficientSpaceError,
     StorageUnavailableError,
     VersionUnavailableError,
 )
@@ -197,7 +198,9 @@ def test_early_eviction_waits_until_a_fast_engine_has_opened_the_current_version
         assert select_early_evictions(state, RetentionPlan()) == expected
 
 
-@pytest.mark.parametrize("error_type", [StorageUnavailableError, ConnectionFailedError])
+@pytest.mark.parametrize(
+    "error_type", [StorageUnavailableError, ConnectionFailedError, InsufficientSpaceError, OSError]
+)
 async def test_transient_error_defers_a_reload(start_controller, error_type):
     async def fail_reload(version):
         raise error_type("unavailable")

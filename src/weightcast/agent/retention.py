@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from weightcast.agent.fleet_reporter import ReportedHost
 from weightcast.errors import (
     ConnectionFailedError,
+    InsufficientSpaceError,
     LimitExceededError,
     NotReadyError,
     OperationTimeoutError,
@@ -43,8 +44,10 @@ RELOAD_HANDOFF_WINDOW_SECONDS = 0.5  # Requests are waiting for the reload.
 RELOAD_RETRY_SECONDS = 5.0
 # Then requests that cannot move lose the slot of a reload for which others wait.
 RELOAD_DRAIN_SECONDS = 10.0
-TRANSIENT_ERRORS = (
+TRANSIENT_ERRORS = (  # They are no evidence that another host would fail on the version.
     ConnectionFailedError,
+    InsufficientSpaceError,
+    OSError,
     LimitExceededError,
     NotReadyError,
     OperationTimeoutError,
