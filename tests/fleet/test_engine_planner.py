@@ -153,6 +153,20 @@ def test_every_worker_tries_a_failed_reload_before_any_repeats_it():
     assert addresses == list(fleet.workers)
 
 
+@pytest.mark.parametrize(("refusal_code", "expected_count"), [("", 0), ("version_lag_exceeded", 4)])
+def test_workers_that_have_just_loaded_serve_until_their_near_deadline(
+    refusal_code, expected_count
+):
+    fleet = Fleet(*[(5, 0)] * 4, deadline_seconds=RELOAD_SECONDS)
+    for address in fleet.workers:
+        fleet.update_worker(address, loaded_version=0, loading_version=7)
+    fleet.plan()
+    for address in fleet.workers:
+        fleet.update_worker(address, loaded_version=7, loading_version=0, refusal_code=refusal_code)
+    fleet.run(RELOAD_SECONDS / 2)
+    assert len(fleet.start_times) == expected_count
+
+
 def test_busiest_worker_keeps_its_requests():
     fleet = Fleet((8, 1), (8, 20), (8, 2))
     fleet.plan()

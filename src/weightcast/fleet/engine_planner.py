@@ -14,7 +14,7 @@ from collections.abc import Collection, Mapping, Sequence
 
 from weightcast.fleet.engine_groups import EngineVersion
 from weightcast.fleet.keepers import KeeperSelection, PlannedEngine
-from weightcast.versions.state import EngineAction, EngineAssignment
+from weightcast.versions.state import EngineAction, EngineAssignment, WorkerState
 
 ROLLOUT_STAGE_COUNT = 10  # A rollout's permits are spread over this multiple of one reload.
 MAX_RELOADING_SHARE = 0.125  # P7 allows 15%, and prefills need some of that.
@@ -33,6 +33,7 @@ class EnginePlanner:
         self._recent_counts: deque[tuple[float, Counter[EngineVersion]]] = deque()
         self._use_times: dict[int, float] = {}  # By version with sessions: its last use.
         self._newest_version = 0  # In the previous planning round.
+        self._load_end_times: dict[str, float] = {}  # By worker address; infinite while it loads.
         self._reloads = _PermitQueue(EngineAction.RELOAD)
         self._releases = _PermitQueue(EngineAction.RELEASE)
 
@@ -111,10 +112,26 @@ class EnginePlanner:
             max_counts |= counts
         return max_counts
 
+    def _record_load_ends(self, engines: Sequence[PlannedEngine], now_seconds: float) -> None:
+        previous_times, self._load_end_times = self._load_end_times, {}
+        for state in (engine.state for engine in engines):
+            end_seconds = min(previous_times.get(state.address, -math.inf), now_seconds)
+            self._load_end_times[state.address] = math.inf if state.loading_version else end_seconds
+
+    def _should_serve_first(self, state: WorkerState, now_seconds: float) -> bool:
+        """If publishes outpace loads, an urgent permit would follow each load at once.
+
+        Without one, the worker serves until its own deadline, which is less than a reload away.
+        """
+        has_just_loaded = now_seconds - self._load_end_times[state.address] < state.reload_seconds
+        return has_just_loaded and state.remaining_reload_count == 1 and not state.refusal_code
+
     def _grant_permits(
         self, engines: Sequence[PlannedEngine], selection: KeeperSelection, now_seconds: float
     ) -> None:
+        self._record_load_ends(engines, now_seconds)
         waiting = [e for e in engines if e.is_waiting and e.state.remaining_reload_count]
+        waiting = [e for e in waiting if not self._should_serve_first(e.state, now_seconds)]
         last_engine = selection.find_last_admitting_engine()
         waiting = [
             e for e in waiting if e is not last_engine or e.state.remaining_reload_count == 1
