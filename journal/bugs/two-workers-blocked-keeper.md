@@ -5,4 +5,4 @@
 - **Cause:** idle sessions had begun to lose their keeper, and the host's other worker always needed the slot that the next keeper had to download into.
 - **Fix:** in such a fleet, idle sessions keep their keeper, as they did before.
 - **Cost:** there, an idle session still holds a worker on an old version for up to `max_pin_seconds`, which misses P4.
-- **Replaced by** [shared-slots-starved-keeper.md](shared-slots-starved-keeper.md), which removes the cause and has the tests.
+- **Test:** `test_idle_sessions_keep_their_keeper_if_workers_share_two_slots`.

@@ -4,11 +4,14 @@ import asyncio
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
+from msgspec.structs import replace
 
 from tests.agent.test_updater import create_updater
+from tests.fleet.test_engine_load_eviction import create_load_plan, create_shared_host
 from tests.support.cluster import wait_until_async
 from tests.support.host import install_version, open_host, run_executor
 from tests.worker.test_executor_slow_engine import GatedEngine, serve_version, start_request
+from weightcast.agent.retention import RetentionController
 from weightcast.fleet.eviction import LoadTimes
 from weightcast.fleet.messages import RetentionPlan
 from weightcast.versions.state import HostState, WorkerState
@@ -56,3 +59,19 @@ def test_late_or_failed_load_defers_nothing(last_load_seconds, elapsed_seconds, 
     state = HostState(2, workers=(WorkerState("a:1", loaded_version=1, **fields),))
     times.record_state(state, last_load_seconds)
     assert times.has_timely_load(last_load_seconds + elapsed_seconds) == is_timely
+
+
+@pytest.mark.parametrize(
+    ("versions", "loading_versions"), [([1, 9], [1, 9]), ([1, 9], [1, 0]), ([1, 8, 9], [1, 8, 9])]
+)
+def test_download_waits_one_reload_for_a_keeper_instead_of_evicting_a_version_in_use(
+    monkeypatch, versions, loading_versions
+):
+    monkeypatch.setattr("weightcast.agent.retention.time", clock := MagicMock())
+    state = create_shared_host(versions, loading_versions, serving_version=9, reload_seconds=5)
+    state = replace(state, max_resident_versions=len(versions))
+    controller = RetentionController(MagicMock(has_free_slot=False, get_state=lambda: state), None)
+    controller.set_plan(create_load_plan(1))
+    for now_seconds, is_deferred in ((100, True), (105, True), (110, False)):
+        clock.monotonic.return_value = now_seconds
+        assert controller.should_defer_update() == is_deferred

@@ -52,7 +52,12 @@ def create_shared_host(
     versions: list[int], loading_versions: list[int], **worker_fields
 ) -> HostState:
     """It has three slots, and a worker for each of `loading_versions`. Version 7 is in service."""
-    fields = {"is_single_version": True, "copies_weights": True, **worker_fields}
+    fields = {
+        "is_single_version": True,
+        "copies_weights": True,
+        "serving_version": 8,
+        **worker_fields,
+    }
     workers = tuple(WorkerState(f"w{v}:1", loading_version=v, **fields) for v in loading_versions)
     residents = tuple(ResidentVersion(v, is_in_service=v == 7) for v in versions)
     return HostState(9, True, "", 3, versions=residents, workers=workers)
@@ -82,7 +87,12 @@ def test_publish_spares_an_assigned_load_beside_other_workers(
 
 @pytest.mark.parametrize(
     ("worker_fields", "expected_versions"),
-    [({}, [7]), ({"copies_weights": False}, []), ({"engine_error": "invalid weights"}, [])],
+    [
+        ({}, [7]),
+        ({"serving_version": 7}, []),
+        ({"copies_weights": False}, []),
+        ({"engine_error": "invalid weights"}, []),
+    ],
 )
 def test_copied_version_yields_its_slot_to_an_assigned_load(worker_fields, expected_versions):
     state = create_shared_host([7, 8, 9], [8, 9], **worker_fields)

@@ -325,18 +325,19 @@ def test_idle_sessions_lose_their_keeper_in_time_for_p4_and_keep_a_standby_copy(
     assert fleet.workers["w002:1"].loaded_version == 8
 
 
-def test_idle_sessions_lose_their_keeper_if_workers_share_two_slots():
+@pytest.mark.parametrize("fields", [{"max_resident_versions": 2}, {"local_client_count": 1}])
+def test_idle_sessions_keep_their_keeper_if_workers_share_two_slots(fields):
     class SharedHostFleet(Fleet):
         def _build_report(self, address):
             report = super()._build_report(address)
             other = replace(self.workers["w001:1"], address=f"{address}0")
             workers = (*report.state.workers, other)
-            state = replace(report.state, max_resident_versions=2, workers=workers)
+            state = replace(report.state, workers=workers, **fields)
             return replace(report, state=state)
 
     fleet = SharedHostFleet((8, 0), (HEAD_VERSION, 0))
     fleet.run(60.0, session_counts={8: 1})
-    assert fleet.list_keepers(8) == []
+    assert fleet.list_keepers(8) == ["w000:1"]
 
 
 @pytest.mark.parametrize(

@@ -41,10 +41,9 @@ async def test_worker_that_is_too_far_behind_refuses_a_new_evaluation(tmp_path):
             "a", 2, version=1, digest=entry.digest, can_hand_off=True, is_evaluation=True
         )
         with pytest.raises(RequestRefusedError) as raised:
-            executor.start(request, RecordingSink())
+            executor.start(replace(request, needs_admission=True), RecordingSink())
         assert raised.value.code == "version_lag_exceeded"
-        assert executor.start(replace(request, token_ids=(7,)), RecordingSink()).version == 1
-        assert executor.start(replace(request, is_evaluation=False), RecordingSink()).version == 1
+        assert executor.start(request, RecordingSink()).version == 1  # Such as a session's turn.
 
 
 @pytest.mark.parametrize("options", [{"evaluation_versions": [1]}, {"session_counts": {1: 1}}])

@@ -14,6 +14,7 @@ from tests.fleet.test_retention_cluster import (
 )
 from tests.support.cluster import wait_until_async
 from tests.support.http_api import compute_tokens, get_token_ids, open_http_api, publish_version
+from weightcast.api.trajectory import Trajectory
 
 WORKER_ARGUMENTS = ["--step-interval-seconds=0.02", f"--step-read-bytes={READ_BYTES}"]
 
@@ -131,3 +132,20 @@ async def test_version_that_the_archive_dropped_is_named_in_the_error(start_clus
             await api.call("POST", "/v1/sessions", json={"weight_version": 1}),
         ):
             assert_error(result, 410, "archive")
+
+
+async def test_only_an_evaluation_without_a_session_needs_admission(start_cluster, monkeypatch):
+    create_request, admission_by_prompt = Trajectory.create_generation_request, {}
+
+    def record_request(trajectory, **options):
+        request = create_request(trajectory, **options)
+        admission_by_prompt.setdefault(request.prompt, request.needs_admission)
+        return request
+
+    monkeypatch.setattr(Trajectory, "create_generation_request", record_request)
+    async with open_http_api(start_cluster(agent_count=1)) as api, weightcast.Client() as client:
+        await api.publish(1)
+        await client.generate("new", weight_version=1)
+        async with client.open_session(weight_version=1) as session:
+            await client.generate("turn", session=session)
+    assert admission_by_prompt == {"new": True, "turn": False}

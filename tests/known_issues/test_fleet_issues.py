@@ -1,8 +1,10 @@
 """Open bugs of retention and of engines that hold one version."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.fleet import test_engine_planner, test_planner
+from tests.fleet.test_engine_load_eviction import create_load_plan, create_shared_host
 from tests.fleet.test_engine_planner import HEAD_VERSION
 from tests.support.cluster import wait_until_async
 from tests.support.host import (
@@ -15,6 +17,7 @@ from tests.support.host import (
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.standin import StandinEngine
 from weightcast.errors import RequestRefusedError
+from weightcast.fleet.eviction import select_early_evictions
 from weightcast.versions.state import EngineAction, EngineAssignment
 
 
@@ -49,6 +52,12 @@ def test_session_outlasts_a_publish_on_a_single_worker_with_one_version():
     assert not fleet.run(5.0, [HEAD_VERSION - 1]).unplaceable_versions
 
 
+@expect_failure("one slot has the version that the workers load, and the other their fallback")
+def test_new_keeper_gets_one_of_two_slots_beside_workers_that_always_trail():
+    state = replace(create_shared_host([7, 9], [0, 9], serving_version=7), max_resident_versions=2)
+    assert select_early_evictions(state, create_load_plan(1))
+
+
 @expect_failure("an engine with one version can evaluate an old one only by being behind")
 async def test_keeper_that_is_too_far_behind_refuses_a_new_evaluation(tmp_path):
     engine = StandinEngine(max_loaded_versions=1)
@@ -60,7 +69,7 @@ async def test_keeper_that_is_too_far_behind_refuses_a_new_evaluation(tmp_path):
         await wait_until_async(lambda: executor.versions.get_engine_notice().assignment)
         await install_version(host, 5)
         request = GenerationRequest(
-            "a", 1, version=1, digest=entry.digest, can_hand_off=True, is_evaluation=True
+            "a", 1, version=1, digest=entry.digest, can_hand_off=True, needs_admission=True
         )
         refusal_code = ""
         try:

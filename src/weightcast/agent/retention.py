@@ -24,6 +24,7 @@ from weightcast.fleet.eviction import (
     EvictionCost,
     HandoffWindow,
     LoadTimes,
+    compute_keeper_wait_seconds,
     rank_eviction_candidates,
     select_cancelled_evictions,
     select_early_evictions,
@@ -79,6 +80,7 @@ class RetentionController:
         self._plan = RetentionPlan()
         self._window = HandoffWindow()
         self._load_times = LoadTimes()
+        self._update_start = (0, -math.inf)  # The current version, and since when it is outdated.
         self._current_version = 0
         self._awaits_reload = False
         self._evicted_versions: dict[asyncio.Task[None], int] = {}  # By running eviction.
@@ -125,14 +127,20 @@ class RetentionController:
                 await wait_for_event(self._has_changed, RECHECK_INTERVAL_SECONDS)
 
     def should_defer_update(self) -> bool:
-        """Return whether the next download must wait for the slot of the version in service.
+        """Return whether the next download must wait for the slot that the end of a load frees.
 
         It would otherwise take a retained version from its requests at every publish, although the
         engine can start no other load yet. A replica's load may itself be waiting for a download.
         """
         state, now_seconds = self._host.get_state(), time.monotonic()
         self._load_times.record_state(state, now_seconds)
-        if self._host.has_free_slot or not self._load_times.has_timely_load(now_seconds):
+        if self._update_start[0] != state.current_version:
+            self._update_start = state.current_version, now_seconds
+        if self._host.has_free_slot:
+            return False
+        if now_seconds - self._update_start[1] < compute_keeper_wait_seconds(state, self._plan):
+            return True
+        if not self._load_times.has_timely_load(now_seconds):
             return False
         costs = [cost for cost, _ in rank_eviction_candidates(state, self._plan)]
         if EvictionCost.SERVICE not in costs or state.local_client_count:

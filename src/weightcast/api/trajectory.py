@@ -122,6 +122,7 @@ class Trajectory:
         self.request = request
         self.pin = pin
         self.is_evaluation = request.constraint.weight_version is not None  # Or its session is.
+        self.needs_admission = False  # Its pin is from the log, and no worker has accepted it yet.
         self.engine_parameters: dict[str, Any] = {}
         self.worker_id = ""
         self.prompt_token_count = 0
@@ -165,6 +166,7 @@ class Trajectory:
             group_id=request.group_id,
             needs_prompt_details=request.needs_prompt_details and self.prompt_details is None,
             is_evaluation=self.is_evaluation,
+            needs_admission=self.needs_admission,
         )
 
     def set_source(
@@ -188,6 +190,7 @@ class Trajectory:
             )
         self.pin = msgspec.structs.replace(pin, engine_fingerprint=fingerprint)
         self.engine_parameters, self.worker_id = engine_parameters, worker_id
+        self.needs_admission = False
         if self.request.group_id:
             self._signal.notify()
 

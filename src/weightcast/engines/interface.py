@@ -37,6 +37,7 @@ class GenerationRequest(msgspec.Struct, frozen=True):
     group_id: str = ""  # Shared by the samples of one prompt, which need only one prefill.
     needs_prompt_details: bool = False
     is_evaluation: bool = False  # It has named its version, which the planner ranks last.
+    needs_admission: bool = False  # It is new work, although a gateway has set its `version`.
 
 
 class PromptDetails(msgspec.Struct, frozen=True, array_like=True):

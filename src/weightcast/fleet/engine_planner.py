@@ -184,6 +184,13 @@ class _PermitQueue:
 
 def _compute_idle_keeper_seconds(engines: Sequence[PlannedEngine]) -> float:
     """Leave time for the slowest reload that can meet the deadline at all."""
+    addresses = [
+        host.address
+        for host in (engine.host for engine in engines)
+        if host.state.max_resident_versions <= RESERVED_SLOT_COUNT or host.state.local_client_count
+    ]
+    if len(set(addresses)) < len(addresses):
+        return math.inf  # A host's other workers may never free a slot for the next keeper.
     limits = (
         max(IDLE_KEEPER_DEADLINE_SECONDS - engine.state.reload_seconds, MIN_IDLE_KEEPER_SECONDS)
         for engine in engines

@@ -4,7 +4,7 @@ from collections import deque
 from enum import IntEnum
 
 from weightcast.errors import ErrorCode
-from weightcast.fleet.engine_planner import RESERVED_SLOT_COUNT
+from weightcast.fleet.engine_planner import IDLE_KEEPER_DEADLINE_SECONDS, RESERVED_SLOT_COUNT
 from weightcast.fleet.messages import RetentionPlan
 from weightcast.fleet.timing import LATE_LOAD_RATIO, MIN_LATE_LOAD_SECONDS
 from weightcast.log.lease_table import exceeds_lag
@@ -14,6 +14,7 @@ HANDOFF_SHARE_OF_INTERVAL = 0.5
 MAX_HANDOFF_WINDOW_SECONDS = 30.0
 DEFAULT_HANDOFF_WINDOW_SECONDS = 5.0
 RECENT_ACTIVATION_COUNT = 4
+KEEPER_START_SECONDS = 2.0  # For the heartbeats before and after a keeper's load.
 
 
 class EvictionCost(IntEnum):
@@ -156,7 +157,11 @@ def _select_copied_version(state: HostState, plan: RetentionPlan) -> list[int]:
     versions = kept_versions.difference(
         plan.retained_versions, (worker.loading_version for worker in state.workers)
     )
-    return sorted(version for version in versions if version < state.current_version)[:1]
+    # The engines return to the newest version that has loaded if a later one fails.
+    fallback_version = max(
+        (max(w.loaded_version, w.serving_version) for w in state.workers), default=0
+    )
+    return sorted(v for v in versions if v < min(fallback_version, state.current_version))[:1]
 
 
 def select_early_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
@@ -201,6 +206,23 @@ def select_reload(state: HostState, plan: RetentionPlan) -> int | None:
         key=lambda version: (version not in urgent_versions, version),
         default=None,
     )
+
+
+def compute_keeper_wait_seconds(state: HostState, plan: RetentionPlan) -> float:
+    """Return how long a download may wait for a protected load's slot, instead of taking another.
+
+    Consecutive keepers could otherwise restart the other engines' loads forever.
+    """
+    costs = [cost for cost, _ in rank_eviction_candidates(state, plan, is_urgent=True)]
+    if EvictionCost.KEEPER not in costs or costs[0] < EvictionCost.LOAD:
+        return 0.0
+    reload_seconds = max((worker.reload_seconds for worker in state.workers), default=0.0)
+    wait_seconds = reload_seconds + KEEPER_START_SECONDS
+    if any(
+        worker.loading_version not in (0, *plan.list_engine_loads()) for worker in state.workers
+    ):
+        return wait_seconds
+    return min(wait_seconds, IDLE_KEEPER_DEADLINE_SECONDS - reload_seconds)  # P4.
 
 
 class LoadTimes:

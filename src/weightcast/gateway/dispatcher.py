@@ -129,6 +129,7 @@ class Dispatcher:
         elif trajectory.pin is None and (version := trajectory.request.constraint.weight_version):
             self._check_not_revoked(version)
             trajectory.pin = await self._resolver.create_pin(version)
+            trajectory.needs_admission = True
             # Heartbeats can miss short requests.
             self._placement.request_holder(trajectory.pin, is_evaluation=True)
         self._reserve_request()

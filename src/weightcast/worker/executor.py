@@ -167,7 +167,7 @@ class Executor:
         elif error := self._revocations.find_error(request.version):
             raise error
         else:
-            if request.is_evaluation and request.can_hand_off and not request.token_ids:
+            if request.needs_admission:
                 self._check_evaluation_admission()
             served = self._select_pinned_version(request.version, request, wait_seconds)
         max_pin_seconds = self.max_pin_seconds
