@@ -168,6 +168,8 @@ def test_stock_client_gets_tool_calls_that_the_audit_verifies(start_cluster, tmp
         ({"const": "3.10"}, "3.10"),
         ({"type": ["null", "string"]}, "3.10"),
         ({"enum": [3.1, "latest"]}, 3.1),
+        ({"anyOf": [{"type": "string", "enum": ["latest"]}, {"type": "number"}]}, 3.1),
+        ({"anyOf": [{"type": "string", "const": "latest"}, {"type": "number"}]}, 3.1),
         ({"$ref": "#/$defs/Cycle"}, 3.1),
     ],
 )

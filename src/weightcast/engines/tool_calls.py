@@ -147,9 +147,11 @@ def _allows_string(text: str, schema: Any, root: _Schema) -> bool:
         if isinstance(item, list):
             pending += item
         elif isinstance(item, dict):
-            values = item.get("enum", [item.get("const")])
-            if isinstance(values, list) and text in values:
-                return True
+            values = [item["const"]] if "const" in item else item.get("enum")
+            if isinstance(values, list):
+                if text in values:
+                    return True
+                continue
             pending += map(item.get, ("type", "allOf", "anyOf", "oneOf"))
             if (reference := str(item.get("$ref"))) not in visited_references:
                 visited_references.add(reference)
