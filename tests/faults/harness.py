@@ -58,6 +58,7 @@ class Scenario:
     origin_count: int = 3
     agent_count: int = 4
     workers_per_agent: int = 1
+    max_resident_versions: int = 3
     partition_count: int = 1  # Consecutive agents form a replica.
     gateway_count: int = 2
     gateway_process_count: int = 0  # 0 keeps the default of `weightcast gateway`.
@@ -316,6 +317,7 @@ def _build_spec(scenario: Scenario, log_directory: Path, tls_directory: Path) ->
             f"--max-pin-seconds={scenario.max_pin_seconds}",
         ],
         origin_arguments=[f"--archive-limit-bytes={limit_bytes}"] if limit_bytes else [],
+        agent_arguments=[f"--max-resident-versions={scenario.max_resident_versions}"],
         gateway_arguments=[f"--process-count={process_count}"] if process_count else [],
         archive_url=scenario.archive_url,
         worker_arguments=[
@@ -365,6 +367,7 @@ def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harnes
             step_read_bytes=scenario.step_read_bytes,
             lease_seconds=scenario.lease_seconds,
             max_pin_seconds=scenario.max_pin_seconds,
+            max_resident_versions=scenario.max_resident_versions,
             archive_limit_bytes=scenario.archive_limit_bytes,
             uses_publish_async=scenario.uses_publish_async,
             has_extra_file=scenario.has_extra_file,

@@ -6,15 +6,22 @@ from tests.faults.harness import StartScenario
 from tests.faults.test_safety_mechanisms import assert_result
 
 
+@pytest.mark.parametrize("slot_count", [3, 5])
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_requests_of_a_replica_that_loses_a_host_resume_on_another(
-    start_scenario: StartScenario, fault: str
+    start_scenario: StartScenario, fault: str, slot_count: int
 ):
-    harness = start_scenario(seed=91, agent_count=6, partition_count=3, has_tls=fault == "kill")
+    harness = start_scenario(
+        seed=91,
+        agent_count=6,
+        partition_count=3,
+        max_resident_versions=slot_count,
+        has_tls=fault == "kill",
+    )
     cluster, injector = harness.cluster, harness.injector
     for agent in (cluster.agents[2], cluster.agents[3]):  # A member, then the other's leader.
-        # The remaining replica has one slot for old versions, and P8 assumes no second in demand.
-        harness.recorder.wait_for_earlier_load()
+        if slot_count == 3:  # The remaining replica retains one old version, so P8 allows no other.
+            harness.recorder.wait_for_earlier_load()
         streams = [harness.start_request(cluster.gateways[0], 150) for _ in range(8)]
         with getattr(injector, fault)(*injector.get_host_processes(agent)):
             harness.advance_fleet(1, agent)
