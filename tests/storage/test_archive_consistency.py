@@ -16,7 +16,7 @@ from tests.support.operations import send_request
 from tests.support.storage import call_origin
 from weightcast.archive.messages import ArchiveEntries
 from weightcast.archive.objects.log import ArchivedLog
-from weightcast.archive.objects.ownership import read_heartbeats
+from weightcast.archive.objects.ownership import read_heartbeats, read_previous_leases
 from weightcast.archive.objects.revocations import list_revoked_versions
 from weightcast.errors import (
     ConfigurationError,
@@ -338,3 +338,15 @@ def test_a_new_cluster_publishes_at_once_despite_an_earlier_fast_clock(start_arc
     old.kill_cluster()
     new = start_archive("--lease-seconds=600")
     assert new.publish({"w": np.zeros_like(old.weights[1]["w"])}).version == 5
+
+
+def test_a_stopping_origin_records_that_the_leases_are_released(start_archive):
+    def list_leases():
+        return [record for record in read_previous_leases(archive.bucket) if record.version > 0]
+
+    archive = start_archive(origin_count=1, agent_count=1, workers_per_agent=0)
+    archive.publish_dense()
+    wait_until(list_leases)
+    for process in (*archive.cluster.agents, *archive.origins):
+        process.terminate()
+    assert not list_leases()

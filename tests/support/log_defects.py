@@ -146,7 +146,7 @@ DEFECTS = {
     ),
     "recovery_skips_leases": Defect(Replica.merge_states, "merge(state.leases)", "merge([])"),
     "cluster_restart_forgets_leases": Defect(
-        Replica.merge_states, "self.leases.assume_unknown_leases()", "pass"
+        Replica.merge_states, "self.assume_unknown_hosts()", "pass"
     ),
     "clean_stop_saves_no_lease": Defect(Replica.stop_voting, "self.leases.get_records()", "()"),
     "own_crash_is_ignored": Defect(

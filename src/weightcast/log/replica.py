@@ -215,8 +215,11 @@ class Replica:
             self.hosts.merge_records(state.leases)
             self.learn_revocations(state.acceptor.revoked_versions)
         if not has_every_lease and self.accepted_version > 0:  # An empty log had no holders.
-            self.leases.assume_unknown_leases()
-            self._record_host(UNKNOWN_HOLDER_ID)
+            self.assume_unknown_hosts()
+
+    def assume_unknown_hosts(self) -> None:
+        self.leases.assume_unknown_leases()
+        self._record_host(UNKNOWN_HOLDER_ID)
 
     def _record_host(self, holder_id: str, applied_versions: tuple[int, ...] = ()) -> None:
         settings = self.acceptor.settings

@@ -1,11 +1,13 @@
 """Keeps a cluster and its backup at other addresses, which share a cluster_id, apart."""
 
 import asyncio
+import math
 from collections.abc import Sequence
 
 from weightcast.archive.objects import ownership
 from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.errors import ConfigurationError, InsufficientSpaceError
+from weightcast.system.runtime import get_boot_seconds
 
 
 class CopyFence:
@@ -16,6 +18,7 @@ class CopyFence:
         self._cluster_id = cluster_id
         self._origins = frozenset(origins)
         self._owner_addresses = ""  # As of the last read.
+        self._read_seconds = -math.inf  # The boot time at the start of that read.
         self._is_takeover_due = False
         self._has_seen_running_copy = False
 
@@ -31,38 +34,61 @@ class CopyFence:
                 f"archive {self._bucket.url}, so these origins can change nothing more"
             )
 
-    async def take_ownership(self) -> None:
-        """Call it at each start. Raises ConfigurationError while any origin of a copy runs."""
-        heartbeats = await self._read_copy_heartbeats()
-        for _ in range(ownership.HEARTBEAT_TIMEOUT_SECONDS if heartbeats else 0):
-            await asyncio.sleep(1)  # In steps, so that a stall of the storage does not count.
+    async def take_ownership(self) -> bool:
+        """Call it at each start. Return whether a copy has run since this cluster last did.
+
+        Raises ConfigurationError while any origin of a copy runs.
+        """
+        if self._has_seen_running_copy:  # An owner that has replaced these origins stays one.
+            await self._read_owner()
+            self.raise_if_fenced()
+        if heartbeats := await self._read_copy_heartbeats():
+            await self._watch_heartbeats(heartbeats)
+        await self._read_owner()
+        owner = self._owner_addresses
+        is_takeover = self._is_takeover_due = self._is_copy(owner) if owner else bool(heartbeats)
+        await self.confirm_ownership()
+        return is_takeover or self._has_seen_running_copy
+
+    async def confirm_ownership(self, max_age_seconds: float = 0.0) -> None:
+        if not self._is_takeover_due:
+            if get_boot_seconds() - self._read_seconds >= max_age_seconds:
+                await self._read_owner()
+            self.raise_if_fenced()
+        elif await self._try_writing_addresses(self._cluster_id):
+            self._owner_addresses, self._is_takeover_due = self.addresses, False
+
+    async def _watch_heartbeats(self, heartbeats: set[ownership.Heartbeat]) -> None:
+        """Each step writes and reads, so that an outage of the storage does not count as a stop."""
+        # After an outage, a running origin needs some seconds to repeat its write.
+        for _ in range(ownership.HEARTBEAT_TIMEOUT_SECONDS * (1 + self._has_seen_running_copy)):
+            await self._try_writing_addresses(f"{self._cluster_id}.probe")
+            await asyncio.sleep(1)
             if new_heartbeats := await self._read_copy_heartbeats() - heartbeats:
-                self._has_seen_running_copy = True
+                self._has_seen_running_copy, self._is_takeover_due = True, False
                 raise ConfigurationError(
                     f"the origins {new_heartbeats.pop().addresses!r:.300} run a copy of this "
                     f"cluster on the archive {self._bucket.url}: stop one of the two"
                 )
-        await self._read_owner()
-        self._is_takeover_due = bool(heartbeats) or self._is_copy(self._owner_addresses)
-        await self.confirm_ownership()
 
-    async def confirm_ownership(self) -> None:
-        if not self._is_takeover_due:
-            await self._read_owner()
-            return self.raise_if_fenced()
+    async def _try_writing_addresses(self, name: str) -> bool:
         try:
             await self._catalog.call_storage(
-                ownership.write_owner_addresses, self._bucket, self._cluster_id, self.addresses
+                ownership.write_owner_addresses, self._bucket, name, self.addresses
             )
-            self._owner_addresses, self._is_takeover_due = self.addresses, False
         except InsufficientSpaceError:  # Only an active origin frees space, so it retries later.
             if self._has_seen_running_copy:  # The full storage may have stopped its heartbeats.
                 raise
+            return False
+        return True
 
     async def _read_owner(self) -> None:
-        self._owner_addresses = await self._catalog.call_storage(
+        start_seconds = get_boot_seconds()
+        addresses = await self._catalog.call_storage(
             ownership.read_owner_addresses, self._bucket, self._cluster_id
         )
+        if start_seconds >= self._read_seconds:
+            self._owner_addresses, self._read_seconds = addresses, start_seconds
 
     async def _read_copy_heartbeats(self) -> set[ownership.Heartbeat]:
         heartbeats = [
@@ -76,5 +102,4 @@ class CopyFence:
         }
 
     def _is_copy(self, addresses: str) -> bool:
-        """Two origin lists with a common address belong to one cluster, whose list is changing."""
-        return bool(addresses) and self._origins.isdisjoint(addresses.split(","))
+        return bool(addresses) and self._origins != set(addresses.split(","))

@@ -15,6 +15,7 @@ logger = logging.getLogger(__name__)
 
 IMPORT_PAGE_ENTRY_COUNT = 256
 VERIFIED_RECORD_COUNT = 8  # Per call, besides the last record.
+MAX_OWNER_AGE_SECONDS = 1.0  # A commit normally reuses the read of its upload or hold.
 
 
 class LogArchiver:
@@ -57,13 +58,13 @@ class LogArchiver:
         Archived entries that the origins have lost, for instance in a restore, return to their log.
         With `last_version`, it returns as soon as that one is archived.
         """
-        self._fence.raise_if_fenced()
+        await self._fence.confirm_ownership(MAX_OWNER_AGE_SECONDS)
         await self._follow_records(last_version, may_append=True)
 
     async def import_log(self) -> None:
         """Like `synchronize_log`, but it appends no entry, so it succeeds on a full storage."""
-        await self._follow_records(0, may_append=False)
         await self._fence.confirm_ownership()
+        await self._follow_records(0, may_append=False)
 
     async def import_revocations(self) -> set[int]:
         """Return the archived ones. Call it after the claim, which an earlier cluster checks."""
@@ -163,8 +164,7 @@ class LogArchiver:
     async def _check_record(self, record: LogRecord) -> LogRecord:
         if record.cluster_id != self._cluster_id:
             self._successor_id = record.cluster_id
-        if self._successor_id:  # A copy's records are imported, because its takeover may end.
-            self.raise_if_superseded()
+        self.raise_if_superseded()
         version = record.head_version
         is_known = record.entry is not None and version <= self._log.chosen_version
         if is_known and record.entry != await self._log.read_entry(version):

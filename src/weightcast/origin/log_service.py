@@ -197,6 +197,9 @@ class LogService:
             if records
         ]
 
+    def assume_unknown_hosts(self) -> None:
+        self._replica.assume_unknown_hosts()
+
     def assume_leases(self, records: list[messages.LeaseRecord]) -> None:
         self._replica.leases.merge(records)
         self._replica.hosts.merge_records(records)

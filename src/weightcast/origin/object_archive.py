@@ -1,6 +1,7 @@
 """An origin's part in an archive on storage: it checks the ranks' uploads, and archives the log."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -51,6 +52,7 @@ logger = logging.getLogger(__name__)
 
 SCAN_INTERVAL_SECONDS = 10.0  # And after each commit.
 RETRY_SECONDS = 0.2
+LAST_HEARTBEAT_TIMEOUT_SECONDS = 3.0
 SCAN_PAUSE_MULTIPLE = 4  # Of a scan's duration, so that a long archive is not listed continuously.
 
 
@@ -100,11 +102,17 @@ class ObjectArchive:
             self._repair.repair_packs,
         ]
         steps += (partial(self._run_as_owner, step) for step in owner_steps)
-        await run_all(map(self._repeat, steps))
+        try:
+            await run_all(map(self._repeat, steps))
+        finally:  # A cluster that continues the archive then waits for no released lease.
+            if self._log.is_active and not self.catalog.storage_error:
+                with contextlib.suppress(WeightcastError, TimeoutError):
+                    await asyncio.wait_for(self._store_heartbeat(), LAST_HEARTBEAT_TIMEOUT_SECONDS)
 
     async def import_archive(self) -> None:
         try:
-            await self._fence.take_ownership()
+            if await self._fence.take_ownership():
+                self._log.assume_unknown_hosts()
             await self._archiver.import_log()
             await self._archiver.import_revocations()
         except WeightcastError as error:
@@ -261,6 +269,11 @@ class ObjectArchive:
         await step()
 
     async def _write_heartbeat(self) -> None:
+        await self._store_heartbeat()
+        self.catalog.last_chunks.clear()
+        await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+
+    async def _store_heartbeat(self) -> None:
         await self._archiver.import_log()
         await self.catalog.call_storage(
             write_heartbeat,
@@ -270,8 +283,6 @@ class ObjectArchive:
             self._fence.addresses,
             self._log.summarize_leases(),
         )
-        self.catalog.last_chunks.clear()
-        await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 
     async def _archive_chosen_entry(self) -> None:
         self._log.archiving_requested.clear()

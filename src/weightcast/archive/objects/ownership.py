@@ -17,6 +17,7 @@ from weightcast.errors import ChecksumMismatchError, ConfigurationError
 from weightcast.format.digest import DIGEST_SIZE
 from weightcast.log.host_table import PREVIOUS_CLUSTER_PREFIX
 from weightcast.log.messages import LeaseRecord
+from weightcast.log.rounds import get_majority_count
 
 HEARTBEAT_INTERVAL_SECONDS = 3
 HEARTBEAT_TIMEOUT_SECONDS = 7
@@ -57,15 +58,19 @@ def read_previous_leases(bucket: Bucket) -> list[LeaseRecord]:
     """Return those in the last heartbeats of the cluster that owns the archive."""
     if (last := ArchivedLog(bucket).find_last_intact_record()) is None:
         return []
-    records: list[LeaseRecord] = []
+    tables: list[list[LeaseRecord]] = []
+    origin_count = 0
     for name in filter(str.isdecimal, bucket.list_objects(_HEARTBEAT_PREFIX)):
         if (heartbeat := read_heartbeat(bucket, int(name))).cluster_id == last.cluster_id:
+            origin_count = len(heartbeat.addresses.split(","))
             with contextlib.suppress(msgspec.DecodeError):
-                records += msgspec.json.decode(heartbeat.leases, type=list[LeaseRecord])
+                tables.append(msgspec.json.decode(heartbeat.leases, type=list[LeaseRecord]))
+    # A majority has granted each lease, so the outdated heartbeats of a minority add none.
+    count = max(1, get_majority_count(origin_count) - (origin_count - len(tables)))
+    records = sorted((record for table in tables for record in table), key=lambda r: r.version)
+    leases = [record for record in records if record.version > 0][count - 1 : count]
+    hosts = [record for record in records if record.version < 0][count - 1 :]
     holder_id = f"{PREVIOUS_CLUSTER_PREFIX}{last.head_version}"
-    oldest = sorted(records, key=lambda record: record.version)
-    leases = [record for record in oldest if record.version > 0][:1]
-    hosts = [record for record in oldest if record.version < 0]
     return [msgspec.structs.replace(record, holder_id=holder_id) for record in leases + hosts]
 
 

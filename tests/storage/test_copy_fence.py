@@ -1,0 +1,92 @@
+"""The takeover of an archive by a cluster's backup or by a new cluster, on a directory."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from weightcast.archive.objects import ownership
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.catalog import ObjectCatalog
+from weightcast.errors import ConfigurationError, StorageUnavailableError
+from weightcast.log.messages import LeaseRecord
+from weightcast.origin import copy_fence
+from weightcast.origin.copy_fence import CopyFence
+from weightcast.origin.log_archiver import LogArchiver
+
+
+@pytest.fixture
+def bucket(tmp_path, monkeypatch):
+    """That of the origins a, b and c."""
+    monkeypatch.setattr(copy_fence, "asyncio", Mock(wraps=asyncio, sleep=AsyncMock()))
+    bucket = Bucket(tmp_path.as_uri())
+    ownership.register_cluster(bucket, "cluster")
+    ownership.claim_archive(bucket, "cluster")
+    write_heartbeat(bucket)
+    return bucket
+
+
+def write_heartbeat(bucket, index=0, versions=()):
+    leases = [LeaseRecord("", 0, version, 60.0) for version in versions]
+    ownership.write_heartbeat(bucket, index, "cluster", "a,b,c", leases)
+
+
+async def create_refused_fence(bucket, origins="def"):
+    fence = CopyFence(ObjectCatalog(bucket), "cluster", origins)
+    copy_fence.asyncio.sleep.side_effect = lambda _: write_heartbeat(bucket)
+    with pytest.raises(ConfigurationError, match="stop one of the two"):
+        await fence.take_ownership()
+    copy_fence.asyncio.sleep.side_effect = None
+    return fence
+
+
+async def test_copy_with_a_common_address_is_refused(bucket):
+    await create_refused_fence(bucket, "ade")
+
+
+async def test_copy_does_not_take_over_while_writes_fail(bucket, monkeypatch):
+    def write_object(*arguments):  # The outage ends with the seventh second.
+        if copy_fence.asyncio.sleep.call_count < ownership.HEARTBEAT_TIMEOUT_SECONDS:
+            raise StorageUnavailableError("SlowDown")
+
+    fence = await create_refused_fence(bucket)
+    monkeypatch.setattr(bucket, "write_object", write_object)
+    with pytest.raises(StorageUnavailableError):
+        await fence.take_ownership()
+
+
+async def test_replaced_origin_takes_over_only_after_a_restart(bucket):
+    ownership.write_owner_addresses(bucket, "cluster", "a,b,c")
+    fence = await create_refused_fence(bucket)
+    with pytest.raises(ConfigurationError, match="has taken over"):
+        await fence.take_ownership()
+    assert await CopyFence(ObjectCatalog(bucket), "cluster", "def").take_ownership()
+
+
+async def test_every_origin_of_a_waiting_copy_reports_the_takeover(bucket):
+    fences = [await create_refused_fence(bucket) for _ in range(2)]
+    assert [await fence.take_ownership() for fence in fences] == [True, True]
+    assert not await CopyFence(ObjectCatalog(bucket), "cluster", "def").take_ownership()
+
+
+@pytest.mark.parametrize("method", ["import_log", "synchronize_log"])
+async def test_origin_reads_the_owner_before_the_log(bucket, method):
+    ownership.write_owner_addresses(bucket, "cluster", "d,e,f")
+    catalog, log = ObjectCatalog(bucket), Mock(chosen_version=0)
+    archiver = LogArchiver(log, catalog, "cluster", CopyFence(catalog, "cluster", "abc"))
+    with pytest.raises(ConfigurationError, match="has taken over"):
+        await getattr(archiver, method)()
+    assert not log.method_calls
+
+
+def test_lease_counts_only_if_a_majority_of_heartbeats_may_name_it(bucket):
+    def read_versions():
+        return [record.version for record in ownership.read_previous_leases(bucket)]
+
+    write_heartbeat(bucket, 0, [1])
+    assert read_versions() == [1]
+    write_heartbeat(bucket, 1, [5])
+    write_heartbeat(bucket, 2)
+    assert read_versions() == [5]
+    write_heartbeat(bucket, 1)
+    assert read_versions() == []
