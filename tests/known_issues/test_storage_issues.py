@@ -10,11 +10,20 @@ import pytest
 
 import weightcast
 from tests.storage.test_archive_consistency import read_cluster_id
+from tests.support.log_scenarios import create_entry
 from tests.support.storage import StoredArchive
-from weightcast.archive.objects.ownership import claim_archive, register_cluster
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.catalog import ObjectCatalog
+from weightcast.archive.objects.log import ArchivedLog, LogRecord
+from weightcast.archive.objects.ownership import (
+    claim_archive,
+    register_cluster,
+    write_owner_addresses,
+)
 from weightcast.config import MIB
 from weightcast.errors import NotReadyError
 from weightcast.log.messages import AcquireLease, Outcome, Vote
+from weightcast.origin.copy_fence import CopyFence
 from weightcast.publisher import log_writer
 
 
@@ -101,3 +110,15 @@ def test_superseded_cluster_without_its_storage_grants_no_lease(start_archive):
     request = AcquireLease(read_cluster_id(old), "host", 1, 1, 1.0)
     with contextlib.suppress(NotReadyError):
         assert old.call_origin(old.origins[0], request, Vote).outcome is not Outcome.GRANTED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy appends no claim")
+async def test_record_in_flight_is_refused_after_a_copy_has_taken_over(tmp_path):
+    bucket = Bucket(tmp_path.as_uri())
+    register_cluster(bucket, "cluster")
+    record = LogRecord(
+        claim_archive(bucket, "cluster").number + 1, "cluster", 1, create_entry(None, "late")
+    )
+    write_owner_addresses(bucket, "cluster", "original")
+    await CopyFence(ObjectCatalog(bucket), "cluster", ["copy"]).take_ownership()
+    assert ArchivedLog(bucket).append_record(record) != record
