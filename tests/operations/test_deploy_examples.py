@@ -10,6 +10,7 @@ import yaml
 from tests.support.http_api import publish_version
 from tests.support.operations import run_commands, send_request
 from weightcast.cli.main import create_app
+from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.gateway.limits import MAX_PROCESS_COUNT
 from weightcast.transport.certificates import create_certificates
 
@@ -78,9 +79,10 @@ def test_the_gateway_requests_resources_for_all_of_its_processes():
 
 @pytest.mark.parametrize("read_examples", [read_systemd_examples, read_kubernetes_examples])
 def test_the_examples_form_a_working_cluster_with_tls(start_cluster, read_examples, tmp_path):
-    tls = create_certificates(tmp_path, ["127.0.0.1"], "server", 1)
+    ip_address = LoopbackNetwork().local_host.ip_address
+    tls = create_certificates(tmp_path, [ip_address], "server", 1)
     cluster = start_cluster(
-        origin_count=1, agent_count=1, should_initialize=False, tls=tls, ip_address="127.0.0.1"
+        origin_count=1, agent_count=1, should_initialize=False, tls=tls, ip_address=ip_address
     )
     examples = {"init": (["init"], set(cluster.variables))}
     examples |= {arguments[0]: (arguments, names) for arguments, names in read_examples()}
