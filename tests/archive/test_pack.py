@@ -15,10 +15,9 @@ import pytest
 
 from tests.support.log_scenarios import create_log
 from tests.support.packs import (
-    count_descriptors,
-    count_live_descriptors,
     create_random_version,
     encode_payloads,
+    list_open_files,
     open_store,
     read_payload,
     store_version,
@@ -59,7 +58,7 @@ def assert_chunks_stored(store: ArchiveStore, data: VersionData, indexes) -> Non
 async def test_chunks_from_several_threads_in_any_order_survive_a_restart(tmp_path):
     data = create_random_version(0, 1, 20 * MIB + 5, 4096, 300_000)
     store, payloads = open_store(tmp_path), encode_payloads(data)
-    descriptor_count = count_live_descriptors()
+    open_files = list_open_files()
     indexes = random.Random(1).sample(range(len(payloads)), len(payloads))
     async with store.open_writer(data.manifest) as writer:
         writer.table = data.table
@@ -74,7 +73,7 @@ async def test_chunks_from_several_threads_in_any_order_survive_a_restart(tmp_pa
     assert reopened.get_pack(data.update_id).summary.digests == data.table.compute_digests()
     assert reopened.read_table(data.update_id).rows == data.table.rows
     assert_chunks_stored(reopened, data, indexes)
-    assert count_descriptors() == descriptor_count
+    assert list_open_files() <= open_files
 
 
 async def test_every_flipped_byte_is_detected(tmp_path):
@@ -328,7 +327,7 @@ async def test_cancelled_writer_leaves_no_file_descriptor_or_reservation(tmp_pat
             await asyncio.Event().wait()
 
     store, data = open_store(tmp_path), create_random_version(MIB)
-    descriptor_count = count_live_descriptors()
+    open_files = list_open_files()
     task = asyncio.create_task(write_one_chunk())
     await asyncio.sleep(0)
     assert len(list(store.directory.glob("*.partial"))) == 1
@@ -336,7 +335,7 @@ async def test_cancelled_writer_leaves_no_file_descriptor_or_reservation(tmp_pat
     await cancel_tasks([task])
 
     assert (store.used_bytes, list(store.directory.iterdir())) == (0, [])
-    assert count_descriptors() == descriptor_count and not store.is_writing(data.update_id)
+    assert list_open_files() <= open_files and not store.is_writing(data.update_id)
 
 
 async def test_concurrent_writers_drop_old_packs_when_the_freed_space_runs_out(tmp_path):

@@ -11,12 +11,11 @@ from unittest.mock import Mock
 import pytest
 
 from tests.support.packs import (
-    count_descriptors,
-    count_live_descriptors,
     create_random_version,
     create_successor,
     encode_payloads,
     get_contents,
+    list_open_files,
     open_store,
     perturb_bytes,
     read_payload,
@@ -72,12 +71,12 @@ def flip_byte(store, data, offset):
 )
 async def test_chain_with_different_chunk_sizes_is_rebuilt(store, chunk_kib):
     chain = await store_chain(store, 9 * MIB + 3, [size * KIB for size in chunk_kib])
-    descriptor_count = count_live_descriptors()
+    open_files = list_open_files()
 
     for data in chain:
         assert_rebuilt(store, data)
 
-    assert count_descriptors() == descriptor_count
+    assert list_open_files() <= open_files
     assert len(list(store.directory.iterdir())) == len(chain)
 
 
@@ -190,12 +189,12 @@ async def test_partial_upload_is_rebuilt_from_a_base_with_larger_chunks(store):
         sink = PackSink(store, writer, base.update_id)
         sink.table.set_row(5, header.row)
         sink.write_payload(5, header, memoryview(payload))
-        descriptor_count = count_live_descriptors()
+        open_files = list_open_files()
 
         assert read_payload(sink, 5, base.update_id) == (header, payload)
         assert read_payload(sink, 5)[1] == data.get_chunk(5)
         sink.close()
-        assert count_descriptors() == descriptor_count
+        assert list_open_files() <= open_files
 
 
 async def test_only_a_pack_without_its_publishers_deltas_declines_holders_of_the_base(store):

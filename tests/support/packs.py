@@ -1,7 +1,7 @@
 """Encodes versions as a publisher would, and stores or uploads them without one."""
 
 import asyncio
-import gc
+import contextlib
 import os
 import random
 from pathlib import Path
@@ -43,10 +43,13 @@ def count_descriptors(process_id: int | str = "self") -> int:
     return len(os.listdir(f"/proc/{process_id}/fd"))
 
 
-def count_live_descriptors() -> int:
-    """Return a baseline that a later collection of earlier tests' garbage cannot lower."""
-    gc.collect()
-    return count_descriptors()
+def list_open_files() -> set[tuple[str, Path]]:
+    """Return each descriptor with its target. A count falls when earlier tests' sockets close."""
+    files = set()
+    for path in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            files.add((path.name, path.readlink()))
+    return files
 
 
 def create_random_version(*file_sizes: int, chunk_size: int = MIN_CHUNK_SIZE) -> VersionData:
