@@ -148,3 +148,9 @@ def test_metadata_size_and_depth_are_limited():
 def test_invalid_request_id_is_refused(request_id):
     with pytest.raises(InvalidMetadataError, match="request_id"):
         validate_request_id(request_id)
+
+
+def test_log_of_format_3_keeps_its_rollback_revocation_and_votes(tmp_path):
+    shutil.copy(FIXTURE_PATH.with_name("log-format-3.sqlite3"), tmp_path / LOG_FILE_NAME)
+    entries = [FIRST, replace(SECOND, table_digest="t2", rollback_version=1)]
+    assert load_state(tmp_path) == (replace(ACCEPTOR, revoked_versions=(1,)), entries)
