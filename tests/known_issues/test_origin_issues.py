@@ -22,6 +22,8 @@ from tests.support.log_scenarios import create_log
 from weightcast.errors import OperationTimeoutError, VersionUnavailableError, WeightcastError
 from weightcast.log.evicted_entries import EvictedEntries
 from weightcast.log.lease_file import consume_leases
+from weightcast.log.messages import Ballot, Prepare, Vote
+from weightcast.log.storage import LogStorage
 
 
 def mark_open_bug(reason: str) -> pytest.MarkDecorator:
@@ -167,3 +169,17 @@ async def test_abandoned_disk_stays_inactive_while_a_peer_restarts(tmp_path):
         await origins.start_origin(0)
         await start_origins(origins, 1)
         assert origins.services[1].head.version == 1
+
+
+@mark_open_bug("a promise for the next version stores the entries before it")
+async def test_backup_has_the_weights_of_its_head_after_a_vote_on_the_next_version(tmp_path):
+    async with run_log_origins(tmp_path) as origins:
+        await append_everywhere(origins, "stored")
+        origins.indexes_without_content.add(0)
+        appender = await append_everywhere(origins, "arriving")
+        request = Prepare("cluster", Ballot(9, 1, "proposer"), appender.head)
+        await origins.connect()[0].call(request, Vote, timeout_seconds=60)
+        await origins.stop_origin(0)
+
+    with contextlib.closing(LogStorage(origins.directories[0])) as storage:
+        assert [entry.request_id for entry in storage.entries] == ["stored"]
