@@ -8,7 +8,9 @@
 - **Cause:** each publish during a keeper's load evicted a version that the other workers used. And that fix had let idle sessions lose their keeper on
   hosts where it protected no new one.
 - **Fix:** the download waits up to one reload for the keeper's slot. No early eviction takes the newest version that a worker has loaded.
-  Idle sessions keep their keeper again on shared hosts with two slots, and now also on those with a `LocalVersions` process.
+  Idle sessions keep their keeper again on shared hosts with two slots. If the wait ends first there, the keeper loses its slot, and not the current version:
+  the tester showed the lost fallback again with loads of 15 s.
+- **Undone:** keeping idle sessions' keepers beside a `LocalVersions` process on three slots. The tester showed that it broke P4.
 - **Cost:** such a host gets a new version up to one reload later.
 - **Not fixed:** on two shared slots whose workers always trail the publishes, a new keeper gets no slot, because P4 and the fallback rank above P8.
   Nor is its version protected beside a `LocalVersions` process or a failing engine.

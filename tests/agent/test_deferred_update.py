@@ -75,3 +75,12 @@ def test_download_waits_one_reload_for_a_keeper_instead_of_evicting_a_version_in
     for now_seconds, is_deferred in ((100, True), (105, True), (110, False)):
         clock.monotonic.return_value = now_seconds
         assert controller.should_defer_update() == is_deferred
+
+
+def test_slow_load_defers_nothing_for_a_worker_that_has_finished_its_own():
+    times, slow_worker = LoadTimes(), WorkerState("a:1", loading_version=2)
+    times.record_state(HostState(2, workers=(slow_worker, replace(slow_worker, address="b:1"))), 0)
+    state = HostState(2, workers=(slow_worker, WorkerState("b:1", loaded_version=2)))
+    for now_seconds, is_timely in ((10, True), (11, True), (15, False)):
+        times.record_state(state, now_seconds)
+        assert times.has_timely_load(now_seconds) == is_timely

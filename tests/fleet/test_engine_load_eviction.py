@@ -102,9 +102,9 @@ def test_copied_version_yields_its_slot_to_an_assigned_load(worker_fields, expec
     assert select_early_evictions(state, create_load_plan(1)) == []
 
 
-def test_assigned_load_gets_and_keeps_one_of_two_shared_slots():
+def test_assigned_load_gets_one_of_two_shared_slots_but_displaces_no_current_version():
     plan = create_load_plan(1)
     state = replace(create_shared_host([7, 9], [0, 9]), max_resident_versions=2)
     assert select_early_evictions(state, plan) == [7]
     state = replace(create_shared_host([1, 9], [1, 9]), max_resident_versions=2)
-    assert rank_eviction_candidates(state, plan, is_urgent=True)[0][1].version == 9
+    assert rank_eviction_candidates(state, plan, is_urgent=True)[0][1].version == 1

@@ -337,7 +337,7 @@ def test_idle_sessions_keep_their_keeper_if_workers_share_two_slots(fields):
 
     fleet = SharedHostFleet((8, 0), (HEAD_VERSION, 0))
     fleet.run(60.0, session_counts={8: 1})
-    assert fleet.list_keepers(8) == ["w000:1"]
+    assert fleet.list_keepers(8) == (["w000:1"] if "max_resident_versions" in fields else [])
 
 
 @pytest.mark.parametrize(

@@ -17,8 +17,8 @@ from tests.support.host import (
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.standin import StandinEngine
 from weightcast.errors import RequestRefusedError
-from weightcast.fleet.eviction import select_early_evictions
-from weightcast.versions.state import EngineAction, EngineAssignment
+from weightcast.fleet.eviction import LoadTimes, select_early_evictions
+from weightcast.versions.state import EngineAction, EngineAssignment, HostState, WorkerState
 
 
 def expect_failure(reason: str):
@@ -50,6 +50,16 @@ def test_small_fleet_finishes_requests_on_more_old_versions_than_it_has_slots():
 def test_session_outlasts_a_publish_on_a_single_worker_with_one_version():
     fleet = test_engine_planner.Fleet((HEAD_VERSION - 1, 0))
     assert not fleet.run(5.0, [HEAD_VERSION - 1]).unplaceable_versions
+
+
+@expect_failure("three slots hold the retained, the served and the loading version")
+def test_deferred_download_leaves_time_for_its_own_load():
+    times, load_seconds = LoadTimes(), 18
+    for version in (1, 2):
+        worker = WorkerState("a:1", loaded_version=version - 1, loading_version=version)
+        times.record_state(HostState(version, workers=(worker,)), version * load_seconds)
+    publish_seconds = 2 * load_seconds
+    assert not times.has_timely_load(publish_seconds + 30 - load_seconds)
 
 
 @expect_failure("one slot has the version that the workers load, and the other their fallback")

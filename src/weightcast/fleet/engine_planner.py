@@ -185,9 +185,7 @@ class _PermitQueue:
 def _compute_idle_keeper_seconds(engines: Sequence[PlannedEngine]) -> float:
     """Leave time for the slowest reload that can meet the deadline at all."""
     addresses = [
-        host.address
-        for host in (engine.host for engine in engines)
-        if host.state.max_resident_versions <= RESERVED_SLOT_COUNT or host.state.local_client_count
+        e.host.address for e in engines if e.host.state.max_resident_versions <= RESERVED_SLOT_COUNT
     ]
     if len(set(addresses)) < len(addresses):
         return math.inf  # A host's other workers may never free a slot for the next keeper.

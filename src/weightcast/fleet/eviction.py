@@ -1,5 +1,6 @@
 """The host's side of retention: which old version to evict, and when. No I/O."""
 
+import math
 from collections import deque
 from enum import IntEnum
 
@@ -14,6 +15,7 @@ HANDOFF_SHARE_OF_INTERVAL = 0.5
 MAX_HANDOFF_WINDOW_SECONDS = 30.0
 DEFAULT_HANDOFF_WINDOW_SECONDS = 5.0
 RECENT_ACTIVATION_COUNT = 4
+LOAD_SKEW_SECONDS = 2.0  # Between the ends of equal engines' loads on one host.
 KEEPER_START_SECONDS = 2.0  # For the heartbeats before and after a keeper's load.
 
 
@@ -77,23 +79,16 @@ def estimate_eviction_cost(
 def _list_skippable_versions(
     state: HostState, plan: RetentionPlan
 ) -> list[tuple[EvictionCost, ResidentVersion]]:
-    """Return the current version, unless a process serves it or is reloading it in place.
-
-    With two slots, it yields to a protected load in any case.
-    """
+    """Return the current version, unless a process serves it or is reloading it in place."""
     version = state.current_version
     loaders = [worker for worker in state.workers if worker.loading_version == version]
     servers = [w for w in state.workers if w.loading_version not in plan.list_engine_loads()]
     is_served = any(w.loaded_version == version for w in state.workers)
     is_served |= any(w.serving_version == version for w in servers)
-    cost = EvictionCost.LOAD if loaders or version == state.target_version else EvictionCost.SKIP
     if is_served or state.local_client_count or any(w.is_single_version for w in loaders):
-        if state.max_resident_versions > RESERVED_SLOT_COUNT or not _list_protected_loads(
-            state, plan
-        ):
-            return []
-        cost = EvictionCost.SERVICE
-    elif cost is EvictionCost.SKIP and {w.error_version for w in state.workers} == {version}:
+        return []
+    cost = EvictionCost.LOAD if loaders or version == state.target_version else EvictionCost.SKIP
+    if cost is EvictionCost.SKIP and {w.error_version for w in state.workers} == {version}:
         cost = EvictionCost.UNLOADABLE
     return [(cost, resident) for resident in state.versions if resident.version == version]
 
@@ -231,6 +226,7 @@ class LoadTimes:
     def __init__(self) -> None:
         self._start_times: dict[tuple[str, int], float] = {}  # By worker address and version.
         self._last_load_seconds = 0.0
+        self._idle_start_seconds = math.inf  # Since when a worker has had the current version.
 
     def record_state(self, state: HostState, now_seconds: float) -> None:
         previous_times = self._start_times
@@ -246,9 +242,15 @@ class LoadTimes:
             or max(worker.loaded_version, worker.error_version) < state.current_version
         ]
         self._start_times = {key: previous_times.get(key, now_seconds) for key in keys}
+        if any(worker.loaded_version == state.current_version for worker in state.workers):
+            self._idle_start_seconds = min(self._idle_start_seconds, now_seconds)
+        else:
+            self._idle_start_seconds = math.inf
 
     def has_timely_load(self, now_seconds: float) -> bool:
         """A worker abandons a late load, but only once its host has a newer version."""
+        if now_seconds - self._idle_start_seconds > LOAD_SKEW_SECONDS:
+            return False  # That worker could load the next version now.
         limit_seconds = max(MIN_LATE_LOAD_SECONDS, LATE_LOAD_RATIO * self._last_load_seconds)
         return any(now_seconds - seconds < limit_seconds for seconds in self._start_times.values())
 
