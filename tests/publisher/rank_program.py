@@ -209,7 +209,11 @@ with weightcast.DistributedPublisher() as publisher:
                 (weights, LogWriter, "commit"),
             ):
                 publish_with_interrupt(publisher, items, owner, method_name, interrupted_ranks)
-        publish(publisher, weights)
+        # Rank 0 alone does not record the holders of this publish's shards.
+        publish_with_interrupt(publisher, iter(weights.items()), LogWriter, "commit", [0])
+        if rank == 0:
+            publisher._source_ranks = {}
+        publish(publisher, iter(weights.items()), timeout_seconds=60)
         save_expected_weights()
     elif scenario == "order":
         tensors = {"first": torch.arange(36.0).reshape(6, 6), "second": torch.zeros(6, 6)}

@@ -49,6 +49,7 @@ class _Arguments(NamedTuple):
     extra_specs: list[FileSpec]  # Only those of rank 0 count.
     model_format: ModelFormat
     cast: TensorCast
+    source_ranks_digest: bytes
 
 
 class DistributedPublisher(Publisher):
@@ -89,7 +90,8 @@ class DistributedPublisher(Publisher):
                 extra_source_files[:] = request.cast.update_configuration(files)
             specs = [file.spec for file in extra_source_files]
             model_format = ModelFormat.from_files(extra_source_files)
-            return _Arguments(_is_generator(weights), specs, model_format, request.cast)
+            digest = blake3(msgspec.msgpack.encode(previous_ranks)).digest()
+            return _Arguments(_is_generator(weights), specs, model_format, request.cast, digest)
 
         def open_inputs() -> _Inputs:
             if holder_ranks is None:
@@ -143,7 +145,9 @@ class DistributedPublisher(Publisher):
 
         try:
             arguments = group.run_on_all(open_arguments, _Arguments, request)
-            _, extra_specs, model_format, cast = arguments[0]
+            _, extra_specs, model_format, cast, _ = arguments[0]
+            if len({item.source_ranks_digest for item in arguments}) > 1:
+                previous_ranks = {}  # An interrupt has let only some ranks update theirs.
             if any(item.cast != cast for item in arguments):
                 raise ConfigurationError("dtype or keep_dtype differs between the ranks")
             local_shards = LocalShards(model_format, cast)
