@@ -123,6 +123,17 @@ async def test_stop_field_does_not_add_the_text_of_an_eos_token(stop_reason, exp
     assert batches[0][0].text == expected_text
 
 
+async def test_withheld_stop_string_does_not_select_one_before_min_tokens():
+    async def detokenize(token_ids):
+        return "".join(["a", " ", " \ufffd"][token_id] for token_id in token_ids)
+
+    output, _ = create_buffer([" "], min_tokens=3)
+    deltas = [Delta([0, 1, 0, 2], "a a")]
+    await output.count_stops_after_min_tokens(deltas, [0], detokenize)
+    output.add_deltas(deltas)
+    assert not output.has_stop_text
+
+
 def test_detected_repetition_finishes_the_output():
     output, sink = create_buffer()
     output.add_deltas([Delta([1], "a", None, "repetition")])

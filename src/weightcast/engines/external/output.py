@@ -64,10 +64,13 @@ class OutputBuffer:
                 token_ids, text = token_ids + delta.token_ids, text + delta.text
         stop_texts = [stop for stop in self._request.stop_texts if stop in text]
         if stop_texts and len(token_ids) > early_count:
-            text, early_text = (
-                await detokenize(token_ids),
-                await detokenize(token_ids[:early_count]),
-            )
+            may_withhold_text = not text.endswith("\ufffd")
+            text = await detokenize(token_ids)
+            # The stream lacks the text of last tokens that end inside a character.
+            while may_withhold_text and text.endswith("\ufffd") and len(token_ids) > early_count:
+                token_ids = token_ids[:-1]
+                text = await detokenize(token_ids)
+            early_text = await detokenize(token_ids[:early_count])
             self._late_stop_counts = {
                 stop: len(_find_occurrences(stop, text)) - len(_find_occurrences(stop, early_text))
                 for stop in stop_texts
