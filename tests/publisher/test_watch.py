@@ -105,6 +105,15 @@ def test_copy_of_the_last_published_checkpoint_supersedes_no_newer_one(trainer, 
     assert trainer.publish_pending() == ["step_9"]
 
 
+def test_refreshed_copy_does_not_roll_back(trainer):
+    write_checkpoint(best := trainer.directory / "best", 4, marker_seconds=104.5)
+    assert trainer.publish_pending() == ["best"]
+    trainer.save_steps(5)
+    assert trainer.publish_pending() == ["step_5"]
+    (best / "STABLE").touch()
+    assert trainer.publish_pending() == []
+
+
 def test_repeated_weights_of_the_trainer_are_published(trainer):
     trainer.save_steps(5, value=4)  # A learning rate of zero.
     trainer.save_steps(3)  # A restart from an earlier step.

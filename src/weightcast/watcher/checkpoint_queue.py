@@ -126,8 +126,9 @@ class CheckpointQueue:
         weights = self._weights[checkpoint]
         assert weights is not None, f"{checkpoint=} has no request ID"
         published = self._published.get(weights.fingerprint, [])
-        if any(item.name == checkpoint.name for item in published):  # It was written again.
-            return None
+        original_names = [item.name for item in published if item.checksum == weights.checksum][:1]
+        if checkpoint.name in (original_names or [item.name for item in published]):
+            return None  # It was written again.
         last_name = self._last_published.name
         if weights.checksum == self._last_published.checksum:
             return last_name if self._supersedes_other_weights(checkpoint, weights) else None
@@ -143,8 +144,8 @@ class CheckpointQueue:
                 if other.name != last_name or self._supersedes_other_weights(checkpoint, weights):
                     return other.name
                 return None
-        if names := [item.name for item in published if item.checksum == weights.checksum]:
-            return names[0]
+        if original_names:
+            return original_names[0]
         # Only samples remain of the others. They prove nothing if different weights share them.
         if similar or self._last_published in published or any(p.checksum for p in published):
             return None
