@@ -215,6 +215,13 @@ def test_adapter_on_a_tied_embedding_publishes_the_trainers_output_head(
     assert fetched.config.tie_word_embeddings == is_tied  # If true, vLLM skips `lm_head.weight`.
 
 
+def test_trainable_tokens_are_refused(start_cluster, model_directory):
+    start_cluster(origin_count=1, agent_count=0, gateway_count=0)
+    peft_config = LoraConfig(r=2, trainable_token_indices=[1, 2])
+    with pytest.raises(weightcast.ConfigurationError, match="trainable_token_indices"):
+        create_trainer(model_directory, peft_config=peft_config, gateway_url="http://127.0.0.1:1")
+
+
 def test_version_of_another_run_is_never_sampled(start_fleet, model_directory, tmp_path):
     class InterleavedPublisher(weightcast.Publisher):
         def wait_for_fleet(self, *arguments):

@@ -71,6 +71,11 @@ class WeightcastGRPOTrainer(async_grpo_trainer.AsyncGRPOTrainer):  # type: ignor
                     f"{name}={value} is not supported, expected {expected}: the gateway's logprobs "
                     "precede temperature and truncation, so importance ratios would be wrong"
                 )
+        if any("trainable_tokens_delta" in name for name, _ in self.model.named_parameters()):
+            raise ConfigurationError(
+                "trainable_token_indices is not supported: TRL does not merge those rows into the "
+                "embedding that it publishes; use modules_to_save"
+            )
         self.args.vllm_server_base_url = gateway_url
         if self.args.token_budget is None:  # TRL would ask vLLM, whose default this is.
             self.args.token_budget = self.model.config.get_text_config().max_position_embeddings
