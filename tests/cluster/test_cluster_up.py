@@ -66,12 +66,17 @@ def test_printed_settings_publish_and_generate_until_sigterm(tmp_path, monkeypat
     assert directories and not any(directory.exists() for directory in directories)
 
 
+def find_lease_marker(data_directory):
+    saved_hex = (data_directory / LEASE_FILE_NAME).read_bytes().hex()
+    paths = MARKER_DIRECTORY.glob("weightcast-leases-*")
+    [marker_path] = [path for path in paths if path.name.rpartition("-")[2] in saved_hex]
+    return marker_path
+
+
 def test_cluster_removes_the_lease_marker_of_an_origin_that_was_stopped():
     with LocalCluster(ClusterSpec(origin_count=1, agent_count=0, gateway_count=0)) as cluster:
         cluster.origins[0].terminate()
-        saved_hex = (cluster.origins[0].data_directory / LEASE_FILE_NAME).read_bytes().hex()
-        paths = MARKER_DIRECTORY.glob("weightcast-leases-*")
-        [marker_path] = [path for path in paths if path.name.rpartition("-")[2] in saved_hex]
+        marker_path = find_lease_marker(cluster.origins[0].data_directory)
     assert not marker_path.exists()
 
 
