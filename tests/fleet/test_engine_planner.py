@@ -160,7 +160,9 @@ def test_workers_that_have_just_loaded_serve_until_their_near_deadline(
     fleet = Fleet(*[(5, 0)] * 4, deadline_seconds=RELOAD_SECONDS)
     for address in fleet.workers:
         fleet.update_worker(address, loaded_version=0, loading_version=7)
-    fleet.plan()
+    for version in (7, 8, HEAD_VERSION):
+        fleet.host_versions = dict.fromkeys(fleet.workers, version)
+        fleet.plan()
     for address in fleet.workers:
         fleet.update_worker(address, loaded_version=7, loading_version=0, refusal_code=refusal_code)
     fleet.run(RELOAD_SECONDS / 2)
@@ -360,3 +362,19 @@ def test_idle_keeper_time_starts_at_the_publish_and_leaves_time_for_the_load(
         fleet.update_worker(address, reload_seconds=RELOAD_SECONDS)
     fleet.run(5.0, session_counts=session_counts)
     assert fleet.list_keepers(8) == []
+
+
+@pytest.mark.parametrize(
+    ("publish_times", "expected_count"), [((0, 1, 2), 0), ((0, 3, 6), 2), ((0, 1), 2)]
+)
+def test_permit_is_withheld_only_if_publishes_outpace_reloads(publish_times, expected_count):
+    fleet = Fleet(*[(6, 0)] * 2, deadline_seconds=RELOAD_SECONDS)
+    for address in fleet.workers:
+        fleet.update_worker(address, loaded_version=0, loading_version=7)
+    for version, seconds in enumerate(publish_times, start=HEAD_VERSION + 1 - len(publish_times)):
+        fleet.host_versions, fleet.now_seconds = dict.fromkeys(fleet.workers, version), seconds
+        fleet.plan()
+    for address in fleet.workers:
+        fleet.update_worker(address, loaded_version=7, loading_version=0)
+    fleet.run(RELOAD_SECONDS / 2)
+    assert len(fleet.start_times) == expected_count

@@ -235,3 +235,11 @@ def test_unloadable_head_displaces_no_retained_version_and_blocks_no_reload():
     assert [resident.version for _, resident in ranking] == [3, 1, 2]
     state = HostState(3, max_resident_versions=3, versions=versions[1:], workers=workers)
     assert select_reload(state, RetentionPlan(1, (1,), (), (1,))) == 1
+
+
+async def test_host_without_space_defers_a_reload_that_it_cannot_start(start_controller):
+    host, controller = start_controller({5: 0}, RetentionPlan(1, (1,), (), (1,)))
+    host.is_space_limited = True
+    await wait_until_async(controller.get_deferred_reload_versions, 5)
+    assert controller.get_deferred_reload_versions() == (1,)
+    assert controller.get_failed_reload_versions() == ()

@@ -24,10 +24,11 @@ class SimulatedHost:
         self._changed = asyncio.Event()
 
     needs_allocation = False
+    is_space_limited = False
 
     @property
     def has_free_slot(self) -> bool:
-        return len(self.pin_counts) < self.max_resident_versions
+        return len(self.pin_counts) < self.max_resident_versions and not self.is_space_limited
 
     def add_change_callback(self, callback: Callable[[], object]) -> None:
         self._callbacks.append(callback)

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections import defaultdict
+from unittest.mock import Mock
 
 import pytest
 
@@ -18,7 +19,7 @@ from tests.support.host import (
 from weightcast.agent.retention import RetentionController
 from weightcast.engines.interface import Engine, GenerationRequest, Model
 from weightcast.engines.standin import StandinEngine
-from weightcast.errors import RequestRefusedError, WeightcastError
+from weightcast.errors import InvalidRequestError, RequestRefusedError, WeightcastError
 from weightcast.versions.state import MAX_CAUSE_LENGTH
 from weightcast.worker import executor as executor_module
 from weightcast.worker import load_failures
@@ -320,3 +321,25 @@ async def test_long_error_that_is_not_utf8_reaches_the_agent(tmp_path, host, cap
             lambda: [w.engine_error for w in host.get_state().workers if w.engine_error]
         )
         assert "first ?" in error and error.endswith("last") and len(error) <= MAX_CAUSE_LENGTH
+
+
+async def test_retirement_passes_no_unvalidated_request_to_a_loading_model(tmp_path, host):
+    engine = GatedEngine()
+    async with run_executor(tmp_path, engine) as executor:
+        await wait_until_async(lambda: 1 in engine.models)
+        engine.models[1].can_resume = Mock(side_effect=InvalidRequestError("unsupported field"))
+        start_request(executor, version=1, can_hand_off=True)
+        await executor.drain(timeout_seconds=0.0)
+        assert executor.get_state().handoff_count == 1
+
+
+async def test_stateful_request_cancels_its_handoff_when_it_starts(tmp_path, host):
+    engine = GatedEngine()
+    async with run_executor(tmp_path, engine) as executor:
+        await wait_until_async(lambda: 1 in engine.models)
+        engine.models[1].can_resume, engine.models[1].start = Mock(return_value=False), Mock()
+        generation, _ = start_request(executor, version=1, can_hand_off=True)
+        generation.schedule_handoff(0.0, 0.0, "version_evicted", "evicted")
+        generation.start_engine()
+        await asyncio.sleep(0.01)
+        assert executor.active_count == 1

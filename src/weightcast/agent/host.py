@@ -242,10 +242,13 @@ class Host:
         return max((report.target_version for report in self._get_reports()), default=0)
 
     @property
+    def is_space_limited(self) -> bool:
+        """On a full file system, an old version has to go even though the bound permits it."""
+        return self._pool.is_out_of_space and len(self._residents) > 1
+
+    @property
     def has_free_slot(self) -> bool:
-        # On a full file system, an old version has to go even though the bound permits it.
-        is_space_limited = self._pool.is_out_of_space and len(self._residents) > 1
-        can_add_slot = self._pool.can_add_slot and not is_space_limited
+        can_add_slot = self._pool.can_add_slot and not self.is_space_limited
         return self._pool.has_spare_slot or bool(self._releases) or can_add_slot
 
     @property

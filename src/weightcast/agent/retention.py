@@ -61,6 +61,8 @@ class EvictingHost(ReportedHost, Protocol):
     @property
     def has_free_slot(self) -> bool: ...
     @property
+    def is_space_limited(self) -> bool: ...
+    @property
     def needs_allocation(self) -> bool: ...
     async def evict(self, version: int, window_seconds: float) -> None: ...
     def cancel_eviction(self, version: int) -> None: ...
@@ -241,9 +243,13 @@ class RetentionController:
                 self._reload[1].cancel()
             return
         missing_version = select_reload(state, self._plan)
-        is_due = missing_version not in self._reload_retry_times and self._host.has_free_slot
-        if missing_version is not None and is_due:
+        if missing_version is None or missing_version in self._reload_retry_times:
+            return
+        if self._host.has_free_slot:
             self._reload = missing_version, tasks.create_task(self._run_reload(missing_version))
+        elif self._host.is_space_limited and not self._evicted_versions:
+            self._reload_retry_times[missing_version] = now_seconds + RELOAD_RETRY_SECONDS
+            self._deferred_versions.add(missing_version)  # The planner assigns another host.
 
     async def _run_reload(self, version: int) -> None:
         logger.info("reloading from the archive: version=%d", version)

@@ -33,6 +33,8 @@ class EnginePlanner:
         self._recent_counts: deque[tuple[float, Counter[EngineVersion]]] = deque()
         self._use_times: dict[int, float] = {}  # By version with sessions: its last use.
         self._newest_version = 0  # In the previous planning round.
+        self._publish_times = deque([-math.inf] * 2, maxlen=2)  # When `_newest_version` increased.
+        self._publish_interval_seconds = math.inf  # The mean of the last two.
         self._load_end_times: dict[str, float] = {}  # By worker address; infinite while it loads.
         self._reloads = _PermitQueue(EngineAction.RELOAD)
         self._releases = _PermitQueue(EngineAction.RELEASE)
@@ -67,6 +69,9 @@ class EnginePlanner:
         self._use_times = times = {v: self._use_times.get(v, now_seconds) for v in versions}
         # A version was current until this round, however long ago the previous one ran.
         current_version = min(self._newest_version, newest_version)
+        if newest_version > self._newest_version:
+            self._publish_interval_seconds = (now_seconds - self._publish_times[0]) / 2
+            self._publish_times.append(now_seconds)
         self._newest_version = newest_version
         times |= {v: now_seconds for v in versions if request_counts[v] or v >= current_version}
         min_use_seconds = now_seconds - _compute_idle_keeper_seconds(engines)
@@ -122,7 +127,10 @@ class EnginePlanner:
         """If publishes outpace loads, an urgent permit would follow each load at once.
 
         Without one, the worker serves until its own deadline, which is less than a reload away.
+        That shortens its requests' drain time, so it does not apply to slower publishes.
         """
+        if self._publish_interval_seconds >= state.reload_seconds:
+            return False
         has_just_loaded = now_seconds - self._load_end_times[state.address] < state.reload_seconds
         return has_just_loaded and state.remaining_reload_count == 1 and not state.refusal_code
 

@@ -77,6 +77,8 @@ class Generation:
         self._is_model_loaded = True
         if not self.is_queued:
             self._cancel_engine = self._model.start(self.request, self)
+            if "handoff" in self._timers and not self._model.can_resume(self.request):
+                self.cancel_handoff()  # The request could move only until it started.
 
     def start_engine_or_abort(self) -> None:
         try:

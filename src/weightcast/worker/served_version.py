@@ -74,7 +74,8 @@ class ServedVersion:
 
     def can_move_generation(self, generation: Generation) -> bool:
         request = generation.request
-        return request.can_hand_off and (generation.is_queued or self._model.can_resume(request))
+        is_waiting = generation.is_queued or not self.is_loaded  # The model has not validated it.
+        return request.can_hand_off and (is_waiting or self._model.can_resume(request))
 
     def start_generation(
         self,
