@@ -11,5 +11,5 @@ A model-run tester of [those](restored-copy-never-fenced.md) [fixes](previous-cl
 | After a clean stop, the next cluster waited 60 s for released leases (a regression) | The last heartbeat was up to 3 s old, or a dead origin's | A stopping origin writes one more, and only what a majority names counts |
 
 - **What remains:** a record whose write began before the takeover can still arrive. Refusing it needs a claim in the archived log, and so a new format.
-- **Cost:** every change of the origin list needs a stop of all origins. A stop takes up to 3 s longer.
+- **Cost:** every change of the origin list needs a stop of all origins. A stop takes up to 20 s longer if the storage stalls.
 - **Tests:** `tests/storage/test_copy_fence.py`, `test_a_stopping_origin_records_that_the_leases_are_released`.

@@ -122,3 +122,22 @@ async def test_record_in_flight_is_refused_after_a_copy_has_taken_over(tmp_path)
     write_owner_addresses(bucket, "cluster", "original")
     await CopyFence(ObjectCatalog(bucket), "cluster", ["copy"]).take_ownership()
     assert ArchivedLog(bucket).append_record(record) != record
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit joins the storage threads")
+def test_origin_stops_while_its_storage_stalls(start_archive):
+    archive = start_archive()
+    (origin,), marker_path = archive.origins, archive.directory / "stall"
+    archive.restart_with_program(
+        origin,
+        "import os, time\n"
+        "from weightcast.origin import object_archive\n"
+        "def write_heartbeat(*arguments):\n"
+        f"    while os.path.exists({str(marker_path)!r}): time.sleep(0.05)\n"
+        "object_archive.write_heartbeat = write_heartbeat\n"
+        "object_archive.LAST_HEARTBEAT_TIMEOUT_SECONDS = 2\n",
+    )
+    marker_path.touch()
+    exit_status = origin.terminate(timeout_seconds=4)
+    marker_path.unlink()
+    assert exit_status == 0

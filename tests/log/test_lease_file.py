@@ -30,7 +30,7 @@ def directory(tmp_path, monkeypatch, clock):
 
 
 def test_leases_are_returned_once(directory):
-    assert [consume_leases(directory), consume_leases(directory)] == [RECORDS, None]
+    assert [consume_leases(directory).records for _ in range(2)] == [RECORDS, None]
 
 
 @pytest.mark.parametrize(
@@ -38,24 +38,24 @@ def test_leases_are_returned_once(directory):
 )
 def test_leases_expire_while_the_origin_is_stopped(directory, clock, elapsed_seconds, expected):
     clock.seconds += elapsed_seconds
-    assert consume_leases(directory) == expected
+    assert consume_leases(directory).records == expected
 
 
 def test_rolled_back_disk_has_no_leases(directory):
     content = (directory / LEASE_FILE_NAME).read_bytes()
     consume_leases(directory)
     (directory / LEASE_FILE_NAME).write_bytes(content)  # The log's inode and times are as before.
-    assert consume_leases(directory) is None
+    assert consume_leases(directory).records is None
 
 
 def test_restored_backup_has_no_leases(directory, tmp_path):
     shutil.copytree(directory, tmp_path / "backup")
     shutil.rmtree(directory)
-    assert consume_leases((tmp_path / "backup").rename(directory)) is None
+    assert consume_leases((tmp_path / "backup").rename(directory)).records is None
 
 
 @pytest.mark.parametrize("length", [0, 32, -1])
 def test_truncated_file_has_no_leases(directory, length):
     path = directory / LEASE_FILE_NAME
     path.write_bytes(path.read_bytes()[:length])
-    assert consume_leases(directory) is None
+    assert consume_leases(directory).records is None

@@ -8,7 +8,7 @@ import pytest
 from weightcast.archive.objects import ownership
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.catalog import ObjectCatalog
-from weightcast.errors import ConfigurationError, StorageUnavailableError
+from weightcast.errors import ConfigurationError, InsufficientSpaceError, StorageUnavailableError
 from weightcast.log.messages import LeaseRecord
 from weightcast.origin import copy_fence
 from weightcast.origin.copy_fence import CopyFence
@@ -56,11 +56,38 @@ async def test_copy_does_not_take_over_while_writes_fail(bucket, monkeypatch):
 
 
 async def test_replaced_origin_takes_over_only_after_a_restart(bucket):
-    ownership.write_owner_addresses(bucket, "cluster", "a,b,c")
+    for origins in ("def", "ghi", "abc"):
+        await CopyFence(ObjectCatalog(bucket), "cluster", origins).take_ownership()
     fence = await create_refused_fence(bucket)
     with pytest.raises(ConfigurationError, match="has taken over"):
         await fence.take_ownership()
     assert await CopyFence(ObjectCatalog(bucket), "cluster", "def").take_ownership()
+
+
+async def test_refused_copy_takes_over_from_a_cluster_that_has_moved(bucket):
+    ownership.write_owner_addresses(bucket, "cluster", "g,h,i")
+    await CopyFence(ObjectCatalog(bucket), "cluster", "abc").take_ownership()
+    assert await (await create_refused_fence(bucket)).take_ownership()
+
+
+async def test_only_moved_origins_start_on_a_full_storage(bucket, monkeypatch):
+    monkeypatch.setattr(bucket, "write_object", Mock(side_effect=InsufficientSpaceError("full")))
+    with pytest.raises(InsufficientSpaceError):
+        await CopyFence(ObjectCatalog(bucket), "cluster", "def").take_ownership()
+    assert not await CopyFence(ObjectCatalog(bucket), "cluster", "def", "abc").take_ownership()
+
+
+async def test_origin_reports_a_takeover_that_its_peer_has_written(bucket):
+    copy_fence.asyncio.sleep.side_effect = lambda _: ownership.write_owner_addresses(
+        bucket, "cluster", "d,e,f"
+    )
+    assert await CopyFence(ObjectCatalog(bucket), "cluster", "def").take_ownership()
+
+
+@pytest.mark.parametrize("origins", ["abc", "ghi"])
+async def test_origin_reports_a_copy_that_has_run_since_its_clean_stop(bucket, origins):
+    await CopyFence(ObjectCatalog(bucket), "cluster", "def").take_ownership()
+    assert await CopyFence(ObjectCatalog(bucket), "cluster", origins, "abc").take_ownership()
 
 
 async def test_every_origin_of_a_waiting_copy_reports_the_takeover(bucket):

@@ -9,6 +9,7 @@ import logging
 import os
 import secrets
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
@@ -26,11 +27,17 @@ MARKER_DIRECTORY = Path("/dev/shm")
 _FORMAT_NAME = "weightcast leases 2"  # Format 1 has no marker, so its table counts as unknown.
 
 
+class SavedTable(NamedTuple):
+    records: tuple[LeaseRecord, ...] | None = None  # None if the leases are unknown.
+    origins: tuple[str, ...] = ()  # The origin list with which the origin was last active.
+
+
 class _SavedLeases(msgspec.Struct, frozen=True):
     marker_id: bytes
     boot_id: str
     boot_seconds: float
     records: tuple[LeaseRecord, ...]
+    origins: tuple[str, ...] = ()
 
     @property
     def marker_path(self) -> Path:
@@ -43,9 +50,12 @@ def _compute_checksum(directory: Path, body: bytes) -> bytes:
     return blake3(f"{_FORMAT_NAME} {status.st_ino} {status.st_ctime_ns} ".encode() + body).digest()
 
 
-def save_leases(directory: Path, records: tuple[LeaseRecord, ...]) -> None:
+def save_leases(
+    directory: Path, records: tuple[LeaseRecord, ...], origins: tuple[str, ...] = ()
+) -> None:
     """Call it after the last grant, with the log file closed. A lost file costs only time."""
-    saved = _SavedLeases(secrets.token_bytes(16), read_boot_id(), get_boot_seconds(), records)
+    marker_id = secrets.token_bytes(16)
+    saved = _SavedLeases(marker_id, read_boot_id(), get_boot_seconds(), records, origins)
     body = msgspec.msgpack.encode(saved)
     try:
         (path := directory / LEASE_FILE_NAME).touch(mode=0o600)
@@ -55,8 +65,8 @@ def save_leases(directory: Path, records: tuple[LeaseRecord, ...]) -> None:
         logger.warning("cannot save the leases: directory=%s error=%r", directory, str(error))
 
 
-def consume_leases(directory: Path) -> tuple[LeaseRecord, ...] | None:
-    """Return the saved leases, or None if they are unknown. Call it before opening the log file.
+def consume_leases(directory: Path) -> SavedTable:
+    """Return the table of the last clean stop. Call it before opening the log file.
 
     The file is removed durably, because the next grant makes it incomplete.
     """
@@ -66,7 +76,7 @@ def consume_leases(directory: Path) -> tuple[LeaseRecord, ...] | None:
         path.unlink()
         sync_directory(directory)
     except FileNotFoundError:
-        return None
+        return SavedTable()
     except OSError as error:
         raise ConfigurationError(f"cannot read and remove {path}: {error.strerror}") from error
     checksum, body = content[: blake3.digest_size], content[blake3.digest_size :]
@@ -77,9 +87,10 @@ def consume_leases(directory: Path) -> tuple[LeaseRecord, ...] | None:
         is_current = is_own_marker and saved.boot_id == read_boot_id()
         if is_current and checksum == _compute_checksum(directory, body):
             elapsed_seconds = max(0.0, get_boot_seconds() - saved.boot_seconds)
-            return tuple(
+            records = tuple(
                 msgspec.structs.replace(record, remaining_seconds=remaining_seconds)
                 for record in saved.records
                 if (remaining_seconds := record.remaining_seconds - elapsed_seconds) > 0
             )
-    return None
+            return SavedTable(records, saved.origins)
+    return SavedTable()

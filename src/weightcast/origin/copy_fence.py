@@ -4,6 +4,8 @@ import asyncio
 import math
 from collections.abc import Sequence
 
+from blake3 import blake3
+
 from weightcast.archive.objects import ownership
 from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.errors import ConfigurationError, InsufficientSpaceError
@@ -11,16 +13,26 @@ from weightcast.system.runtime import get_boot_seconds
 
 
 class CopyFence:
-    def __init__(self, catalog: ObjectCatalog, cluster_id: str, origins: Sequence[str]) -> None:
+    def __init__(
+        self,
+        catalog: ObjectCatalog,
+        cluster_id: str,
+        origins: Sequence[str],
+        previous_origins: Sequence[str] = (),
+    ) -> None:
+        """`previous_origins` is the origin list of the lease table that a clean stop has saved."""
         self.addresses = ",".join(origins)
         self._catalog = catalog
         self._bucket = catalog.bucket
         self._cluster_id = cluster_id
         self._origins = frozenset(origins)
+        self._previous_origins = frozenset(previous_origins)
+        self._predecessors: set[frozenset[str]] = set()  # The origin lists that this one replaces.
         self._owner_addresses = ""  # As of the last read.
         self._read_seconds = -math.inf  # The boot time at the start of that read.
         self._is_takeover_due = False
         self._has_seen_running_copy = False
+        self._has_copy_run = False  # Since the lease table was saved, if it was.
 
     @property
     def is_fenced(self) -> bool:
@@ -39,24 +51,40 @@ class CopyFence:
 
         Raises ConfigurationError while any origin of a copy runs.
         """
-        if self._has_seen_running_copy:  # An owner that has replaced these origins stays one.
+        if self._has_seen_running_copy and await self._read_addresses(
+            self._get_replacement_marker_name(self._origins)
+        ):  # An owner that has replaced these origins stays one.
             await self._read_owner()
             self.raise_if_fenced()
         if heartbeats := await self._read_copy_heartbeats():
+            # A peer may overwrite the owner during the watch.
+            self._record_predecessors(await self._read_addresses(self._cluster_id), heartbeats)
             await self._watch_heartbeats(heartbeats)
         await self._read_owner()
-        owner = self._owner_addresses
-        is_takeover = self._is_takeover_due = self._is_copy(owner) if owner else bool(heartbeats)
+        self._record_predecessors(self._owner_addresses, heartbeats)
+        self._is_takeover_due = bool(self._predecessors)
         await self.confirm_ownership()
-        return is_takeover or self._has_seen_running_copy
+        return self._has_copy_run
 
     async def confirm_ownership(self, max_age_seconds: float = 0.0) -> None:
         if not self._is_takeover_due:
             if get_boot_seconds() - self._read_seconds >= max_age_seconds:
                 await self._read_owner()
             self.raise_if_fenced()
-        elif await self._try_writing_addresses(self._cluster_id):
-            self._owner_addresses, self._is_takeover_due = self.addresses, False
+            return
+        for name in [*map(self._get_replacement_marker_name, self._predecessors), self._cluster_id]:
+            if not await self._try_writing_addresses(name):
+                return
+        self._owner_addresses, self._is_takeover_due = self.addresses, False
+
+    def _record_predecessors(self, owner: str, heartbeats: set[ownership.Heartbeat]) -> None:
+        lists = [owner] if owner else [heartbeat.addresses for heartbeat in heartbeats]
+        self._predecessors = {frozenset(item.split(",")) for item in lists} - {self._origins}
+        self._has_copy_run |= bool(self._predecessors - {self._previous_origins})
+
+    def _get_replacement_marker_name(self, origins: frozenset[str]) -> str:
+        """The object exists once another origin list has taken over from `origins`."""
+        return f"{self._cluster_id}.{blake3(','.join(sorted(origins)).encode()).hexdigest(16)}"
 
     async def _watch_heartbeats(self, heartbeats: set[ownership.Heartbeat]) -> None:
         """Each step writes and reads, so that an outage of the storage does not count as a stop."""
@@ -65,7 +93,8 @@ class CopyFence:
             await self._try_writing_addresses(f"{self._cluster_id}.probe")
             await asyncio.sleep(1)
             if new_heartbeats := await self._read_copy_heartbeats() - heartbeats:
-                self._has_seen_running_copy, self._is_takeover_due = True, False
+                self._has_seen_running_copy = self._has_copy_run = True
+                self._is_takeover_due = False
                 raise ConfigurationError(
                     f"the origins {new_heartbeats.pop().addresses!r:.300} run a copy of this "
                     f"cluster on the archive {self._bucket.url}: stop one of the two"
@@ -77,16 +106,17 @@ class CopyFence:
                 ownership.write_owner_addresses, self._bucket, name, self.addresses
             )
         except InsufficientSpaceError:  # Only an active origin frees space, so it retries later.
-            if self._has_seen_running_copy:  # The full storage may have stopped its heartbeats.
+            if self._has_copy_run:  # The full storage may have stopped its heartbeats.
                 raise
             return False
         return True
 
+    async def _read_addresses(self, name: str) -> str:
+        return await self._catalog.call_storage(ownership.read_owner_addresses, self._bucket, name)
+
     async def _read_owner(self) -> None:
         start_seconds = get_boot_seconds()
-        addresses = await self._catalog.call_storage(
-            ownership.read_owner_addresses, self._bucket, self._cluster_id
-        )
+        addresses = await self._read_addresses(self._cluster_id)
         if start_seconds >= self._read_seconds:
             self._owner_addresses, self._read_seconds = addresses, start_seconds
 

@@ -92,7 +92,8 @@ class LogService:
         self._own_index = peers.config.origins.index(address)
         self._peers = peers
         self._data_directory = data_directory
-        saved_leases = consume_leases(data_directory)
+        saved_leases, self.previous_origins = consume_leases(data_directory)
+        self._has_loaded_leases = saved_leases is not None
         self._storage = storage = LogStorage(data_directory)
         if (settings := storage.acceptor.settings) and settings.origin_count != len(peers):
             storage.close()
@@ -254,8 +255,11 @@ class LogService:
             with contextlib.suppress(WeightcastError):
                 self._storage.save_state(acceptor, new_entries)
         self._storage.close()
-        if (leases := self._replica.stop_voting()) is not None:
-            save_leases(self._data_directory, leases)
+        was_active = self.is_active  # Otherwise a copy may outlive the leases that it has assumed.
+        leases = self._replica.stop_voting()
+        if leases is not None and (was_active or self._has_loaded_leases):
+            origins = tuple(self._peers.config.origins) if was_active else self.previous_origins
+            save_leases(self._data_directory, leases, origins)
 
     def _handle_read_request(
         self, connection: Connection, request: msgspec.Struct

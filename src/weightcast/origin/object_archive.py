@@ -74,7 +74,10 @@ class ObjectArchive:
         self._announcer = announcer
         self._origin_index = origin_index
         self._cluster_id = settings.cluster_id
-        self._fence = CopyFence(self.catalog, settings.cluster_id, peers.config.origins)
+        self._fence = CopyFence(
+            self.catalog, settings.cluster_id, peers.config.origins, log.previous_origins
+        )
+        self._is_storage_reachable = True  # As of the last heartbeat.
         self._archiver = LogArchiver(log, self.catalog, settings.cluster_id, self._fence)
         self._retention = ObjectRetention(
             log,
@@ -105,7 +108,9 @@ class ObjectArchive:
         try:
             await run_all(map(self._repeat, steps))
         finally:  # A cluster that continues the archive then waits for no released lease.
-            if self._log.is_active and not self.catalog.storage_error:
+            if self._log.is_active and (
+                self._is_storage_reachable or not self.catalog.storage_error
+            ):
                 with contextlib.suppress(WeightcastError, TimeoutError):
                     await asyncio.wait_for(self._store_heartbeat(), LAST_HEARTBEAT_TIMEOUT_SECONDS)
 
@@ -269,7 +274,12 @@ class ObjectArchive:
         await step()
 
     async def _write_heartbeat(self) -> None:
-        await self._store_heartbeat()
+        try:
+            await self._store_heartbeat()
+        except WeightcastError as error:
+            self._is_storage_reachable = isinstance(error, InsufficientSpaceError)
+            raise
+        self._is_storage_reachable = True
         self.catalog.last_chunks.clear()
         await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
 
