@@ -28,7 +28,7 @@ def bucket(tmp_path, monkeypatch):
 
 def write_heartbeat(bucket, index=0, versions=()):
     leases = [LeaseRecord("", 0, version, 60.0) for version in versions]
-    ownership.write_heartbeat(bucket, index, "cluster", "a,b,c", leases)
+    ownership.write_heartbeat(bucket, index, "cluster", "a,b,c", leases, "table")
 
 
 async def create_refused_fence(bucket, origins="def"):
@@ -74,7 +74,7 @@ async def test_only_moved_origins_start_on_a_full_storage(bucket, monkeypatch):
     monkeypatch.setattr(bucket, "write_object", Mock(side_effect=InsufficientSpaceError("full")))
     with pytest.raises(InsufficientSpaceError):
         await CopyFence(ObjectCatalog(bucket), "cluster", "def").take_ownership()
-    assert not await CopyFence(ObjectCatalog(bucket), "cluster", "def", "abc").take_ownership()
+    assert not await CopyFence(ObjectCatalog(bucket), "cluster", "def", "table").take_ownership()
 
 
 async def test_origin_reports_a_takeover_that_its_peer_has_written(bucket):
@@ -87,7 +87,12 @@ async def test_origin_reports_a_takeover_that_its_peer_has_written(bucket):
 @pytest.mark.parametrize("origins", ["abc", "ghi"])
 async def test_origin_reports_a_copy_that_has_run_since_its_clean_stop(bucket, origins):
     await CopyFence(ObjectCatalog(bucket), "cluster", "def").take_ownership()
-    assert await CopyFence(ObjectCatalog(bucket), "cluster", origins, "abc").take_ownership()
+    assert await CopyFence(ObjectCatalog(bucket), "cluster", origins, "table").take_ownership()
+
+
+async def test_moved_origin_reports_a_backup_that_has_run_at_its_previous_address(bucket):
+    ownership.write_heartbeat(bucket, 0, "cluster", "a,b,c", [], "backup")
+    assert await CopyFence(ObjectCatalog(bucket), "cluster", "def", "table").take_ownership()
 
 
 async def test_every_origin_of_a_waiting_copy_reports_the_takeover(bucket):

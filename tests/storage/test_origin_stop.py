@@ -31,6 +31,7 @@ def test_inactive_origin_saves_only_a_lease_table_that_it_has_loaded(start_archi
     archive = start_archive(origin_count=1)
     archive.publish_dense()
     (origin,) = archive.origins
+    table_id = wait_until(lambda: read_heartbeat(archive.bucket, 0).lease_table_id)
     origin.kill() if has_crashed else origin.terminate()
     origin.command[: len(WEIGHTCAST_COMMAND)] = [sys.executable, "-c", BLOCKED_IMPORT_PROGRAM]
     origin.start()
@@ -38,9 +39,7 @@ def test_inactive_origin_saves_only_a_lease_table_that_it_has_loaded(start_archi
     wait_until(lambda: read_replica_state(archive, 0).has_saved_leases)
     assert origin.terminate() == 0
     assert (origin.data_directory / LEASE_FILE_NAME).exists() != has_crashed
-    assert consume_leases(origin.data_directory).origins == (
-        () if has_crashed else (origin.address,)
-    )
+    assert consume_leases(origin.data_directory).table_id == ("" if has_crashed else table_id)
 
 
 def test_origin_writes_a_last_heartbeat_after_a_failed_scan(start_archive):

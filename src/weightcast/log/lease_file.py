@@ -29,7 +29,7 @@ _FORMAT_NAME = "weightcast leases 2"  # Format 1 has no marker, so its table cou
 
 class SavedTable(NamedTuple):
     records: tuple[LeaseRecord, ...] | None = None  # None if the leases are unknown.
-    origins: tuple[str, ...] = ()  # The origin list with which the origin was last active.
+    table_id: str = ""  # Constant across clean restarts. The origin's heartbeats include it.
 
 
 class _SavedLeases(msgspec.Struct, frozen=True):
@@ -37,7 +37,7 @@ class _SavedLeases(msgspec.Struct, frozen=True):
     boot_id: str
     boot_seconds: float
     records: tuple[LeaseRecord, ...]
-    origins: tuple[str, ...] = ()
+    table_id: str = ""
 
     @property
     def marker_path(self) -> Path:
@@ -50,12 +50,10 @@ def _compute_checksum(directory: Path, body: bytes) -> bytes:
     return blake3(f"{_FORMAT_NAME} {status.st_ino} {status.st_ctime_ns} ".encode() + body).digest()
 
 
-def save_leases(
-    directory: Path, records: tuple[LeaseRecord, ...], origins: tuple[str, ...] = ()
-) -> None:
+def save_leases(directory: Path, records: tuple[LeaseRecord, ...], table_id: str = "") -> None:
     """Call it after the last grant, with the log file closed. A lost file costs only time."""
     marker_id = secrets.token_bytes(16)
-    saved = _SavedLeases(marker_id, read_boot_id(), get_boot_seconds(), records, origins)
+    saved = _SavedLeases(marker_id, read_boot_id(), get_boot_seconds(), records, table_id)
     body = msgspec.msgpack.encode(saved)
     try:
         (path := directory / LEASE_FILE_NAME).touch(mode=0o600)
@@ -92,5 +90,5 @@ def consume_leases(directory: Path) -> SavedTable:
                 for record in saved.records
                 if (remaining_seconds := record.remaining_seconds - elapsed_seconds) > 0
             )
-            return SavedTable(records, saved.origins)
+            return SavedTable(records, saved.table_id)
     return SavedTable()

@@ -18,15 +18,15 @@ class CopyFence:
         catalog: ObjectCatalog,
         cluster_id: str,
         origins: Sequence[str],
-        previous_origins: Sequence[str] = (),
+        lease_table_id: str | None = None,
     ) -> None:
-        """`previous_origins` is the origin list of the lease table that a clean stop has saved."""
+        """A heartbeat with `lease_table_id` is this origin's own, even with another origin list."""
         self.addresses = ",".join(origins)
         self._catalog = catalog
         self._bucket = catalog.bucket
         self._cluster_id = cluster_id
         self._origins = frozenset(origins)
-        self._previous_origins = frozenset(previous_origins)
+        self._lease_table_id = lease_table_id
         self._predecessors: set[frozenset[str]] = set()  # The origin lists that this one replaces.
         self._owner_addresses = ""  # As of the last read.
         self._read_seconds = -math.inf  # The boot time at the start of that read.
@@ -80,7 +80,12 @@ class CopyFence:
     def _record_predecessors(self, owner: str, heartbeats: set[ownership.Heartbeat]) -> None:
         lists = [owner] if owner else [heartbeat.addresses for heartbeat in heartbeats]
         self._predecessors = {frozenset(item.split(",")) for item in lists} - {self._origins}
-        self._has_copy_run |= bool(self._predecessors - {self._previous_origins})
+        own_lists = {
+            frozenset(heartbeat.addresses.split(","))
+            for heartbeat in heartbeats
+            if heartbeat.lease_table_id == self._lease_table_id
+        }
+        self._has_copy_run |= bool(self._predecessors - own_lists)
 
     def _get_replacement_marker_name(self, origins: frozenset[str]) -> str:
         """The object exists once another origin list has taken over from `origins`."""

@@ -92,7 +92,8 @@ class LogService:
         self._own_index = peers.config.origins.index(address)
         self._peers = peers
         self._data_directory = data_directory
-        saved_leases, self.previous_origins = consume_leases(data_directory)
+        saved_leases, table_id = consume_leases(data_directory)
+        self.lease_table_id = table_id or secrets.token_hex(16)
         self._has_loaded_leases = saved_leases is not None
         self._storage = storage = LogStorage(data_directory)
         if (settings := storage.acceptor.settings) and settings.origin_count != len(peers):
@@ -258,8 +259,7 @@ class LogService:
         was_active = self.is_active  # Otherwise a copy may outlive the leases that it has assumed.
         leases = self._replica.stop_voting()
         if leases is not None and (was_active or self._has_loaded_leases):
-            origins = tuple(self._peers.config.origins) if was_active else self.previous_origins
-            save_leases(self._data_directory, leases, origins)
+            save_leases(self._data_directory, leases, self.lease_table_id)
 
     def _handle_read_request(
         self, connection: Connection, request: msgspec.Struct

@@ -75,7 +75,7 @@ class ObjectArchive:
         self._origin_index = origin_index
         self._cluster_id = settings.cluster_id
         self._fence = CopyFence(
-            self.catalog, settings.cluster_id, peers.config.origins, log.previous_origins
+            self.catalog, settings.cluster_id, peers.config.origins, log.lease_table_id
         )
         self._is_storage_reachable = True  # As of the last heartbeat.
         self._archiver = LogArchiver(log, self.catalog, settings.cluster_id, self._fence)
@@ -292,6 +292,7 @@ class ObjectArchive:
             self._cluster_id,
             self._fence.addresses,
             self._log.summarize_leases(),
+            self._log.lease_table_id,
         )
 
     async def _archive_chosen_entry(self) -> None:

@@ -33,12 +33,22 @@ class Heartbeat(NamedTuple):
     addresses: str = ""  # Of the origins. They tell a restored copy of a cluster from the original.
     leases: str = ""  # JSON of the records that a cluster must assume if it continues the archive.
 
+    @property
+    def lease_table_id(self) -> str:
+        return self.nonce.rpartition(".")[0]
+
 
 def write_heartbeat(
-    bucket: Bucket, origin_index: int, cluster_id: str, addresses: str, leases: list[LeaseRecord]
+    bucket: Bucket,
+    origin_index: int,
+    cluster_id: str,
+    addresses: str,
+    leases: list[LeaseRecord],
+    lease_table_id: str,
 ) -> None:
     text = msgspec.json.encode(leases).decode()
-    content = " ".join(Heartbeat(secrets.token_hex(8), cluster_id, addresses, text)).encode()
+    nonce = f"{lease_table_id}.{secrets.token_hex(8)}"
+    content = " ".join(Heartbeat(nonce, cluster_id, addresses, text)).encode()
     bucket.write_object(f"{_HEARTBEAT_PREFIX}/{origin_index}", [content])
 
 
