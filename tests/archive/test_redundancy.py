@@ -261,6 +261,7 @@ def test_repair_from_hosts_adds_one_full_copy(start_archive):
         for version in (2, 3):
             archive.publish_sparse()
             archive.wait_for_hosts(version)
+            versions.wait_for_version(version)  # It may not have connected to the agent yet.
             stack.enter_context(versions.pin_current_version())
         archive.wait_for_packs()
         for origin in archive.origins:
