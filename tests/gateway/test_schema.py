@@ -174,6 +174,28 @@ async def test_resume_token_binds_the_key_order_that_a_template_can_print():
         verify_resume_token(KEY, parse_completion_request(sorted_body, is_chat=True))
 
 
+def test_only_a_released_format_is_signed_without_the_key_order(monkeypatch):
+    function = {"name": "search", "description": "Search."}
+    body = {"messages": [{"role": "user", "content": "a"}], "tools": [{"function": function}]}
+
+    def verify_token(token):
+        resumed_body = add_resume(body, {"resume_token": token}, [1])
+        return verify_resume_token(KEY, parse_completion_request(resumed_body, is_chat=True))
+
+    format_2_token = (
+        "AgAFAAAAAAAAAAEAAAAC208SjYEVp6MjIjhSByEjLZgtKkjeGEYd_8lAq6urq6urq6urq6urq6urq6urq6urq6ur"
+        "q6urq6urq6sxJl4mAAAAAJIVQmuF31mY-Swoh4TYT_6XOzMK"
+    )
+    assert verify_token(format_2_token).version == 5
+    trajectory = Trajectory(parse_completion_request(body, is_chat=True))
+    trajectory.set_source(5, DIGEST, {"engine": "transformers"})
+    with monkeypatch.context() as patch:
+        patch.setattr("weightcast.api.resume_token._hash_key_order", lambda request: b"")
+        signer = ResumeTokenSigner(KEY, trajectory)
+    with pytest.raises(InvalidRequestError, match="key order"):
+        verify_token(signer.sign_batch(TokenBatch(0, [1], "", None, None)))
+
+
 async def test_resume_token_restores_the_pin_whatever_the_field_order():
     events = await create_events([[1], [2, 3]])
     body = add_resume(dict(reversed(BODY.items())), events[1], [1, 2, 3])

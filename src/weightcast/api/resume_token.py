@@ -14,6 +14,7 @@ import msgspec
 
 from weightcast.api.requests import CompletionRequest
 from weightcast.api.token_format import (
+    FORMAT_VERSION,
     SIGNATURE_BYTES,
     TokenFields,
     compute_clock_id,
@@ -25,6 +26,8 @@ from weightcast.api.token_format import (
 from weightcast.api.trajectory import TokenBatch, Trajectory, TrajectoryPin
 from weightcast.config import ClusterConfig
 from weightcast.system.runtime import get_boot_seconds, read_boot_id
+
+_MIN_SALTED_FORMAT_VERSION = 3
 
 
 def derive_signing_key(config: ClusterConfig) -> bytes:
@@ -81,6 +84,7 @@ class ResumeTokenSigner:
         token_count = batch.first_token_index + len(batch.token_ids)
         self._output_hash.add_tokens(batch.token_ids)
         fields = TokenFields(
+            FORMAT_VERSION,
             batch.finish_reason not in (None, "length"),
             pin.version,
             token_count,
@@ -109,10 +113,9 @@ def verify_resume_token(key: bytes, request: CompletionRequest) -> TrajectoryPin
             f"follows {fields.token_count} tokens, "
             f"but resume.token_ids has {len(request.resume.token_ids)}"
         )
-    if not any(
-        hmac.compare_digest(signature, _OutputHash(key, request, salt).compute_signature(payload))
-        for salt in (_hash_key_order(request), b"")  # Earlier releases signed without a salt.
-    ):
+    salt = _hash_key_order(request) if fields.format_version >= _MIN_SALTED_FORMAT_VERSION else b""
+    expected_signature = _OutputHash(key, request, salt).compute_signature(payload)
+    if not hmac.compare_digest(signature, expected_signature):
         raise create_token_error(
             "was issued for another prompt, seed, sampling parameters, token_ids or cluster, "
             "or for another key order in tools, tool_calls or chat_template_kwargs"

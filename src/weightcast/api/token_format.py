@@ -22,6 +22,7 @@ NO_PROMPT_DIGEST = bytes(PROMPT_DIGEST_BYTES)
 
 
 class TokenFields(NamedTuple):
+    format_version: int
     is_stopped: bool
     version: int
     token_count: int
@@ -44,7 +45,7 @@ def compute_clock_id(boot_id: str) -> bytes:
 
 def encode_payload(fields: TokenFields) -> bytes:
     readings = b"".join([_CLOCK_READING.pack(*reading) for reading in fields.origin_clocks])
-    return _LAYOUTS[FORMAT_VERSION].pack(FORMAT_VERSION, *fields[:-1]) + readings
+    return _LAYOUTS[fields.format_version].pack(*fields[:-1]) + readings
 
 
 def encode_token(payload: bytes, signature: bytes) -> str:
@@ -57,7 +58,7 @@ def decode_token(token: str) -> tuple[TokenFields, bytes, bytes]:
         data = base64.urlsafe_b64decode(token)
         payload, signature = data[:-SIGNATURE_BYTES], data[-SIGNATURE_BYTES:]
         layout = _LAYOUTS[data[0]]
-        fields = TokenFields(*layout.unpack_from(payload)[1:])
+        fields = TokenFields(*layout.unpack_from(payload))
         origin_clocks = tuple(_CLOCK_READING.iter_unpack(payload[layout.size :]))
         return fields._replace(origin_clocks=origin_clocks), payload, signature
     except (ValueError, LookupError, struct.error) as error:
