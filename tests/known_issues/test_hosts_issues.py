@@ -32,9 +32,9 @@ from weightcast.broadcast import download
 from weightcast.broadcast.state.transfer import Transfer
 from weightcast.config import MIB
 from weightcast.engines.standin import StandinEngine
+from weightcast.fleet import timing
 from weightcast.system import available_memory
 from weightcast.versions.local import LocalVersions
-from weightcast.worker import executor as executor_module
 
 
 def expect_failure(reason: str):
@@ -74,7 +74,7 @@ async def test_restarted_host_serves_the_previous_version_while_the_head_fails(t
 
 @expect_failure("a first load has no earlier duration to be compared with")
 async def test_hung_first_load_is_abandoned_for_a_newer_version(tmp_path, monkeypatch):
-    monkeypatch.setattr(executor_module, "MIN_LATE_LOAD_SECONDS", 0.0)
+    monkeypatch.setattr(timing, "MIN_LATE_LOAD_SECONDS", 0.0)
     engine = GatedEngine()
     async with open_host(tmp_path) as host, run_executor(tmp_path, engine):
         await install_version(host, 1)

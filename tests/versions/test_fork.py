@@ -10,7 +10,8 @@ import sys
 import pytest
 
 from tests.support.cluster import wait_until_async
-from tests.support.host import install_version, open_host
+from tests.support.host import install_version
+from tests.worker import test_executor
 from weightcast.config import parse_address
 from weightcast.devtools.cluster.network import LoopbackNetwork
 
@@ -27,14 +28,8 @@ with getattr(weightcast, class_name)(*arguments) as versions:
         print("exit_status", os.wait()[1], flush=True)
         sys.stdin.read()
 """
+host = test_executor.host
 each_class = pytest.mark.parametrize("class_name", ["LocalVersions", "ReplicaVersions"])
-
-
-@pytest.fixture
-async def host(tmp_path):
-    async with open_host(tmp_path) as host:
-        await install_version(host, 1)
-        yield host
 
 
 @pytest.fixture

@@ -20,6 +20,7 @@ from weightcast.agent.retention import RetentionController
 from weightcast.engines.interface import Engine, GenerationRequest, Model
 from weightcast.engines.standin import StandinEngine
 from weightcast.errors import InvalidRequestError, RequestRefusedError, WeightcastError
+from weightcast.fleet import timing
 from weightcast.versions.state import MAX_CAUSE_LENGTH
 from weightcast.worker import executor as executor_module
 from weightcast.worker import load_failures
@@ -231,7 +232,7 @@ async def test_load_that_hangs_times_out(tmp_path, host):
 
 
 async def test_load_that_hangs_is_abandoned_for_a_newer_version(tmp_path, host, monkeypatch):
-    monkeypatch.setattr(executor_module, "MIN_LATE_LOAD_SECONDS", 0.0)
+    monkeypatch.setattr(timing, "MIN_LATE_LOAD_SECONDS", 0.0)
     engine = GatedEngine()
     async with run_executor(tmp_path, engine) as executor:
         await serve_version(host, engine, executor, 1)

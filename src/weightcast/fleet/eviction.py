@@ -7,7 +7,7 @@ from enum import IntEnum
 from weightcast.errors import ErrorCode
 from weightcast.fleet.engine_planner import IDLE_KEEPER_DEADLINE_SECONDS, RESERVED_SLOT_COUNT
 from weightcast.fleet.messages import RetentionPlan
-from weightcast.fleet.timing import LATE_LOAD_RATIO, MIN_LATE_LOAD_SECONDS
+from weightcast.fleet.timing import compute_late_load_seconds
 from weightcast.log.lease_table import exceeds_lag
 from weightcast.versions.state import HostState, ResidentVersion
 
@@ -49,10 +49,10 @@ def _list_protected_loads(state: HostState, plan: RetentionPlan) -> list[int]:
 
 
 def estimate_eviction_cost(
-    resident: ResidentVersion, state: HostState, plan: RetentionPlan
+    resident: ResidentVersion, state: HostState, plan: RetentionPlan, protected_versions: list[int]
 ) -> EvictionCost:
     if not resident.is_evicting:
-        if resident.version in _list_protected_loads(state, plan):
+        if resident.version in protected_versions:
             return EvictionCost.KEEPER
         if resident.is_in_service:
             return EvictionCost.SERVICE
@@ -102,8 +102,9 @@ def rank_eviction_candidates(
     version that it adopted. So if `is_urgent`, newer versions are included. The current version
     is too, if an engine is still on an older one and can skip to the next.
     """
+    protected_versions = _list_protected_loads(state, plan)
     candidates = [
-        (estimate_eviction_cost(resident, state, plan), resident)
+        (estimate_eviction_cost(resident, state, plan, protected_versions), resident)
         for resident in state.versions
         if resident.version < state.current_version
         or (is_urgent and resident.version != state.current_version)
@@ -251,7 +252,7 @@ class LoadTimes:
         """A worker abandons a late load, but only once its host has a newer version."""
         if now_seconds - self._idle_start_seconds > LOAD_SKEW_SECONDS:
             return False  # That worker could load the next version now.
-        limit_seconds = max(MIN_LATE_LOAD_SECONDS, LATE_LOAD_RATIO * self._last_load_seconds)
+        limit_seconds = compute_late_load_seconds(self._last_load_seconds)
         return any(now_seconds - seconds < limit_seconds for seconds in self._start_times.values())
 
 

@@ -24,3 +24,8 @@ def compute_min_heartbeat_interval(host_count: int) -> float:
 def compute_silence_timeout(host_count: int) -> float:
     interval_seconds = compute_heartbeat_interval(host_count)
     return max(MIN_SILENCE_TIMEOUT_SECONDS, MISSED_HEARTBEAT_LIMIT * interval_seconds)
+
+
+def compute_late_load_seconds(last_load_seconds: float) -> float:
+    """Return the duration at which a worker abandons a load, and its host stops waiting for it."""
+    return max(MIN_LATE_LOAD_SECONDS, LATE_LOAD_RATIO * last_load_seconds)

@@ -4,7 +4,6 @@ import logging
 import math
 import os
 import threading
-import weakref
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -20,6 +19,7 @@ from weightcast.errors import (
 )
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.admission import AdmissionRecord, read_admission_record
+from weightcast.versions.fork_registry import resettable_instances
 from weightcast.versions.layout import VERSIONS_DIRECTORY
 from weightcast.versions.link import EngineNotice, LinkClient, WorkerReport
 from weightcast.versions.pin import Eviction, VersionPin
@@ -65,7 +65,7 @@ class LocalVersions:
         self._eviction_callbacks: list[Callable[[Eviction], object]] = []
         self._link = LinkClient(self._directory, self._handle_notice, self._create_report)
         self._link.start()
-        _instances.add(self)
+        resettable_instances.add(self)
 
     def __enter__(self) -> Self:
         return self
@@ -75,7 +75,7 @@ class LocalVersions:
 
     def close(self) -> None:
         """Release every pin and disconnect."""
-        _instances.discard(self)
+        resettable_instances.discard(self)
         self._link.close()
         with self._condition:
             self._agent_id = ""
@@ -285,14 +285,3 @@ class LocalVersions:
         for eviction in evictions.values():
             for eviction_callback in self._eviction_callbacks:
                 eviction_callback(eviction)
-
-
-_instances: weakref.WeakSet[LocalVersions] = weakref.WeakSet()
-
-
-def _reset_instances_after_fork() -> None:
-    for versions in _instances:
-        versions._reset_after_fork()
-
-
-os.register_at_fork(after_in_child=_reset_instances_after_fork)

@@ -4,7 +4,6 @@ import contextlib
 import fcntl
 import os
 import threading
-import weakref
 from collections.abc import Callable
 from pathlib import Path
 from types import TracebackType
@@ -15,6 +14,7 @@ import msgspec
 from weightcast.errors import ErrorCode, GenerationError, PinRevokedError, RequestRefusedError
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions import layout
+from weightcast.versions.fork_registry import resettable_instances
 from weightcast.versions.integrity import compare_with_manifest
 from weightcast.versions.layout import SlotState
 from weightcast.versions.revocation_check import RevocationCheck
@@ -82,7 +82,7 @@ class VersionPin:
             raise
         self.digest: str = entry.digest
         self.metadata: dict[str, Any] = entry.metadata
-        _instances.add(self)
+        resettable_instances.add(self)
 
     def is_valid(self) -> bool:
         """Return whether everything read from this version so far was intact, and may be used."""
@@ -220,14 +220,3 @@ class VersionPin:
             is_same_file = False
         self._is_orphaned |= not is_same_file
         return not self._is_orphaned
-
-
-_instances: weakref.WeakSet[VersionPin] = weakref.WeakSet()
-
-
-def _reset_instances_after_fork() -> None:
-    for pin in _instances:
-        pin._reset_after_fork()
-
-
-os.register_at_fork(after_in_child=_reset_instances_after_fork)

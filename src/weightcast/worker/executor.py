@@ -22,7 +22,7 @@ from weightcast.errors import (
     RequestRefusedError,
     WeightcastError,
 )
-from weightcast.fleet.timing import LATE_LOAD_RATIO, MIN_LATE_LOAD_SECONDS
+from weightcast.fleet.timing import compute_late_load_seconds
 from weightcast.log.lease_table import exceeds_lag
 from weightcast.replica.group_versions import GroupVersions
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
@@ -468,7 +468,7 @@ class Executor:
                 self._schedule.load_seconds, self._failures.unresolved_load_seconds
             )
             if expected_seconds and loading.version < version:
-                loading.limit_load(max(MIN_LATE_LOAD_SECONDS, LATE_LOAD_RATIO * expected_seconds))
+                loading.limit_load(compute_late_load_seconds(expected_seconds))
         elif self._failures.is_retry_due(version):
             if not self._has_engine_capacity():
                 return select_victim_for_head(self._served, self._get_serving_version())
