@@ -1,6 +1,5 @@
 """Open bugs of sessions, pacing and resumption. Each test asserts the correct behavior."""
 
-import asyncio
 import shutil
 
 import pytest
@@ -13,7 +12,6 @@ from tests.fleet.test_session_faults import (
     run_origins,
 )
 from tests.simulation.test_cluster_simulation import get_violations, run_simulations
-from tests.worker.test_version_rotation import executor, try_request  # noqa: F401
 from weightcast.broadcast.state.pacing import MIN_SPARE_SHARE
 from weightcast.log.client import LogClient
 from weightcast.sessions.client import SessionClient
@@ -53,20 +51,6 @@ async def test_agent_is_paced_while_its_workers_exhaust_their_own_quota(
     )
     rates = await measure_rates([{0, 3}] * 2, "separate", has_requests=True)
     assert rates[0] <= 2 * MIN_SPARE_SHARE
-
-
-@expect_failure("a turn in an engine aborts no training request that cannot move")
-async def test_long_direct_request_does_not_starve_another_old_version(
-    executor,  # noqa: F811
-    monkeypatch,
-):
-    monkeypatch.setattr(executor.engine, "handoff_window_seconds", 0.0)
-    try_request(executor, 2, can_hand_off=False)
-    for _ in range(60):
-        if attempt := try_request(executor, 1):
-            break
-        await asyncio.sleep(0.05)
-    assert attempt
 
 
 @expect_failure("the planner does not learn which workers a gateway cannot reach")

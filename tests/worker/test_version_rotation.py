@@ -1,6 +1,8 @@
 """An engine with `max_loaded_versions=2` on a host that holds three versions."""
 
 import asyncio
+import math
+import time
 
 import pytest
 
@@ -69,6 +71,31 @@ async def test_evaluation_displaces_no_training_and_a_direct_request_is_not_abor
     assert sink.outcome is None
     generation.cancel()
     await wait_until_async(lambda: try_request(executor, 1))
+
+
+async def test_long_direct_request_does_not_starve_another_old_version(executor):
+    executor.engine.handoff_window_seconds, start_seconds = 0.3, time.monotonic()
+    _, sink = try_request(executor, 2, can_hand_off=False)
+    await wait_until_async(lambda: try_request(executor, 1))
+    assert sink.outcome == "version_evicted"
+    assert sink.end_seconds - start_seconds >= 0.3
+
+
+@pytest.mark.parametrize(
+    ("is_running_direct", "waiting_fields"),
+    [(True, {"can_hand_off": False}), (True, {"is_evaluation": True}), (False, {})],
+)
+async def test_only_a_gateways_training_request_aborts_and_only_a_direct_one(
+    executor, monkeypatch, is_running_direct, waiting_fields
+):
+    executor.engine.handoff_window_seconds, served = 0.0, executor._find_version(2)
+    monkeypatch.setattr(served._model, "can_resume", lambda request: False)
+    _, sink = try_request(executor, 2, can_hand_off=not is_running_direct)
+    served.retire("version_evicted", "", 0.0, math.inf)
+    for _ in range(5):
+        assert try_request(executor, 1, **waiting_fields) is None
+        await asyncio.sleep(0.03)
+    assert sink.outcome is None
 
 
 async def test_turn_does_not_end_before_the_prefills_that_followed_its_load(executor, monkeypatch):

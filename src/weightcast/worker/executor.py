@@ -329,7 +329,7 @@ class Executor:
                     raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
                 self._pin_unless_failed(version, digest).release()
                 if wait_seconds or not request.can_hand_off:  # No other worker has accepted it.
-                    self._rotation.record_demand(version, request.is_evaluation, wait_seconds)
+                    self._rotation.record_demand(version, request, wait_seconds)
                     self._wakeup.set()
                 # An evaluation may never get a turn, so the gateway's resume timeout must apply.
                 has_timeout = request.is_evaluation and request.can_hand_off
@@ -479,6 +479,7 @@ class Executor:
         """Load the next old version that was refused at `max_loaded_versions`, or unload for it."""
         if not (version := self._rotation.get_next_version()):
             return
+        now, window_seconds = get_boot_seconds(), self._engine.handoff_window_seconds
         if self._find_version(version):
             self._rotation.remove_demand(version)
         elif self._has_engine_capacity():
@@ -488,11 +489,12 @@ class Executor:
         elif victim := self._rotation.select_victim(
             version, self._served, self._get_serving_version()
         ):
-            now = get_boot_seconds()
-            window_seconds = self._engine.handoff_window_seconds
             abort_deadline = math.inf if victim.has_training_requests else now + window_seconds
             message = f"the engine is replacing version={victim.version}"
             victim.retire(ErrorCode.VERSION_EVICTED, message, now, abort_deadline)
+        elif victim := self._rotation.select_blocking_version(self._served, window_seconds):
+            message = f"other requests wait for the engine to unload version={victim.version}"
+            victim.retire(ErrorCode.VERSION_EVICTED, message, now, now)
 
     def _restore_admitted_version(self, record: AdmissionRecord) -> None:
         """Load the previous version again if the current one has failed and the lease covers it."""

@@ -61,6 +61,11 @@ class ServedVersion:
         return self._handoff_deadline < math.inf
 
     @property
+    def handoff_boot_seconds(self) -> float:
+        """When the last request that can move is handed off. Infinite unless it is retiring."""
+        return self._handoff_deadline
+
+    @property
     def has_abort_deadline(self) -> bool:
         return self._abort_deadline < math.inf
 

@@ -4,9 +4,11 @@ The planner counts a host's slots, which may exceed that limit. So the versions 
 one is unloaded at once, and a busy one after a time slice, when its requests wait in turn.
 """
 
+import math
 from collections.abc import Collection
 from typing import NamedTuple
 
+from weightcast.engines.interface import GenerationRequest
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.worker.served_version import ServedVersion
 
@@ -21,20 +23,22 @@ class _Demand(NamedTuple):
     is_evaluation: bool
     start_boot_seconds: float
     last_boot_seconds: float  # Of the last refusal.
+    gateway_boot_seconds: float  # Of the last refusal of a gateway's training request.
 
 
 class VersionRotation:
     def __init__(self) -> None:
         self._demands: dict[int, _Demand] = {}  # By resident version.
 
-    def record_demand(self, version: int, is_evaluation: bool, wait_seconds: float) -> None:
-        now = get_boot_seconds()
-        previous = self._demands.get(
-            version, demand := _Demand(is_evaluation, now - wait_seconds, now)
-        )
+    def record_demand(self, version: int, request: GenerationRequest, wait_seconds: float) -> None:
+        now, is_evaluation = get_boot_seconds(), request.is_evaluation
+        gateway_seconds = now if _must_finish(request) else -math.inf
+        demand = _Demand(is_evaluation, now - wait_seconds, now, gateway_seconds)
+        previous = self._demands.get(version, demand)
         if is_evaluation == previous.is_evaluation:
             start_seconds = min(demand.start_boot_seconds, previous.start_boot_seconds)
-            self._demands[version] = _Demand(is_evaluation, start_seconds, now)
+            gateway_seconds = max(gateway_seconds, previous.gateway_boot_seconds)
+            self._demands[version] = _Demand(is_evaluation, start_seconds, now, gateway_seconds)
         elif not is_evaluation:
             self._demands[version] = demand
 
@@ -53,12 +57,41 @@ class VersionRotation:
     ) -> ServedVersion | None:
         """Return the loaded version to unload now for `version`, if any."""
         candidates = [s for s in versions if s.is_loaded and not (s.is_retiring or s is serving)]
-        if retiring := [served for served in versions if served.is_retiring]:
-            if not all(served.generations for served in retiring):
-                return None  # One is closing.
+        if _has_closing_version(versions):
+            return None
+        if any(served.is_retiring for served in versions):
             candidates = [served for served in candidates if not served.generations]
         victims = (served for served in candidates if _can_unload(served, self._demands[version]))
         return min(victims, key=rank_victim, default=None)
+
+    def select_blocking_version(
+        self, versions: Collection[ServedVersion], drain_seconds: float
+    ) -> ServedVersion | None:
+        """Return a retiring version whose requests have delayed a gateway's for `drain_seconds`."""
+        now = get_boot_seconds()
+        is_awaited = any(
+            now - demand.start_boot_seconds >= drain_seconds
+            and now - demand.gateway_boot_seconds <= DEMAND_LIFETIME_SECONDS
+            for demand in self._demands.values()
+        )
+        if not is_awaited or _has_closing_version(versions):
+            return None
+        blocking_versions = (
+            served
+            for served in versions
+            if now - served.handoff_boot_seconds >= drain_seconds
+            and not any(_must_finish(generation.request) for generation in served.generations)
+        )
+        return min(blocking_versions, key=lambda served: len(served.generations), default=None)
+
+
+def _must_finish(request: GenerationRequest) -> bool:
+    """P8 covers the training requests of a gateway or a `Client`."""
+    return request.can_hand_off and not request.is_evaluation
+
+
+def _has_closing_version(versions: Collection[ServedVersion]) -> bool:
+    return any(served.is_retiring and not served.generations for served in versions)
 
 
 def select_victim_for_head(
