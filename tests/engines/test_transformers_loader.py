@@ -12,7 +12,7 @@ from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.transformers_decoder import generate_steps
 from weightcast.engines.transformers_loader import ModelLoader
 from weightcast.errors import InsufficientSpaceError, InvalidWeightsError
-from weightcast.system import available_memory
+from weightcast.system import available_memory, memory_reservation
 
 PROMPT_IDS = [5, 17, 42, 99]
 NORM = "model.norm.weight"
@@ -116,6 +116,22 @@ def test_copy_over_the_memory_limit_is_refused(tmp_path, monkeypatch, copy_cause
         loader.load_model(tmp_path)
     headrooms[0] = 1 << 20
     loader.load_model(tmp_path)
+
+
+@pytest.mark.parametrize("copies_weights", [True, False], ids=["one version", "experts"])
+def test_load_does_not_count_on_reserved_memory(tmp_path, monkeypatch, copies_weights):
+    save_network(tmp_path, "qwen3_moe", **EXPERTS)
+    (meminfo_path := tmp_path / "meminfo").write_text("MemAvailable: 1024 kB\n")
+    monkeypatch.setattr(available_memory, "MEMINFO_PATH", str(meminfo_path))
+    monkeypatch.setattr(memory_reservation, "RESERVATION_TIMEOUT_SECONDS", 0.0)
+    if copies_weights:
+        save_network(tmp_path)
+    with (
+        memory_reservation.reserve_memory(1 << 20),
+        pytest.raises(InsufficientSpaceError, match=f"reserved_bytes={1 << 20}"),
+    ):
+        ModelLoader(copies_weights).load_model(tmp_path)
+    ModelLoader(copies_weights).load_model(tmp_path)
 
 
 def test_tensor_of_a_wider_dtype_is_not_rounded(tmp_path):

@@ -108,8 +108,8 @@ async def test_withdrawal_of_a_version_ends_while_its_storage_is_stalled(monkeyp
     assert finished
 
 
-@expect_failure("a check of the memory limit reserves nothing")
-def test_workers_that_load_at_once_do_not_both_count_on_the_same_memory(monkeypatch):
+@expect_failure("only the transformers engine reserves the memory that it has checked")
+def test_agents_or_learners_do_not_both_count_on_the_same_memory(monkeypatch):
     monkeypatch.setattr(available_memory, "read_memory_headrooms", lambda _: [100 * MIB])
     accepted_bytes = 0
     with contextlib.suppress(available_memory.MemoryLimitError):

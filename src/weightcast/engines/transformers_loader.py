@@ -19,7 +19,8 @@ from transformers.core_model_loading import revert_weight_conversion
 from weightcast.errors import InsufficientSpaceError, InvalidWeightsError
 from weightcast.format.model_files import decode_configuration, format_names, is_legacy_buffer
 from weightcast.format.safetensors import SAFETENSORS_SUFFIX
-from weightcast.system.available_memory import MemoryLimitError, check_memory_limit
+from weightcast.system.available_memory import MemoryLimitError
+from weightcast.system.memory_reservation import reserve_memory
 from weightcast.versions.tensors import map_tensors
 
 _COMPUTE_DTYPES = (torch.bfloat16, torch.float16, torch.float32)
@@ -92,24 +93,24 @@ def _load_tokenizer(directory: Path) -> Any:
 def _load_network(directory: Path, copies_weights: bool) -> Any:
     published = {name: view.to_torch() for name, view in map_tensors(directory).items()}
     copied_names = [name for name in published if copies_weights or _is_unaligned(published[name])]
-    check_memory_limit(sum(published[name].nbytes for name in copied_names))
-    published |= {name: published[name].clone() for name in copied_names}
+    with reserve_memory(sum(published[name].nbytes for name in copied_names)):
+        published |= {name: published[name].clone() for name in copied_names}
     for dtype in _select_dtypes(published):
-        check_memory_limit(_estimate_conversion_bytes(published, dtype))
-        network, report = _create_network(directory, published, dtype)
-        unused_names = {n for n in report["unexpected_keys"] if not _is_ignorable(network, n)}
-        _raise_for_names(
-            network,
-            {
-                "unused": unused_names,
-                "missing": report["missing_keys"],
-                "of another shape": [
-                    f"{name} is {list(shape)}, expected {list(expected_shape)}"
-                    for name, shape, expected_shape in report["mismatched_keys"]
-                ],
-            },
-        )
-        differences = _compare_tensors(network, published)
+        with reserve_memory(_estimate_conversion_bytes(published, dtype)):
+            network, report = _create_network(directory, published, dtype)
+            unused_names = {n for n in report["unexpected_keys"] if not _is_ignorable(network, n)}
+            _raise_for_names(
+                network,
+                {
+                    "unused": unused_names,
+                    "missing": report["missing_keys"],
+                    "of another shape": [
+                        f"{name} is {list(shape)}, expected {list(expected_shape)}"
+                        for name, shape, expected_shape in report["mismatched_keys"]
+                    ],
+                },
+            )
+            differences = _compare_tensors(network, published)
         if not any(differences.values()):
             break
     _raise_for_names(network, differences)

@@ -6,11 +6,12 @@ allocation, even on a tmpfs with free space. So a version's memory is checked be
 
 import errno
 import fcntl
+import math
 import os
 from pathlib import Path
 
 from weightcast.config import MIB
-from weightcast.system.control_group import read_memory_headrooms
+from weightcast.system.control_group import read_memory_headrooms, read_memory_limits
 
 STAT_BLOCK_SIZE = 512
 MEMINFO_PATH = "/proc/meminfo"
@@ -38,14 +39,17 @@ def check_memory_limit(required_bytes: int) -> None:
             f"the memory limit of the container or job leaves {headroom_bytes=}, and the weights "
             f"and their transfer need {required_bytes} more",
         )
-    if available_bytes := _read_size(MEMINFO_PATH, "MemAvailable"):
-        available_bytes += _read_size(MEMINFO_PATH, "SwapFree")
-        if available_bytes < required_bytes:
-            raise MemoryLimitError(
-                errno.ENOSPC,
-                f"the machine's memory and swap have {available_bytes=}, and the weights and "
-                f"their transfer need {required_bytes} more",
-            )
+    if (available_bytes := _read_machine_headroom()) < required_bytes:
+        raise MemoryLimitError(
+            errno.ENOSPC,
+            f"the machine's memory and swap have {available_bytes=}, and the weights and "
+            f"their transfer need {required_bytes} more",
+        )
+
+
+def read_headrooms_by_limit() -> dict[Path, float]:
+    """Each key is a file that all processes under that limit can read."""
+    return {Path(MEMINFO_PATH): _read_machine_headroom(), **dict(read_memory_limits())}
 
 
 def is_in_memory(descriptor: int) -> bool:
@@ -63,6 +67,11 @@ def check_file_memory(descriptor: int, size: int) -> None:
     if missing_bytes > 0 and is_in_memory(descriptor):
         buffer_bytes = min(size, _MIN_BUFFER_BYTES + size // 8, _MAX_BUFFER_BYTES)
         check_memory_limit(missing_bytes + buffer_bytes)
+
+
+def _read_machine_headroom() -> float:
+    available_bytes = _read_size(MEMINFO_PATH, "MemAvailable")
+    return available_bytes + _read_size(MEMINFO_PATH, "SwapFree") if available_bytes else math.inf
 
 
 def _read_size(path: str, key: str) -> int:

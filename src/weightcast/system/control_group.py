@@ -23,7 +23,11 @@ _QUOTA_FILE_NAMES = (("cpu.max",), ("cpu.cfs_quota_us", "cpu.cfs_period_us"))
 
 
 def read_memory_headrooms(sufficient_bytes: float = math.inf) -> Iterator[int]:
-    """Yield, for each group with a memory limit, the bytes that it can still allocate.
+    return (headroom_bytes for _, headroom_bytes in read_memory_limits(sufficient_bytes))
+
+
+def read_memory_limits(sufficient_bytes: float = math.inf) -> Iterator[tuple[Path, int]]:
+    """Yield the file of each group's memory limit, and the bytes that the group can still allocate.
 
     It skips a group that has `sufficient_bytes` without reclaiming: `memory.stat` is slow to read.
     """
@@ -37,7 +41,7 @@ def read_memory_headrooms(sufficient_bytes: float = math.inf) -> Iterator[int]:
                 words = (directory / "memory.stat").read_text().split()
                 counters = dict(zip(words[::2], words[1::2], strict=True))
                 reclaimable = sum(int(counters.get(key, 0)) for key in reclaimable_keys)
-                yield max(0, limit - usage + reclaimable)
+                yield directory / limit_name, max(0, limit - usage + reclaimable)
 
 
 def get_core_count() -> int:
