@@ -18,7 +18,7 @@ distributed.init_process_group("gloo", init_method=sys.argv[2], rank=rank, world
 columns = DTensor.from_local(torch.ones(4, 2), init_device_mesh("cpu", (2,)), [Shard(1)])
 publisher = weightcast.DistributedPublisher()
 try:
-    publisher.publish({} if rank else {"columns": columns}, timeout_seconds=1)
+    publisher.publish(iter([] if rank else [("columns", columns)]), timeout_seconds=1)
 except weightcast.WeightcastError:
     print("failed", flush=True)
 if rank:
@@ -44,7 +44,7 @@ def test_restarted_watcher_ignores_the_copy_of_a_skipped_checkpoint(trainer):  #
     raises=AssertionError,
     reason="redistributing a DTensor has the timeout of its mesh's process group",
 )
-def test_publish_keeps_its_timeout_if_a_rank_skips_a_redistribution(tmp_path):
+def test_publish_keeps_its_timeout_if_a_generator_skips_a_redistribution(tmp_path):
     environment = os.environ | {
         "GLOO_SOCKET_IFNAME": "lo",
         "WEIGHTCAST_ORIGINS": "127.0.0.1:1",

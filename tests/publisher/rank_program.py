@@ -220,6 +220,12 @@ with weightcast.DistributedPublisher() as publisher:
         items = [(name, distribute_tensor(t, mesh, [Shard(1)])) for name, t in tensors.items()]
         publish(publisher, dict(items[::-1] if rank else items), allow_schema_change=True)
         publish(publisher, iter(items[::-1] if rank else items))
+    elif scenario == "omitted_tensor":
+        omitted_names = {"columns"} if rank == 1 else set()
+        remaining = {name: value for name, value in weights.items() if name not in omitted_names}
+        publish(publisher, remaining, timeout_seconds=30)
+        publish(publisher, [*weights.items(), *[("columns", torch.ones(1))] * (rank == 1)])
+        publish(publisher, weights)
     elif scenario == "cast":
         options = {"keep_dtype": "col*", "allow_schema_change": True}
         publish(publisher, weights, dtype="float16", **options)

@@ -136,6 +136,16 @@ def test_different_orders_on_the_ranks_never_mix_tensors(fetch_version, tmp_path
     torch.testing.assert_close(load_tensors(fetch_version(2)), expected, rtol=0, atol=0)
 
 
+def test_mapping_that_would_skip_a_redistribution_is_refused(cluster, tmp_path):
+    results = run_ranks("omitted_tensor", tmp_path)
+    assert len(results) == RANK_COUNT
+    for rank_results in results:
+        first, omitted, duplicate, second = [result["outcome"] for result in rank_results]
+        assert omitted.startswith("InvalidWeightsError") and "rank 1 does not publish" in omitted
+        assert duplicate.startswith("InvalidWeightsError") and "occurs twice" in duplicate
+        assert (first, second) == (1, 2)
+
+
 def test_an_error_on_one_rank_reaches_every_rank(cluster, tmp_path):
     results = run_ranks("errors", tmp_path)
     assert len(results) == RANK_COUNT

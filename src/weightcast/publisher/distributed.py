@@ -19,8 +19,10 @@ from weightcast.publisher.ranks.gloo_group import GlooGroup
 from weightcast.publisher.ranks.local_shards import LocalShards
 from weightcast.publisher.ranks.shard_holders import HolderElection, ShardKey
 from weightcast.publisher.ranks.shard_plan import (
+    Redistributions,
     TensorPlan,
     TensorShard,
+    check_redistribution_members,
     check_redistribution_order,
     find_replicated_names,
     plan_ownership,
@@ -95,7 +97,8 @@ class DistributedPublisher(Publisher):
 
         def open_inputs() -> _Inputs:
             if holder_ranks is None:
-                local_shards.add_collection(weights)
+                check_redistribution_members(redistributions)
+                local_shards.add_collection()
             if local_shards.item_error is not None:
                 raise local_shards.item_error
             return _Inputs(
@@ -156,6 +159,10 @@ class DistributedPublisher(Publisher):
                     election = HolderElection(group, request, previous_ranks)
                     local_shards.add_generator(weights, election)
                     holder_ranks = election.table.ranks
+                else:
+                    redistributions = group.run_on_all(
+                        lambda: local_shards.open_collection(weights), Redistributions, request
+                    )
                 inputs = group.run_on_all(open_inputs, _Inputs, request)
             except BaseException as error:
                 # If a rank has skipped an asynchronous collective, later ones would mix tensors.

@@ -1,6 +1,7 @@
 """One rank's input to a distributed publish, as shards of the tensors that a checkpoint stores."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -8,12 +9,13 @@ import msgspec
 import numpy
 import torch
 from blake3 import blake3
+from torch import distributed
 from torch.distributed.tensor import DTensor, Replicate, Shard
 
 from weightcast.errors import InvalidWeightsError, RankFailedError
 from weightcast.format.manifest import MAX_CHUNK_SIZE
 from weightcast.publisher.ranks.shard_holders import HolderElection
-from weightcast.publisher.ranks.shard_plan import TensorShard
+from weightcast.publisher.ranks.shard_plan import Redistributions, TensorShard
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.tensors.cast import CastSegment, TensorCast
 from weightcast.tensors.checkpoint_layout import TensorConversion
@@ -41,10 +43,28 @@ class LocalShards:
         self._model_format = model_format
         self._cast = cast
         self._digests: dict[str, bytes] = {}
+        self._pairs: list[tuple[str, Any]] = []
 
-    def add_collection(self, weights: Any) -> None:
-        """Describe tensors that stay valid during the call. No content is read."""
-        pairs = list(iterate_named_tensors(weights)) if weights else []
+    def open_collection(self, weights: Any) -> Redistributions:
+        """Take tensors that stay valid during the call, and list the collectives that they need."""
+        self._pairs = list(iterate_named_tensors(weights)) if weights else []
+        names_by_group = defaultdict(list)
+        for name, value in self._pairs:
+            if self._plan_tensor(name, value)[1]:
+                for dimension, placement in enumerate(value.placements):
+                    if not placement.is_replicate():
+                        names_by_group[value.device_mesh.get_group(dimension)].append(name)
+        return Redistributions(
+            distributed.get_rank(),
+            [
+                (tuple(distributed.get_process_group_ranks(group)), names)
+                for group, names in names_by_group.items()
+            ],
+        )
+
+    def add_collection(self) -> None:
+        """Describe the tensors of `open_collection`. No content is read."""
+        pairs, self._pairs = self._pairs, []
         # Redistribution is collective, so it precedes any check that may fail on one rank alone.
         # The ranks' mappings may differ in order, which would combine shards of different tensors.
         indexes = sorted(range(len(pairs)), key=lambda index: pairs[index][0])
@@ -94,12 +114,16 @@ class LocalShards:
     def _redistribute_tensor(
         self, name: str, value: Any
     ) -> tuple[TensorConversion, _RowShard | None]:
-        conversion = self._model_format.find_conversion(name, get_shape(value))
+        conversion, placements = self._plan_tensor(name, value)
         if isinstance(value, DTensor) and value.device_mesh.get_coordinate() is None:
             return conversion, None
-        if placements := _choose_placements(value, conversion.has_view_across_rows()):
+        if placements:
             self.redistributed_names.append(name)
         return conversion, _get_row_shard(value, placements)
+
+    def _plan_tensor(self, name: str, value: Any) -> tuple[TensorConversion, list[Any] | None]:
+        conversion = self._model_format.find_conversion(name, get_shape(value))
+        return conversion, _choose_placements(value, conversion.has_view_across_rows())
 
     def _describe_shards(
         self, conversion: TensorConversion, row_shard: _RowShard | None
@@ -147,8 +171,8 @@ def _copy_segment(segment: Segment) -> MemorySegment:
 
 
 def _choose_placements(value: Any, needs_all_rows: bool) -> list[Any] | None:
-    """Return None unless `value` must be redistributed."""
-    if not isinstance(value, DTensor):
+    """Return None unless this rank must redistribute `value`."""
+    if not isinstance(value, DTensor) or value.device_mesh.get_coordinate() is None:
         return None
     kinds = [(type(item), item) for item in value.placements if not item.is_replicate()]
     if not kinds or (kinds == [(Shard, Shard(0))] and not needs_all_rows):

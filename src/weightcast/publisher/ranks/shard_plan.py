@@ -33,6 +33,31 @@ class TensorPlan(NamedTuple):
     sources: list[tuple[int, int]]  # The providing rank and the length of each shard, in order.
 
 
+class Redistributions(NamedTuple):
+    """The names that one rank redistributes in each process group. Ranks are global."""
+
+    rank: int
+    names_by_group: list[tuple[tuple[int, ...], list[str]]]
+
+
+def check_redistribution_members(redistributions: Iterable[Redistributions]) -> None:
+    """Raise if a rank would wait in a collective that another rank omits."""
+    groups: dict[tuple[int, ...], dict[str, set[int]]] = {}
+    for rank, names_by_group in redistributions:
+        for group_ranks, names in names_by_group:
+            ranks_by_name = groups.setdefault(group_ranks, {})
+            for name in names:
+                ranks_by_name.setdefault(name, set()).add(rank)
+    for group_ranks, ranks_by_name in groups.items():
+        for name, ranks in ranks_by_name.items():
+            if len(ranks) < len(group_ranks):
+                raise InvalidWeightsError(
+                    f"redistributing the DTensor {name!r} of rank {min(ranks)} is collective, but "
+                    f"rank {min(set(group_ranks) - ranks)} does not publish it with the same "
+                    "mesh and placements"
+                )
+
+
 def check_redistribution_order(names_by_rank: Iterable[Sequence[str]]) -> None:
     """Raise if two ranks' collectives may have combined the shards of different tensors."""
     for names, other_names in combinations(dict.fromkeys(map(tuple, names_by_rank)), 2):
