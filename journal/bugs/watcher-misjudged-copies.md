@@ -7,5 +7,4 @@
 - **Fix.** The watcher keeps the samples of skipped checkpoints. The request ID of a published one also has a checksum of all its weight files.
   A first fix compared the version's digest instead. A model-run checker showed that it let through a copy with another `generation_config.json`.
 - **Cost.** One more pass over the weights before each publish.
-- **Left.** A restarted watcher has no record of a checkpoint that was skipped and deleted, so its copy cannot be told from a new one.
 - **Test.** `tests/publisher/test_watch.py`, and `test_watcher_recognizes_a_copy_of_a_deleted_checkpoint_by_its_weights`.

@@ -1,11 +1,8 @@
 import os
-import shutil
 import subprocess
 import sys
 
 import pytest
-
-from tests.publisher.test_watch import copy_with_new_times, trainer  # noqa: F401
 
 RANK_PROGRAM = """
 import os, sys, torch, weightcast
@@ -25,18 +22,6 @@ if rank:
     sys.stdin.read()
 os._exit(0)
 """
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a restarted watcher has no record of a checkpoint that was skipped and deleted",
-)
-def test_restarted_watcher_ignores_the_copy_of_a_skipped_checkpoint(trainer):  # noqa: F811
-    copy_with_new_times(trainer.directory / "step_1", trainer.directory / "best")
-    shutil.rmtree(trainer.directory / "step_1")
-    trainer.restart_watcher()
-    assert trainer.publish_pending() == []
 
 
 @pytest.mark.xfail(

@@ -30,11 +30,10 @@ class Trainer:
         queue.restore_history(self.entries)
         self.watcher = CheckpointWatcher(queue, self.append_entry)
 
-    def append_entry(self, checkpoint, request_id):
-        entry = SimpleNamespace(request_id=request_id, metadata={"checkpoint": checkpoint.name})
+    def append_entry(self, directory, request_id, metadata):
         if all(request_id != other.request_id for other in self.entries):
-            self.entries.append(entry)
-        return entry
+            self.entries.append(SimpleNamespace(request_id=request_id, metadata=metadata))
+        return next(entry for entry in self.entries if entry.request_id == request_id)
 
     def save_steps(self, *steps, value=None):
         for step in steps:
@@ -129,10 +128,42 @@ def test_change_outside_the_fingerprints_samples_is_published(trainer):
     assert trainer.publish_pending() == ["step_5", "step_6", "step_7"]
 
 
-def test_copy_of_a_deleted_checkpoint_that_was_skipped_is_not_published(trainer):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_copy_of_a_deleted_checkpoint_that_was_skipped_is_not_published(trainer, restarts):
     copy_with_new_times(trainer.directory / "step_1", trainer.directory / "best")
     shutil.rmtree(trainer.directory / "step_1")
+    if restarts:
+        trainer.restart_watcher()
     assert trainer.publish_pending() == []
+
+
+def test_each_skipped_checkpoint_is_recorded_once(trainer):
+    trainer.save_steps(*range(5, 46))
+    assert trainer.publish_pending() == ["step_45"]
+    trainer.restart_watcher()
+    assert trainer.publish_pending() == []
+    trainer.save_steps(46, 47)
+    assert trainer.publish_pending() == ["step_46", "step_47"]
+    records = [item.metadata.get("skipped_checkpoint_fingerprints", {}) for item in trainer.entries]
+    assert list(map(len, records)) == [1, 0, 0, 32, 8, 0]
+    assert set().union(*records) == {f"step_{step}" for step in (1, *range(5, 45))}
+
+
+def test_samples_of_a_skipped_checkpoint_do_not_block_a_mostly_frozen_model(trainer):
+    def save_frozen_step(step):
+        weights = numpy.zeros(4 << 20, numpy.uint8)
+        weights[30_000] = step
+        path = trainer.save_steps(step) / "model.safetensors"
+        safetensors.numpy.save_file({"weight": weights}, path)
+
+    save_frozen_step(5)
+    trainer.save_steps(6, 7, 8, 9)
+    assert trainer.publish_pending() == ["step_9"]
+    for previous_step, step in [(5, 10), (10, 11)]:
+        shutil.rmtree(trainer.directory / f"step_{previous_step}")
+        save_frozen_step(step)
+        names = trainer.publish_pending()
+    assert names == ["step_11"]
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -6,7 +6,7 @@ import signal
 import sys
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -79,7 +79,7 @@ def run_publish(
     from weightcast.system.diagnostics import configure_logging
     from weightcast.tensors.cast import TensorCast
     from weightcast.tensors.file_selection import FilePatterns
-    from weightcast.watcher.checkpoint_queue import Checkpoint, CheckpointQueue
+    from weightcast.watcher.checkpoint_queue import CheckpointQueue
     from weightcast.watcher.watch import CheckpointWatcher, WatchPublisher, read_log_entries
 
     given_metadata = parse_metadata(metadata or [])
@@ -97,7 +97,9 @@ def run_publish(
         print_selected_files(path, patterns, cast, partition_count, json_output=json_output)
         return
 
-    def publish_path(path: Path | str, request_id: str | None, **metadata: str) -> PublishedVersion:
+    def publish_path(
+        path: Path | str, request_id: str | None, metadata: dict[str, Any]
+    ) -> PublishedVersion:
         with show_progress("Publishing", publisher.get_uploaded_fraction):
             return publisher.publish(
                 path,
@@ -111,9 +113,6 @@ def run_publish(
                 keep_dtype=keep_dtype,
             )
 
-    def publish_checkpoint(checkpoint: Checkpoint, request_id: str) -> PublishedVersion:
-        return publish_path(checkpoint.directory, request_id, checkpoint=checkpoint.name)
-
     with WatchPublisher(origins, preallocate=watch, partition_count=partition_count) as publisher:
         results: Iterable[PublishedVersion]
         if watch:
@@ -122,9 +121,9 @@ def run_publish(
             queue = CheckpointQueue(Path(path), marker, patterns)
             if queue.restore_history(read_log_entries(load_config(origins))):
                 publisher.acquire_epoch()
-            results = CheckpointWatcher(queue, publish_checkpoint).publish_forever()
+            results = CheckpointWatcher(queue, publish_path).publish_forever()
         else:
-            results = [publish_path(path, request_id)]
+            results = [publish_path(path, request_id, {})]
         for published in results:
             summary = f"published version {published.version}, digest {published.digest}"
             print(json.dumps(vars(published)) if json_output else summary, flush=True)

@@ -6,9 +6,10 @@ import logging
 import os
 import re
 import time
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from blake3 import blake3
 from xxhash import xxh3_128_digest
@@ -33,6 +34,8 @@ _MIN_SAMPLES_PER_FILE = 4
 _SAMPLE_LENGTH = 16 * KIB
 _HASH_LENGTH = 32  # In hexadecimal digits.
 _BLOCK_SIZE = 4 * MIB  # It is part of the checksum's definition.
+_SKIPPED_KEY = "skipped_checkpoint_fingerprints"  # In a version's metadata, by name.
+_MAX_SKIPPED_PER_ENTRY = 32  # They fit in the metadata with any names. Later entries get the rest.
 
 
 class Checkpoint(NamedTuple):
@@ -60,7 +63,7 @@ class CheckpointQueue:
     """The subdirectories of `directory` that have a marker file, in order of its time.
 
     The request ID of a checkpoint has its fingerprint, its checksum and its marker's time, so the
-    log tells a restarted watcher what was published.
+    log tells a restarted watcher what was published. The metadata tells it what was skipped.
     """
 
     def __init__(
@@ -76,7 +79,10 @@ class CheckpointQueue:
         self._request_prefix = f"watch-{blake3(os.fsencode(self._directory)).hexdigest(8)}-"
         self._weights: dict[Checkpoint, _Weights | None] = {}  # Of those in the directory.
         self._published: dict[str, list[_Published]] = {}  # By fingerprint.
-        self._superseded_names_by_fingerprint: dict[str, set[str]] = {}
+        # Of the published and the skipped checkpoints, by fingerprint.
+        self._names: defaultdict[str, set[str]] = defaultdict(set)
+        self._unrecorded_fingerprints: dict[str, str] = {}  # Of skipped ones, by name.
+        self._copy_checksums: dict[str, str] = {}  # Of the first presumed copy, by fingerprint.
         self._last_published = _Published("", "", "")
         self._min_sort_key: tuple[int, list[int]] | None = None
         self._superseded: set[Checkpoint] = set()
@@ -88,6 +94,7 @@ class CheckpointQueue:
         for entry in entries:
             if entry.request_id.startswith(self._request_prefix):
                 self._record_request(entry.request_id, str(entry.metadata.get("checkpoint")))
+                self._record_skipped(entry.metadata)
         return self._min_sort_key is not None
 
     def list_pending(self) -> list[Checkpoint]:
@@ -134,9 +141,8 @@ class CheckpointQueue:
             return last_name if self._supersedes_other_weights(checkpoint, weights) else None
         similar = [
             other
-            for other in list(self._weights)
-            if _get_sort_key(other) < _get_sort_key(checkpoint)
-            and (other_weights := self._get_weights(other))
+            for other in self._list_older(checkpoint)
+            if (other_weights := self._get_weights(other))
             and other_weights.fingerprint == weights.fingerprint
         ]
         for other in reversed(similar):
@@ -149,20 +155,37 @@ class CheckpointQueue:
         # Only samples remain of the others. They prove nothing if different weights share them.
         if similar or self._last_published in published or any(p.checksum for p in published):
             return None
-        names = [item.name for item in published]
-        names += self._superseded_names_by_fingerprint.get(weights.fingerprint, ())
+        checksum = self._copy_checksums.setdefault(weights.fingerprint, weights.checksum)
+        names = self._names[weights.fingerprint] if checksum == weights.checksum else set()
         return None if checkpoint.name in names else min(names, default=None)
 
-    def mark_published(self, checkpoint: Checkpoint, request_id: str) -> None:
-        sort_key = _get_sort_key(checkpoint)
+    def create_metadata(self, checkpoint: Checkpoint) -> dict[str, Any]:
+        for other in self._list_older(checkpoint):
+            weights = self._get_weights(other)
+            if weights and other.name not in self._names[weights.fingerprint]:
+                self._names[weights.fingerprint].add(other.name)
+                self._unrecorded_fingerprints[other.name] = weights.fingerprint
+        skipped = dict(list(self._unrecorded_fingerprints.items())[-_MAX_SKIPPED_PER_ENTRY:])
+        return {"checkpoint": checkpoint.name} | ({_SKIPPED_KEY: skipped} if skipped else {})
+
+    def mark_published(
+        self, checkpoint: Checkpoint, request_id: str, metadata: Mapping[str, Any]
+    ) -> None:
+        """`metadata` is that of the log's entry, which a repeated request does not change."""
         self._superseded &= self._weights.keys()
-        self._superseded |= {other for other in self._weights if _get_sort_key(other) < sort_key}
-        for other in self._superseded:
-            if weights := self._get_weights(other):
-                names = self._superseded_names_by_fingerprint.setdefault(weights.fingerprint, set())
-                names.add(other.name)
+        self._superseded.update(self._list_older(checkpoint))
         self._is_starting = False
         self._record_request(request_id, checkpoint.name)
+        self._record_skipped(metadata)
+
+    def _list_older(self, checkpoint: Checkpoint) -> list[Checkpoint]:
+        sort_key = _get_sort_key(checkpoint)
+        return [other for other in self._weights if _get_sort_key(other) < sort_key]
+
+    def _record_skipped(self, metadata: Mapping[str, Any]) -> None:
+        for name, fingerprint in metadata.get(_SKIPPED_KEY, {}).items():
+            self._names[fingerprint].add(name)
+            self._unrecorded_fingerprints.pop(name, None)
 
     def _supersedes_other_weights(self, checkpoint: Checkpoint, weights: _Weights) -> bool:
         """Return whether a different checkpoint is between the last published one and this one."""
@@ -176,6 +199,7 @@ class CheckpointQueue:
         hashes, _, marker_time = request_id.removeprefix(self._request_prefix).partition("-")
         self._last_published = _Published(name, hashes[_HASH_LENGTH:], request_id)
         self._published.setdefault(hashes[:_HASH_LENGTH], []).append(self._last_published)
+        self._names[hashes[:_HASH_LENGTH]].add(name)
         # A marker from the future must not block those that follow it.
         marker_time_ns = min(int(marker_time), time.time_ns())
         self._min_sort_key = _get_sort_key(Checkpoint(Path(name), marker_time_ns))

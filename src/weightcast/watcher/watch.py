@@ -4,7 +4,8 @@ import logging
 import math
 import time
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
+from pathlib import Path
+from typing import Any, NamedTuple
 
 import uvloop
 
@@ -57,10 +58,12 @@ class WatchPublisher(Publisher):
 
 
 class CheckpointWatcher:
-    """`publish` takes a checkpoint and its request ID."""
+    """`publish` takes a checkpoint's directory, request ID and metadata."""
 
     def __init__(
-        self, queue: CheckpointQueue, publish: Callable[[Checkpoint, str], PublishedVersion]
+        self,
+        queue: CheckpointQueue,
+        publish: Callable[[Path, str, dict[str, Any]], PublishedVersion],
     ) -> None:
         self._queue = queue
         self._publish = publish
@@ -122,8 +125,9 @@ class CheckpointWatcher:
                 original_name,
             )
             return None
-        published = self._publish(checkpoint, request_id)
-        self._queue.mark_published(checkpoint, request_id)
+        metadata = self._queue.create_metadata(checkpoint)
+        published = self._publish(checkpoint.directory, request_id, metadata)
+        self._queue.mark_published(checkpoint, request_id, published.metadata)
         return published
 
 
