@@ -28,11 +28,24 @@ logger = logging.getLogger(__name__)
 DIGEST_FIELD = "tensor_digest"
 
 
-def create_base_model_file(adapter_configuration: SourceFile) -> SourceFile | None:
-    """Return the file with the base model's digest, or None if that model is not on this host."""
+def resolve_base_model_file(
+    adapter_configuration: SourceFile, existing_file: SourceFile | None
+) -> SourceFile | None:
+    """Return the file with the base model's digest, or None if neither is on this host.
+
+    `existing_file` may remain from a fetched adapter, which another has overwritten.
+    """
     settings = read_configuration(adapter_configuration)
     name = str(settings.get("base_model_name_or_path") or "")
-    if (digest := compute_base_digest(name, settings.get("revision"))) is None:
+    digest = compute_base_digest(name, settings.get("revision"))
+    if existing_file is not None:
+        if digest is not None and digest != read_configuration(existing_file).get(DIGEST_FIELD):
+            raise InvalidWeightsError(
+                f"{BASE_MODEL_NAME} is for another model than base_model_name_or_path={name!r}: "
+                "remove that file, or correct the path"
+            )
+        return existing_file
+    if digest is None:
         logger.warning(
             "the adapter is not bound to a base model, so workers with --server-adapters refuse "
             "it: base_model_name_or_path=%r is no directory or cached model with safetensors files",
@@ -41,18 +54,6 @@ def create_base_model_file(adapter_configuration: SourceFile) -> SourceFile | No
         return None
     content = msgspec.json.encode({DIGEST_FIELD: digest})
     return SourceFile(BASE_MODEL_NAME, [MemorySegment.from_buffer(content)])
-
-
-def check_base_model_file(adapter_configuration: SourceFile, file: SourceFile) -> None:
-    """`file` may remain from a fetched adapter, which another has overwritten."""
-    settings = read_configuration(adapter_configuration)
-    name = str(settings.get("base_model_name_or_path") or "")
-    digest = compute_base_digest(name, settings.get("revision"))
-    if digest is not None and digest != read_configuration(file).get(DIGEST_FIELD):
-        raise InvalidWeightsError(
-            f"{BASE_MODEL_NAME} is for another model than base_model_name_or_path={name!r}: "
-            "remove that file, or correct the path"
-        )
 
 
 def compute_base_digest(name_or_path: str, revision: str | None = None) -> str | None:

@@ -13,7 +13,7 @@ from weightcast.format.safetensors import (
 )
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.system.runtime import raise_descriptor_limit
-from weightcast.tensors.base_model import check_base_model_file, create_base_model_file
+from weightcast.tensors.base_model import resolve_base_model_file
 from weightcast.tensors.file_checks import check_file_content
 from weightcast.tensors.file_selection import (
     FilePatterns,
@@ -51,11 +51,10 @@ class InputFiles:
             for file in self._open_path(path, skips_weights=skips_weights)
         }
         self._patterns.check_literal_includes(files)
-        if (configuration := files.get(ADAPTER_CONFIGURATION_NAME)) is not None:
-            if BASE_MODEL_NAME in files:
-                check_base_model_file(configuration, files[BASE_MODEL_NAME])
-            elif base := create_base_model_file(configuration):
-                files[base.name] = base
+        if (configuration := files.get(ADAPTER_CONFIGURATION_NAME)) is not None and (
+            base := resolve_base_model_file(configuration, files.get(BASE_MODEL_NAME))
+        ):
+            files[base.name] = base
         return list(files.values())
 
     def _open_path(self, path: PathLike, *, skips_weights: bool) -> list[SourceFile]:
