@@ -19,7 +19,7 @@ FINGERPRINTS = {
     2: "de015e5023091be7",
     3: "3a6633c5d96ebd89",
     4: "d4a1e53b15a199aa",
-    5: "122179afdf1bbf32",
+    5: "7cb07a32313dcb76",
 }
 OTHER_MODULES = (
     "format.manifest",

@@ -19,6 +19,7 @@ from tests.simulation.scenarios import (
 )
 from tests.simulation.world import World
 from weightcast.fleet.engine_planner import EnginePlanner
+from weightcast.fleet.keepers import PlannedEngine
 
 SHAPE = {"is_in_place": True, "load_seconds": 0.3, "gateway_count": 1}
 
@@ -105,7 +106,7 @@ def leave_session_idle(world: World) -> None:
 
 @add_schedule("keeper_unreachable_from_gateway", host_count=3, **SHAPE)
 def partition_keeper_from_gateway(world: World) -> None:
-    """The origin still reaches the keeper. It fails P8: see tests/known_issues."""
+    """The origin still reaches the keeper."""
     (gateway,) = world.cluster.gateways
     kernel.sleep(HEARTBEAT_WAIT_SECONDS)
     session_id = create_session(world)
@@ -114,6 +115,30 @@ def partition_keeper_from_gateway(world: World) -> None:
     with world.injector.partition(keeper.machine, peers=[gateway.machine]):
         world.wait_until(lambda: turn.end < math.inf, "P8", "the turn has ended", 150.0)
         world.wait_for_outcome([turn])
+    delete_session(world, session_id)
+
+
+@add_schedule("shared_keeper_unreachable", host_count=3, **SHAPE | {"gateway_count": 2})
+def partition_shared_keeper_from_gateway(world: World) -> None:
+    """The second keeper stays, although the first has more requests and room for all."""
+    gateway, other_gateway = world.cluster.gateways
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    session_id = create_session(world)
+    keeper = advance_all_but_one(world, world.cluster.leaders)
+    other_turns = [world.start_request(other_gateway, 25.0, session_id) for _ in range(2)]
+    turn = world.start_request(gateway, 12.0, session_id)
+    original_method = PlannedEngine.assign_load
+    with (
+        world.injector.partition(keeper.machine, peers=[gateway.machine]),
+        patch.object(PlannedEngine, "assign_load", autospec=True) as assign_load,
+    ):
+        assign_load.side_effect = original_method
+        world.wait_until(lambda: assign_load.called, "P8", "another worker loads the version", 15.0)
+        kernel.sleep(2.0)
+        assign_load.reset_mock()
+        world.wait_for_outcome([turn, *other_turns])
+    if assign_load.called:
+        kernel.fail("retention", "the version was loaded more than once")
     delete_session(world, session_id)
 
 

@@ -22,6 +22,8 @@ SCHEDULES = sorted(
         "replica_with_restarted_leader",
         "lost_keeper_replica",
         "idle_session_on_keeper",
+        "keeper_unreachable_from_gateway",
+        "shared_keeper_unreachable",
         *(defect.scenario for defect in SIMULATED_DEFECTS.values()),
     }
 )

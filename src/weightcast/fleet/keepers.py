@@ -10,6 +10,7 @@
 5. Direct requests that were admitted after a newer version's publication are load, but no demand.
 6. If the workers' `engine_parameters` differ, the requests of each kind get their own keepers.
 7. A host that refuses new requests starts no evaluation, so an awaited version gets another keeper.
+   So does one whose keeper a gateway cannot reach.
 """
 
 import math
@@ -49,6 +50,12 @@ class PlannedEngine:
     assignment: EngineAssignment
     # By version; higher if its host's reload failed later.
     failure_numbers: Mapping[int, int] = field(default_factory=dict)
+    is_reachable: bool = True  # From every gateway that has requested a version.
+
+    @property
+    def availability(self) -> tuple[bool, bool]:
+        """Higher if it can start more of the waiting requests."""
+        return self.host.state.is_admitting, self.is_reachable
 
     @property
     def is_waiting(self) -> bool:
@@ -210,13 +217,12 @@ class KeeperSelection:
             if is_overloaded and version not in unloadable_versions:
                 self._load_version(version, fingerprint)
         for version, fingerprint, _, holders in demands:
-            if version in awaited_versions and holders and not holders[0].host.state.is_admitting:
-                if admitting := [e for e in holders if e.host.state.is_admitting]:
-                    self._add_keeper(admitting[0], version)
+            if version in awaited_versions and holders and not all(holders[0].availability):
+                if substitutes := _list_substitutes(holders[0], holders):
+                    self._add_keeper(substitutes[0], version)
                 elif version not in unloadable_versions:
-                    self._assign_loader(
-                        version, fingerprint, [e for e in self._engines if self._is_spare(e)]
-                    )
+                    spare = [e for e in self._engines if not e.assignment.kept_version]
+                    self._assign_loader(version, fingerprint, _list_substitutes(holders[0], spare))
         for version, holders in self._holders.items():
             for engine in holders:
                 if engine.assignment.kept_version and self._is_costly_to_move(engine):
@@ -300,9 +306,6 @@ class KeeperSelection:
         else:
             self._assign_loader(version, engine_fingerprint, candidates)
 
-    def _is_spare(self, engine: PlannedEngine) -> bool:
-        return engine.host.state.is_admitting and not engine.assignment.kept_version
-
     def _assign_loader(
         self, version: int, engine_fingerprint: bytes, candidates: list[PlannedEngine]
     ) -> None:
@@ -354,6 +357,13 @@ class KeeperSelection:
                 self.released_keepers.append(engine)
             else:
                 engine.assignment = _WAIT
+
+
+def _list_substitutes(keeper: PlannedEngine, engines: list[PlannedEngine]) -> list[PlannedEngine]:
+    """Return the `engines` on admitting hosts that have a higher `availability` than `keeper`."""
+    return [
+        e for e in engines if e.host.state.is_admitting and e.availability > keeper.availability
+    ]
 
 
 def _rank_keeper(engine: PlannedEngine) -> tuple[object, ...]:

@@ -6,6 +6,8 @@ from weightcast.format.partition import Partition
 from weightcast.log.entry import ClusterSettings
 from weightcast.versions.state import EngineAssignment, HostState
 
+MAX_UNREACHABLE_WORKER_COUNT = 1024  # In a RequestVersion, and in an origin's memory.
+
 
 class RetentionPlan(msgspec.Struct, frozen=True, array_like=True):
     """One host's share of the fleet-wide plan. A version that it omits has no known retainer."""
@@ -137,6 +139,7 @@ class RequestVersion(msgspec.Struct, frozen=True):
     version: int
     is_evaluation: bool = False
     engine_fingerprint: bytes = b""  # Of the output so far; empty if any engine can run it.
+    unreachable_worker_addresses: tuple[str, ...] = ()  # From this gateway.
     relay_indexes: tuple[int, ...] = ()  # The origins that the gateway cannot reach, likewise.
 
 

@@ -12,6 +12,7 @@ what to evict at the moment that it activates.
 4. When slots run out, requests outrank idle sessions, whose version can be reloaded later.
 5. A version that only evaluations need gets a slot only while every other old version has one.
 6. A host that is too far behind starts no evaluation, so an awaited version gets another retainer.
+   So does one whose retainers a gateway cannot reach.
 
 `engine_groups` divides a fleet whose engines differ.
 `engine_planner` adds the assignments of the workers whose engines hold one version.
@@ -61,6 +62,7 @@ class _Host:
         # By version: the number of the last report that its reload has failed or was deferred.
         # Such reports expire, so two impaired hosts would otherwise alternate forever.
         self.failure_numbers: dict[int, int] = {}
+        self._is_reachable = True
 
     def record_failures(self, report_number: int) -> None:
         for version in self.report.failed_reload_versions + self.report.deferred_reload_versions:
@@ -79,6 +81,7 @@ class _Host:
         self.silent_versions = {resident.version for resident in state.versions if is_silent}
         workers = [worker for worker in workers if worker.refusal_code != ErrorCode.WORKER_LOST]
         self.can_serve = bool(workers)
+        self._worker_addresses = [w.address for w in workers if not w.is_single_version]
         fingerprints = frozenset(worker.engine_fingerprint for worker in workers) - {b""}
         self.engine_fingerprints = fingerprints or self.engine_fingerprints
         can_retain = any(not worker.is_single_version for worker in workers)
@@ -113,6 +116,16 @@ class _Host:
             for worker in workers
             if worker.is_single_version
         ]
+
+    @property
+    def availability(self) -> tuple[bool, bool]:
+        """Higher if it can start more of the waiting requests."""
+        return self.admits_evaluations, self._is_reachable
+
+    def update_reachability(self, unreachable_addresses: Collection[str]) -> None:
+        self._is_reachable = any(a not in unreachable_addresses for a in self._worker_addresses)
+        for engine in self.engines:
+            engine.is_reachable = engine.state.address not in unreachable_addresses
 
     def can_reload(self, version: int) -> bool:
         return (
@@ -150,6 +163,7 @@ class RetentionPlanner:
         awaited_versions: Collection[int],
         *,
         awaited_engines: Collection[EngineVersion] = (),
+        unreachable_addresses: Collection[str] = (),
         session_counts: Mapping[int, int] | None = None,
         evaluation_versions: Collection[int] = (),
         is_roster_complete: bool = True,
@@ -160,7 +174,10 @@ class RetentionPlanner:
         While the roster is incomplete, a version may be pinned or held on a host that is not in it
         yet: nothing is then dropped for lack of demand, reloaded or declared unplaceable.
         Only evaluations wait for the `evaluation_versions`, or have sessions on them.
+        Some gateway cannot reach each of the workers with the `unreachable_addresses`.
         """
+        for host in self._hosts.values():
+            host.update_reachability(unreachable_addresses)
         session_counts = session_counts or {}
         evaluation_versions = find_evaluation_versions(
             [host.report for host in self._hosts.values()],
@@ -455,20 +472,24 @@ class _PlanningRound:
                     return
 
     def _add_admitting_retainer(self, version: int) -> None:
-        """If every retainer of an old `version` refuses evaluations, add one in a spare slot."""
+        """Add a host with a spare slot and a higher `availability` than every retainer."""
         retainers = [host for host in self._holders[version] if version in host.retained_versions]
-        is_blocked = retainers and not any(host.admits_evaluations for host in retainers)
-        if not is_blocked or version >= self._newest_version:
+        availability = max((host.availability for host in retainers), default=())
+        if all(availability) or version >= self._newest_version:
             return
         candidates = [
             host
             for host in self._hosts
-            if host.is_follower and host.admits_evaluations
+            if host.is_follower and host.admits_evaluations and host.availability > availability
             if version in host.pin_counts or host.can_reload(version)
         ]
         # Each round drops the reload of a held version, so this one repeats the last choice.
         candidates.sort(
-            key=lambda h: (version not in h.pin_counts, version not in h.plan.retained_versions)
+            key=lambda h: (
+                not all(h.availability),
+                version not in h.pin_counts,
+                version not in h.plan.retained_versions,
+            )
         )
         for host in candidates:
             has_slot = len(host.retained_versions) < host.slot_count

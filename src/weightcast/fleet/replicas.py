@@ -167,6 +167,7 @@ class ReplicaPlanner:
         awaited_versions: Collection[int],
         *,
         awaited_engines: Collection[EngineVersion] = (),
+        unreachable_addresses: Collection[str] = (),
         session_counts: Mapping[int, int] | None = None,
         evaluation_versions: Collection[int] = (),
         is_roster_complete: bool = True,
@@ -177,6 +178,7 @@ class ReplicaPlanner:
         result = self._planner.update_plans(
             awaited_versions,
             awaited_engines=awaited_engines,
+            unreachable_addresses=unreachable_addresses,
             session_counts=session_counts,
             evaluation_versions=evaluation_versions,
             is_roster_complete=is_roster_complete,

@@ -80,13 +80,19 @@ class FleetView:
                 tasks.create_task(self._poll_origin(index))
 
     async def request_version(
-        self, version: int, is_evaluation: bool = False, engine_fingerprint: bytes = b""
+        self,
+        version: int,
+        is_evaluation: bool = False,
+        engine_fingerprint: bytes = b"",
+        unreachable_worker_addresses: tuple[str, ...] = (),
     ) -> str:
         """Ask for a holder of `version`; repeat about once a second while waiting for it.
 
         Returns the cause if the planner answers that no host can hold it, or an empty string.
         """
-        message = RequestVersion(version, is_evaluation, engine_fingerprint)
+        message = RequestVersion(
+            version, is_evaluation, engine_fingerprint, unreachable_worker_addresses
+        )
         selected_index = self._selected_index
         for index, summary in enumerate(self._summaries):
             if index != selected_index and summary and summary.cluster_id == self.cluster_id:

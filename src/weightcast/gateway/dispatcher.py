@@ -98,7 +98,7 @@ class Dispatcher:
         self._limits = limits
         self._sessions = SessionClient(origins)
         self._tasks: dict[asyncio.Task[None], Trajectory] = {}
-        self._placement = PlacementQueries(origins, self.view)
+        self._placement = PlacementQueries(origins, self.view, self.table)
         self._resolver = VersionResolver(origins, self.view)
         self._clocks = OriginClocks(origins)
         self._reloads = ReloadProgress()
@@ -110,6 +110,7 @@ class Dispatcher:
             tasks.create_task(self.view.run())
             tasks.create_task(self.links.run())
             tasks.create_task(self._clocks.run())
+            tasks.create_task(self._placement.renew_requests(self._tasks.values()))
 
     async def close(self) -> None:
         self.is_draining = True

@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Hashable
+from collections.abc import Awaitable, Callable, Collection, Hashable
 
-from weightcast.api.trajectory import TrajectoryPin
+from weightcast.api.trajectory import Trajectory, TrajectoryPin
 from weightcast.errors import VersionUnavailableError, WeightcastError
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
 from weightcast.fleet.view import FleetView
+from weightcast.gateway.worker_table import WorkerTable
 from weightcast.log.client import LogClient
 from weightcast.system.tasks import cancel_tasks, start_task
 from weightcast.transport.persistent import OriginConnections
@@ -23,16 +24,31 @@ class PlacementQueries:
     Each method returns at once with the cause that its last query found, or an empty string.
     """
 
-    def __init__(self, origins: OriginConnections, view: FleetView) -> None:
+    def __init__(self, origins: OriginConnections, view: FleetView, table: WorkerTable) -> None:
         self._origins = origins
         self._view = view
+        self._table = table
         self._causes: dict[Hashable, str] = {}  # By the key of each running task.
         self._tasks: set[asyncio.Task[None]] = set()
 
     def request_holder(self, pin: TrajectoryPin, is_evaluation: bool) -> str:
         """Ask the planner for a holder of the pinned version; return why no host can be one."""
         key = pin.version, is_evaluation, pin.engine_fingerprint
-        return self._poll_query(key, lambda: self._view.request_version(*key))
+
+        def send_request() -> Awaitable[str]:
+            addresses = self._table.list_unreachable_addresses(pin.version)
+            return self._view.request_version(*key, addresses)
+
+        return self._poll_query(key, send_request)
+
+    async def renew_requests(self, trajectories: Collection[Trajectory]) -> None:
+        """The planner would otherwise release a holder that replaces an unreachable one."""
+        while True:
+            await asyncio.sleep(QUERY_INTERVAL_SECONDS / 2)
+            versions = self._table.find_unreachable_versions() - {self._view.head_version}
+            for trajectory in trajectories if versions else ():
+                if trajectory.pin is not None and trajectory.pin.version in versions:
+                    self.request_holder(trajectory.pin, trajectory.is_evaluation)
 
     def check_log(self, pin: TrajectoryPin) -> str:
         """Return why the log lacks the pinned weights, as after a restore of the origins."""

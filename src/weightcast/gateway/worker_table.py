@@ -2,6 +2,7 @@
 
 import random
 import struct
+import time
 from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Collection
@@ -11,7 +12,7 @@ from operator import attrgetter
 from typing import Literal
 
 from weightcast.errors import ErrorCode
-from weightcast.fleet.messages import HostReport
+from weightcast.fleet.messages import MAX_UNREACHABLE_WORKER_COUNT, HostReport
 from weightcast.gateway.shared_state import MAX_ATTEMPT_COUNT, SharedState
 from weightcast.versions.state import EngineAction, EngineAssignment, WorkerState
 
@@ -21,6 +22,8 @@ MAX_SAMPLE_COUNT = 24  # When the first samples are all full.
 # A worker on an older version counts as this much busier. Sampling bounds the share of the first
 # worker with a new version at SAMPLE_COUNT times the mean; this factor bounds its load.
 OLDER_VERSION_LOAD_FACTOR = 1.25
+# After a shorter outage, such as a reset link, another holder is not worth its reload.
+MIN_UNREACHABLE_SECONDS = 5.0
 
 # Keys of the index: workers that admit new requests, that hold a version, or that will keep it.
 _IndexKey = tuple[Literal["admits", "admits_as_keeper", "holds", "retains", "keeps"], int]
@@ -142,6 +145,7 @@ class WorkerTable:
         self._sets: dict[_IndexKey, _WorkerSet] = {}
         self._refusal_counts: Counter[str] = Counter()
         self._causes: dict[str, str] = {}  # By the address of a host that reports a failure.
+        self._unreachable_start_times: dict[WorkerRecord, float] = {}  # Of registered workers.
         self.worker_count = 0
         self.loading_count = 0
 
@@ -152,6 +156,17 @@ class WorkerTable:
 
     def has_keeper(self, version: int) -> bool:
         return ("keeps", version) in self._sets
+
+    def list_unreachable_addresses(self, version: int) -> tuple[str, ...]:
+        """Return at most MAX_UNREACHABLE_WORKER_COUNT, the holders of `version` first."""
+        workers = self._list_unreachable_workers()
+        workers.sort(key=lambda worker: ("holds", version) not in worker.keys)
+        return tuple(worker.address for worker in workers[:MAX_UNREACHABLE_WORKER_COUNT])
+
+    def find_unreachable_versions(self) -> set[int]:
+        """Return the versions that an unreachable worker retains."""
+        keys = (key for worker in self._list_unreachable_workers() for key in worker.keys)
+        return {version for kind, version in keys if kind == "retains"}
 
     def get_refusal_code(self) -> str:
         """Return the most common reason for which workers refuse new requests."""
@@ -219,6 +234,11 @@ class WorkerTable:
             worker_set = self._sets.get(("retains", version)) or self._sets.get(("holds", version))
         return worker_set.find_hashed_worker(key) if worker_set else None
 
+    def _list_unreachable_workers(self) -> list[WorkerRecord]:
+        max_start_seconds = time.monotonic() - MIN_UNREACHABLE_SECONDS
+        start_times = self._unreachable_start_times
+        return [worker for worker in start_times if start_times[worker] <= max_start_seconds]
+
     def _create_worker(self, address: str) -> WorkerRecord:
         worker = WorkerRecord(address)
         worker.attempt_counts = self.shared_state.get_attempt_counts(worker.ring_position)
@@ -248,6 +268,10 @@ class WorkerTable:
         return best_worker
 
     def _update_index(self, worker: WorkerRecord) -> None:
+        if worker.is_registered and not worker.is_reachable:
+            self._unreachable_start_times.setdefault(worker, time.monotonic())
+        else:
+            self._unreachable_start_times.pop(worker, None)
         keys = worker.keys if worker.is_registered and worker.is_reachable else frozenset()
         for key in worker.indexed_keys - keys:
             self._sets[key].remove(worker)

@@ -20,6 +20,7 @@ from weightcast.config import ClusterConfig, parse_address
 from weightcast.errors import LimitExceededError, WeightcastError
 from weightcast.fleet.engine_groups import EngineVersion
 from weightcast.fleet.messages import (
+    MAX_UNREACHABLE_WORKER_COUNT,
     Heartbeat,
     HostAssignment,
     HostReport,
@@ -101,6 +102,7 @@ class FleetService:
         self._request_deadlines: dict[int, float] = {}
         self._training_deadlines: dict[int, float] = {}  # The same without evaluations.
         self._engine_deadlines: dict[EngineVersion, float] = {}  # Those that need one engine.
+        self._unreachable_deadlines: dict[str, float] = {}  # By worker that a gateway has reported.
         self._unplaceable_start_times: dict[int, float] = {}
         self._unplaceable_causes: dict[int, str] = {}
         # Counts sweeps, so that hosts do not appear silent after this process was paused.
@@ -297,6 +299,11 @@ class FleetService:
             key = version, message.engine_fingerprint
             is_new |= key not in self._engine_deadlines
             self._engine_deadlines[key] = self._request_deadlines[version]
+        deadlines = self._unreachable_deadlines
+        for address in message.unreachable_worker_addresses:
+            if address in deadlines or len(deadlines) < MAX_UNREACHABLE_WORKER_COUNT:
+                is_new |= address not in deadlines
+                deadlines[address] = self._request_deadlines[version]
         if is_new:
             self._is_planning_due.set()
         return VersionPlacement()
@@ -330,6 +337,7 @@ class FleetService:
             self._expire_requests(self._request_deadlines)
             self._expire_requests(self._training_deadlines)
             self._expire_requests(self._engine_deadlines)
+            self._expire_requests(self._unreachable_deadlines)
             self.sessions.expire_sessions()
             self._rebuild_trees()
 
@@ -367,6 +375,7 @@ class FleetService:
                 result = self._planner.update_plans(
                     self._request_deadlines,
                     awaited_engines=self._engine_deadlines,
+                    unreachable_addresses=self._unreachable_deadlines,
                     session_counts=self._get_session_counts(),
                     evaluation_versions=self._find_evaluation_versions(),
                     is_roster_complete=self._has_roster_settled,
