@@ -6,11 +6,13 @@ from tests.engines.external.test_llama_cpp import (
     LLAMA_SERVER,
     PROMPT,
     SOCKET_COMMAND,
+    force_token_order,
     install_model,
 )
 from tests.support.external_engine import complete_request, run_external_executor
 from tests.support.host import open_host
 from tests.support.tiny_gguf import write_tiny_gguf
+from weightcast.engines.external import llama_cpp
 
 pytestmark = pytest.mark.skipif(LLAMA_SERVER is None, reason="llama-server is not installed")
 
@@ -26,11 +28,11 @@ async def executor(tmp_path):
         yield executor
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the server answers with status 500")
-async def test_output_that_is_not_valid_utf_8_finishes(executor):
-    continuation_byte_id = 3 + 0x80
-    sink = await complete_request(executor, PROMPT, 3, logit_bias={str(continuation_byte_id): 100})
-    assert (sink.token_ids, sink.outcome) == ([continuation_byte_id] * 3, "length")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stream has none of their bytes")
+async def test_eos_inside_a_character_finishes_on_an_unrepeatable_server(executor, monkeypatch):
+    monkeypatch.setattr(llama_cpp, "_list_recovery_bodies", lambda *_: ())  # As if all diverged.
+    sink = await complete_request(executor, PROMPT, 3, **force_token_order([3 + 0xE4, 2]))
+    assert (sink.token_ids, sink.outcome) == ([3 + 0xE4, 2], "stop")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server cannot import that state")

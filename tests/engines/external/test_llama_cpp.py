@@ -60,6 +60,12 @@ def get_logprobs(reply) -> list[float]:
     return [position["logprob"] for position in reply["completion_probabilities"]]
 
 
+def force_token_order(token_ids: list[int]) -> dict:
+    """Return the fields with which a greedy output is `token_ids`, which must be distinct."""
+    biases = {str(token_id): 1000 - 100 * index for index, token_id in enumerate(token_ids)}
+    return {"logit_bias": biases, "presence_penalty": 1000}
+
+
 async def install_model(host, executor, version: int, directory: Path) -> None:
     await install_version(host, version, {"model.gguf": (directory / "model.gguf").read_bytes()})
     await wait_for_serving_version(executor, version)
@@ -222,6 +228,23 @@ async def test_omitted_tokens_do_not_depend_on_a_repeatable_server(
     positions.clear()
     sink = await complete_request(executor, PROMPT, 7)  # The last character is cut.
     assert (sink.token_ids, sink.outcome) == ([3 + b for b in text.encode()], "length")
+
+
+async def test_output_that_is_not_valid_utf_8_finishes(tmp_path, host, executor):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    continuation_id, lead_id, unknown_id, eos_id = 3 + 0x80, 3 + 0xE4, 0, 2
+    for token_id in (continuation_id, lead_id):
+        sink = await complete_request(executor, PROMPT, 3, logit_bias={str(token_id): 100})
+        assert (sink.token_ids, sink.text, sink.outcome) == ([token_id] * 3, "\ufffd" * 3, "length")
+    for token_ids, text, outcome in [
+        ([lead_id, 270, 271, 272], "\ufffdklm", "length"),  # The stream also omits 270.
+        ([lead_id, unknown_id, 270, 271], "\ufffdkl", "length"),
+        ([270, lead_id, eos_id], "k\ufffd", "stop"),
+    ]:
+        for logprobs in (0, None):
+            fields = force_token_order(token_ids) | {"logprobs": logprobs}
+            sink = await complete_request(executor, [1], 4, **fields)
+            assert (sink.token_ids, sink.text, sink.outcome) == (token_ids, text, outcome)
 
 
 async def test_output_that_is_cut_near_a_character_ends_with_length(tmp_path, host, list_servers):

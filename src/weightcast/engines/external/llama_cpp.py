@@ -35,6 +35,8 @@ _SAMPLER_SETTINGS = {
     "repeat_last_n": -1,  # The whole context.
     "samplers": ["penalties", "temperature", "min_p", "top_k", "top_p"],
 }
+# The server parses every output as a chat message. Its default parser fails on invalid UTF-8.
+_EMPTY_CHAT_PARSER = '{"parsers": [{"type": "epsilon"}], "rules": {}, "root": 0}'
 _WEIGHT_SUFFIXES = (".gguf", ".safetensors")
 _SHARD_INDEX = re.compile(r"-\d{5}(?=-of-\d{5}\.gguf$)")
 _FULL_CONTEXT_MESSAGE = "exceeds the available context size"
@@ -50,6 +52,7 @@ class _Candidate(msgspec.Struct, gc=False):
 
 class _Position(_Candidate, gc=False):
     top_logprobs: list[_Candidate] = []
+    bytes: list[int] = []  # Of the event's `content`, in which invalid UTF-8 has been replaced.
 
     def get_candidates(self) -> TopLogprobs:
         return {candidate.id: candidate.logprob for candidate in self.top_logprobs}
@@ -67,6 +70,11 @@ class _Event(msgspec.Struct, gc=False):
     @property
     def finish_reason(self) -> str:
         return "length" if self.stop_type == "limit" else "stop"
+
+    def get_bytes(self) -> bytes:
+        """A server may report no position, as for a token of speculative decoding."""
+        positions = self.completion_probabilities
+        return bytes(positions[0].bytes) if positions else self.content.encode()
 
     def count_omitted_tokens(self, streamed: Delta) -> int:
         return self.tokens_predicted - len(streamed.token_ids) - len(self.tokens)
@@ -103,19 +111,26 @@ def _create_body(completion: ServerRequest) -> dict[str, Any]:
         "prompt": completion.prompt_ids,
         "n_predict": completion.max_tokens,
         "seed": completion.seed,
-        "n_probs": completion.top_logprob_count or int(completion.has_logprobs),
+        "n_probs": completion.top_logprob_count or 1,  # Also for `_Position.bytes`.
+        "chat_parser": _EMPTY_CHAT_PARSER,
         "return_tokens": True,
     }
 
 
-def _list_ending_bodies(
-    completion: ServerRequest, context_ids: list[int], token_count: int, is_stateful: bool
+def _list_recovery_bodies(
+    completion: ServerRequest, streamed: Delta, event: _Event, is_stateful: bool
 ) -> Iterator[dict[str, Any]]:
-    """Yield requests that sample the last `token_count` tokens again. State needs a repetition."""
+    """Yield requests that sample the tokens from `streamed` to `event` again.
+
+    State needs a repetition. So does invalid UTF-8, which is rarely sampled twice otherwise.
+    """
     body = _create_body(completion)
+    if is_stateful or event.finish_reason != "length":
+        yield body | {"n_predict": event.tokens_predicted}
     if is_stateful:
-        yield body
         return
+    context_ids = completion.prompt_ids + streamed.token_ids
+    token_count = event.tokens_predicted - len(streamed.token_ids)
     for index in range(_MAX_ENDING_SAMPLE_COUNT if body["temperature"] else 1):
         seed = derive_seed(completion.seed, len(context_ids) + index)
         yield body | {"prompt": context_ids, "n_predict": token_count, "seed": seed}
@@ -237,21 +252,27 @@ class LlamaCppApi(ServerApi):
                 raise create_stream_error(event.error)
             deltas = []
             if token_count := event.count_omitted_tokens(streamed):
-                if token_count < 0 or (event.stop and event.finish_reason != "length"):
-                    raise ServerError("the server omitted tokens that are not valid UTF-8")
+                if token_count < 0:
+                    raise ServerError(f"the server sent more than {event.tokens_predicted=} tokens")
                 context_ids = completion.prompt_ids + streamed.token_ids
+                bodies = _list_recovery_bodies(completion, streamed, event, is_stateful)
                 if event.stop:
-                    bodies = _list_ending_bodies(completion, context_ids, token_count, is_stateful)
-                    deltas = await self._omissions.recover_ending(completion, context_ids, bodies)
+                    deltas = await self._omissions.recover_ending(
+                        completion, context_ids, token_count, event.stop_type, bodies
+                    )
+                    if not deltas and event.finish_reason != "length":
+                        raise ServerError(f"cannot identify the last {token_count=} omitted tokens")
                 else:
                     later_events = pending_events[index : index + _MAX_COMPARED_EVENT_COUNT]
                     omission = Omission(
                         token_count,
                         event.tokens[0],
-                        event.content.encode(),
+                        event.get_bytes(),
                         _list_consecutive_logprobs(later_events),
                     )
-                    deltas = await self._omissions.recover_tokens(completion, context_ids, omission)
+                    deltas = await self._omissions.recover_tokens(
+                        completion, context_ids, omission, bodies
+                    )
                 await confirm_identity()
                 streamed.token_ids += (token_id for delta in deltas for token_id in delta.token_ids)
             yield [*deltas, _append_event(streamed, event)]

@@ -4,10 +4,10 @@ The next event has their bytes, their number and the token that completes the ch
 nearly always determine them. Generating them again would not: logits depend on the batch.
 """
 
-import codecs
 import math
 import random
-from collections.abc import Iterable, Iterator, Sequence
+import re
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -20,6 +20,10 @@ _ALL_CANDIDATES = 1 << 20  # The server clamps it to its vocabulary.
 _CANDIDATE_COUNTS = (256, _ALL_CANDIDATES)
 _MIN_TEMPERATURE = 1e-5
 _LOGPROB_TOLERANCE = 0.02  # For one token. Logits depend on the batch.
+_MAX_SEQUENCE_COUNT = 64  # Comparing them takes requests for each token of each one.
+_MAX_CHARACTER_BYTES = 4
+# As in the server, a lead byte with too few bytes after it, even if those are no continuation.
+_INCOMPLETE_ENDING = re.compile(rb"(?s)([\xc0-\xdf]|[\xe0-\xef].?|[\xf0-\xf7].{0,2})\Z")
 
 
 class _Candidate(msgspec.Struct, gc=False):
@@ -38,6 +42,7 @@ class _CandidateReply(msgspec.Struct):
 
 class _Reply(msgspec.Struct):
     tokens: list[int]
+    stop_type: str
 
 
 class Omission(NamedTuple):
@@ -48,26 +53,39 @@ class Omission(NamedTuple):
 
 
 def _ends_inside_character(data: bytes) -> bool:
-    decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
-    decoder.decode(data)
-    return bool(decoder.getstate()[0])
+    return bool(_INCOMPLETE_ENDING.search(data[-_MAX_CHARACTER_BYTES:]))
 
 
 class OmissionResolver:
     def __init__(self, client: ServerClient) -> None:
         self._client = client
-        self._pieces: dict[int, bytes] = {}  # The bytes of each token that is no valid text.
-        self._token_ids: dict[bytes, list[int]] = {}
+        self._pieces: dict[int, bytes] = {}  # The bytes of each token. A special one has none.
+        self._token_ids: dict[bytes, list[int]] = {}  # Of the pieces that can be omitted.
 
     async def recover_tokens(
-        self, completion: ServerRequest, context_ids: list[int], omission: Omission
+        self,
+        completion: ServerRequest,
+        context_ids: list[int],
+        omission: Omission,
+        bodies: Iterable[dict[str, Any]] = (),
     ) -> list[Delta]:
-        """Return one delta for each omitted token."""
+        """Return one delta for each omitted token.
+
+        If the bytes do not identify them, they come from the first of the requests `bodies` that
+        has the same omission.
+        """
         await self._read_pieces(context_ids)
-        data = omission.data.removesuffix(self._pieces.get(omission.next_token_id, b""))
-        sequences = list(self._list_sequences(data, 0, omission.token_count))
-        if not sequences:
-            raise ServerError(f"the server omitted tokens that are not valid UTF-8: {omission}")
+        data = omission.data.removesuffix(self._pieces[omission.next_token_id])
+        sequences = self._list_sequences(data, omission.token_count)
+
+        def is_expected(token_ids: list[int], _stop_type: str) -> bool:
+            has_next_token = token_ids[omission.token_count :] == [omission.next_token_id]
+            return has_next_token and self._join_omitted_pieces(token_ids[:-1]) == data
+
+        if not 0 < len(sequences) <= _MAX_SEQUENCE_COUNT:
+            if not (token_ids := await self._sample_tokens(context_ids, bodies, is_expected)):
+                raise ServerError(f"cannot identify the tokens that the server omitted: {omission}")
+            sequences = [token_ids[:-1]]
         if len(sequences) == 1 and not completion.has_logprobs:
             return [Delta([token_id], "") for token_id in sequences[0]]
         if len(sequences) == 1:
@@ -77,34 +95,59 @@ class OmissionResolver:
         return _select_output(completion, outputs, generator)[: omission.token_count]
 
     async def recover_ending(
-        self, completion: ServerRequest, context_ids: list[int], bodies: Iterable[dict[str, Any]]
+        self,
+        completion: ServerRequest,
+        context_ids: list[int],
+        token_count: int,
+        stop_type: str,
+        bodies: Iterable[dict[str, Any]],
     ) -> list[Delta]:
-        """Return the tokens of a last character that was cut, of which the stream has no byte.
+        """Return the `token_count` last tokens of an output, of which the stream has no byte.
 
-        They come from the first of the requests `bodies` that follows `context_ids` with such
-        tokens. If none does, the result is empty.
+        They come from the first of the requests `bodies` that ends in the same way. If none does,
+        the result is empty.
         """
         await self._read_pieces(context_ids)
+
+        def is_expected(token_ids: list[int], sampled_stop_type: str) -> bool:
+            is_omitted = bool(self._join_omitted_pieces(token_ids))
+            return is_omitted and (len(token_ids), sampled_stop_type) == (token_count, stop_type)
+
+        if not (token_ids := await self._sample_tokens(context_ids, bodies, is_expected)):
+            return []
+        text = self._join_omitted_pieces(token_ids).decode(errors="replace")
+        if not completion.has_logprobs:
+            return [Delta(token_ids, text)]
+        return [*await self._score_tokens(completion, context_ids, token_ids), Delta([], text)]
+
+    async def _sample_tokens(
+        self,
+        context_ids: list[int],
+        bodies: Iterable[dict[str, Any]],
+        is_expected: Callable[[list[int], str], bool],
+    ) -> list[int]:
+        """Return the first expected continuation of `context_ids`, or an empty list."""
         for body in bodies:
             try:
                 reply = await self._client.post("/completion", body, _Reply, has_timeout=False)
             except ServerError as error:
-                if error.status != 500:  # That status is for an output that is not valid UTF-8.
+                if error.status != 500:  # Only this sample has failed, as in a full context.
                     raise
                 continue
             sequence = body["prompt"] + reply.tokens
-            token_ids = sequence[len(context_ids) :]
-            data = b"".join(self._pieces.get(token_id, b"") for token_id in token_ids)
-            is_omitted = token_ids in self._list_sequences(data, 0, len(token_ids))
-            if token_ids and is_omitted and sequence[: len(context_ids)] == context_ids:
-                text = data.decode(errors="replace")
-                if not completion.has_logprobs:
-                    return [Delta(token_ids, text)]
-                return [
-                    *await self._score_tokens(completion, context_ids, token_ids),
-                    Delta([], text),
-                ]
+            token_ids: list[int] = sequence[len(context_ids) :]
+            if sequence == context_ids + token_ids and is_expected(token_ids, reply.stop_type):
+                return token_ids
         return []
+
+    def _join_omitted_pieces(self, token_ids: list[int]) -> bytes:
+        """Return the bytes of `token_ids`, or none if a stream would report one of them."""
+        data = b""
+        for token_id in token_ids:
+            data += self._pieces[token_id]
+            if not _ends_inside_character(data):
+                return b""
+        return data
 
     async def _list_possible_outputs(
         self,
@@ -133,16 +176,23 @@ class OmissionResolver:
         outputs = [deltas for _, is_truncated, deltas in candidates if not is_truncated]
         return outputs or [deltas for _, _, deltas in candidates]
 
-    def _list_sequences(self, data: bytes, start: int, token_count: int) -> Iterator[list[int]]:
-        """Yield each sequence of `token_count` omitted tokens with the bytes `data[start:]`."""
-        if not token_count:
-            yield from [[]] * (start == len(data))
-            return
-        for end in range(start + 1, len(data) + 1):
-            token_ids = self._token_ids.get(data[start:end], ())
-            for token_id in token_ids if token_ids and _ends_inside_character(data[:end]) else ():
-                for rest in self._list_sequences(data, end, token_count - 1):
-                    yield [token_id, *rest]
+    def _list_sequences(self, data: bytes, token_count: int) -> list[list[int]]:
+        """Return the sequences of `token_count` omitted tokens with the bytes `data`.
+
+        None has a special token. The list ends once it exceeds _MAX_SEQUENCE_COUNT.
+        """
+        max_length = max(map(len, self._token_ids), default=0)
+        sequences: dict[int, list[list[int]]] = {0: [[]]}  # By their length in bytes.
+        for _ in range(token_count):
+            previous_sequences, sequences = sequences, {}
+            for start, prefixes in previous_sequences.items():
+                for end in range(start + 1, min(start + max_length, len(data)) + 1):
+                    token_ids = self._token_ids.get(data[start:end], ())
+                    if token_ids and _ends_inside_character(data[:end]):
+                        extended = sequences.setdefault(end, [])
+                        extended += ([*prefix, item] for prefix in prefixes for item in token_ids)
+                        del extended[_MAX_SEQUENCE_COUNT + 1 :]
+        return sequences.get(len(data), [])
 
     async def _score_tokens(
         self, completion: ServerRequest, context_ids: list[int], token_ids: list[int]
@@ -158,9 +208,8 @@ class OmissionResolver:
             return
         pieces, token_ids = {}, dict[bytes, list[int]]()
         for candidate in await self._read_candidates(context_ids, _ALL_CANDIDATES):
-            piece = bytes(candidate.bytes)
-            if piece.decode(errors="ignore").encode() != piece:
-                pieces[candidate.id] = piece
+            piece = pieces[candidate.id] = bytes(candidate.bytes)
+            if _ends_inside_character(b"\xf0" + piece):  # The lead byte of the longest character.
                 token_ids.setdefault(piece, []).append(candidate.id)
         self._pieces, self._token_ids = pieces, token_ids
 
