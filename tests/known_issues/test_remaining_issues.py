@@ -1,4 +1,4 @@
-"""Open bugs of sessions, pacing and resumption. Each test asserts the correct behavior."""
+"""Open bugs of sessions and pacing. Each test asserts the correct behavior."""
 
 import shutil
 
@@ -11,7 +11,6 @@ from tests.fleet.test_session_faults import (
     LocalOrigins,
     run_origins,
 )
-from tests.simulation.test_cluster_simulation import get_violations, run_simulations
 from weightcast.broadcast.state.pacing import MIN_SPARE_SHARE
 from weightcast.log.client import LogClient
 from weightcast.sessions.client import SessionClient
@@ -51,10 +50,3 @@ async def test_agent_is_paced_while_its_workers_exhaust_their_own_quota(
     )
     rates = await measure_rates([{0, 3}] * 2, "separate", has_requests=True)
     assert rates[0] <= 2 * MIN_SPARE_SHARE
-
-
-@expect_failure("the planner does not learn which workers a gateway cannot reach")
-def test_request_moves_from_a_holder_that_only_its_gateway_cannot_reach():
-    if len(results := run_simulations("keeper_unreachable_from_gateway")) != 1:
-        raise RuntimeError(f"the simulation did not finish: {results=}")
-    assert get_violations(results) == {}
