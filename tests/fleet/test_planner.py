@@ -20,6 +20,7 @@ class PlannedHost:
         self.failed_reload_versions = self.deferred_reload_versions = ()
         self.is_draining = False
         self.refusal_code = ""
+        self.error_version = 0  # If set, the engine has no version.
         self.engine_fingerprint = b""
         self.is_single_version = False
         self.is_follower = True
@@ -39,7 +40,8 @@ class PlannedHost:
                     is_draining=self.is_draining,
                     refusal_code=self.refusal_code,
                     engine_fingerprint=self.engine_fingerprint,
-                    loaded_version=max(self.pin_counts),
+                    loaded_version=0 if self.error_version else max(self.pin_counts),
+                    error_version=self.error_version,
                     is_single_version=self.is_single_version,
                 ),
             ),
@@ -206,6 +208,41 @@ def test_version_of_a_silent_worker_is_reloaded_but_never_declared_unplaceable()
     assert [host.plan.reload_versions for host in fleet.hosts] == [(), (1,)]
     fleet.hosts[1].pin_counts[4] = 3
     assert not fleet.converge([1]).unplaceable_versions
+
+
+@pytest.mark.parametrize(("pin_counts", "awaited"), [({}, [1]), ({1: 0}, [1]), ({1: 1}, [])])
+def test_version_is_reloaded_on_a_host_whose_engine_has_not_failed(pin_counts, awaited):
+    fleet = Fleet(pin_counts | {5: 0}, {5: 1})
+    fleet.converge(awaited)
+    fleet.hosts[0].error_version = 5
+    fleet.converge(awaited)
+    assert [host.plan.reload_versions for host in fleet.hosts] == [(), (1,)]
+
+
+def test_no_request_is_handed_off_to_a_failed_engine():
+    fleet = Fleet({1: 9, 5: 0}, {1: 1, 4: 1, 5: 0})
+    fleet.converge()
+    assert fleet.hosts[1].plan.released_versions == (1,)
+    fleet.hosts[0].error_version = 5
+    fleet.converge()
+    assert not fleet.hosts[1].plan.released_versions
+
+
+def test_failed_engine_keeps_a_version_for_which_no_other_host_has_a_slot():
+    fleet = Fleet({1: 9, 5: 0}, {4: 1, 5: 0})
+    fleet.converge()
+    fleet.hosts[0].error_version, fleet.hosts[0].pin_counts[1] = 5, 0
+    fleet.converge()  # Its requests are in transit.
+    assert not fleet.converge([1]).unplaceable_versions
+    assert fleet.get_retained() == [(1,), (4,)]
+
+
+def test_head_that_no_engine_can_load_excludes_no_host():
+    fleet = Fleet({5: 0}, {5: 0})
+    for host in fleet.hosts:
+        host.error_version = 5
+    fleet.converge([1, 2])
+    assert fleet.count_retainers() == {1: 1, 2: 1}
 
 
 def test_deferred_reloads_move_to_other_hosts_and_are_never_given_up():

@@ -13,6 +13,7 @@ what to evict at the moment that it activates.
 5. A version that only evaluations need gets a slot only while every other old version has one.
 6. A host that is too far behind starts no evaluation, so an awaited version gets another retainer.
    So does one whose retainers a gateway cannot reach.
+7. A host whose engines have failed keeps the versions that it has, but counts as no holder.
 
 `engine_groups` divides a fleet whose engines differ.
 `engine_planner` adds the assignments of the workers whose engines hold one version.
@@ -80,8 +81,8 @@ class _Host:
         is_silent = any(worker.refusal_code == ErrorCode.WORKER_LOST for worker in workers)
         self.silent_versions = {resident.version for resident in state.versions if is_silent}
         workers = [worker for worker in workers if worker.refusal_code != ErrorCode.WORKER_LOST]
-        self.can_serve = bool(workers)
         self._worker_addresses = [w.address for w in workers if not w.is_single_version]
+        self.workers = workers
         fingerprints = frozenset(worker.engine_fingerprint for worker in workers) - {b""}
         self.engine_fingerprints = fingerprints or self.engine_fingerprints
         can_retain = any(not worker.is_single_version for worker in workers)
@@ -184,12 +185,20 @@ class RetentionPlanner:
             evaluation_versions,
             {*awaited_versions, *session_counts}.difference(evaluation_versions),
         )
-        groups = group_hosts(
-            self._hosts.values(), awaited_versions, awaited_engines, session_counts
+        failed_hosts = _find_failed_hosts(self._hosts.values())
+        hosts = [host for host in self._hosts.values() if host not in failed_hosts]
+        awaited_versions = set(awaited_versions).union(  # Those requests wait for a load.
+            v for host in failed_hosts for v, count in host.pin_counts.items() if count
         )
+        groups = group_hosts(hosts, awaited_versions, awaited_engines, session_counts)
         unplaceable_versions, releasable_versions = _assign_retainers(
             groups, evaluation_versions, is_roster_complete
         )
+        for host in failed_hosts:  # Its engines may recover.
+            host.retained_versions.intersection_update(host.pin_counts)
+            releasable_versions[host] = set()
+            for version in host.pin_counts:
+                unplaceable_versions.pop(version, None)
         if self._has_version_drained(awaited_versions, session_counts):
             # Slots are becoming free, so the wait for one starts again.
             causes = unplaceable_versions
@@ -206,7 +215,7 @@ class RetentionPlanner:
                 awaited_engines=awaited_engines,
                 session_counts=session_counts,
                 evaluation_versions=evaluation_versions,
-                retained_versions=_find_shared_versions(self._hosts.values(), engines),
+                retained_versions=_find_shared_versions(hosts, engines),
                 is_roster_complete=is_roster_complete,
             )
             next_planning_seconds = self._engine_planner.next_planning_seconds
@@ -256,6 +265,17 @@ class RetentionPlanner:
             v for h in hosts for v in h.retained_versions if v < h.report.state.current_version
         }
         return bool(drained_versions)
+
+
+def _find_failed_hosts(hosts: Collection[_Host]) -> set[_Host]:
+    """Return the hosts whose workers all have no version, after failing on one that others load."""
+    loaded_version = max((w.loaded_version for host in hosts for w in host.workers), default=0)
+    return {
+        host
+        for host in hosts
+        if host.workers
+        and all(0 == w.loaded_version < w.error_version <= loaded_version for w in host.workers)
+    }
 
 
 def _assign_retainers(
@@ -359,7 +379,7 @@ class _PlanningRound:
         for version, session_count in session_counts.items():
             demand[version] += session_count
         self._demand = {version: count for version, count in demand.items() if count > 0}
-        self._serving_count = sum(host.can_serve for host in self._hosts)
+        self._serving_count = sum(bool(host.workers) for host in self._hosts)
         self._reloading_host_count = sum(host.slot_count > 0 for host in self._hosts)
         self._slot_count = sum(host.slot_count for host in self._hosts)
         self._newest_version = max((h.report.state.current_version for h in self._hosts), default=0)
