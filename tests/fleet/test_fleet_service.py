@@ -10,12 +10,19 @@ from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.retention import RetentionController
 from weightcast.broadcast.state.topology import ORIGINS
 from weightcast.errors import ConnectionFailedError
-from weightcast.fleet.messages import ReadRoster, RosterUpdate
+from weightcast.fleet.messages import (
+    Heartbeat,
+    HostReport,
+    ReadRoster,
+    RelayedHeartbeat,
+    RosterUpdate,
+)
 from weightcast.fleet.view import FleetView
 from weightcast.sessions.client import SessionClient
 from weightcast.sessions.messages import SessionRecord, SessionRecords, WriteSession
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
+from weightcast.versions.state import HostState
 
 
 class SimulatedAgent:
@@ -194,6 +201,20 @@ async def test_host_that_cannot_reach_the_first_origin_is_in_its_roster(fleet):
     await wait_until_async(lambda: get_reported_version() == 10)
     agent.origins.close()
     await wait_until_async(lambda: get_reported_version() is None)
+
+
+async def test_relayed_report_replaces_that_of_a_link_that_has_gone_silent(fleet):
+    await fleet.wait_for_settled_roster(0)
+    address, origin = "127.0.0.1:99", fleet.origins[0]
+    origin.send(Heartbeat(HostReport(address, "", HostState(9))))
+    origin.send(RelayedHeartbeat(HostReport(address, "", HostState(10))))
+
+    async def read_changed_versions():
+        update = await origin.call(ReadRoster(), RosterUpdate, timeout_seconds=60)
+        versions = [r.state.current_version for r in update.reports if r.address == address]
+        return versions != [9] and (versions or [None])
+
+    assert await wait_until_async(read_changed_versions) == [10]
 
 
 async def test_gateway_that_cannot_reach_the_planner_gets_a_version_reloaded(fleet):

@@ -8,7 +8,7 @@ import pytest
 import weightcast
 from tests.support.cluster import wait_until
 from weightcast.fleet.messages import HostReport
-from weightcast.fleet.readiness import compute_readiness
+from weightcast.fleet.readiness import ReadinessTracker, compute_readiness
 from weightcast.format.partition import Partition
 from weightcast.versions.state import HostState, WorkerState
 
@@ -69,6 +69,18 @@ def test_readiness_counts_only_workers_that_take_new_requests():
     ]
     readiness = compute_readiness([HostReport("host", "", host) for host in hosts], 5)
     assert (readiness.worker_count, readiness.ready_count, readiness.failed_count) == (3, 1, 1)
+
+
+def test_departed_worker_that_was_not_ready_counts_until_its_host_could_have_returned():
+    def create_report(version):
+        workers = (WorkerState("worker", serving_version=version),)
+        return HostReport("host", "", HostState(5, is_admitting=True, workers=workers))
+
+    tracker, remaining_hosts = ReadinessTracker(5), {"a": create_report(5)}
+    tracker.update_readiness(remaining_hosts | {"b": create_report(5), "c": create_report(4)}, 0.0)
+    for now_seconds, expected_count in [(0.1, 2), (2.9, 2), (3.1, 1)]:
+        readiness = tracker.update_readiness(remaining_hosts, now_seconds)
+        assert (readiness.ready_count, readiness.worker_count) == (1, expected_count)
 
 
 async def test_versions_are_found_by_metadata_inside_an_event_loop(start_cluster):

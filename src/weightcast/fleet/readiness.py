@@ -4,12 +4,13 @@ import asyncio
 import math
 import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from weightcast.config import ClusterConfig
 from weightcast.errors import ConfigurationError, OperationTimeoutError, VersionLoadError
 from weightcast.fleet.messages import HostReport
+from weightcast.fleet.timing import compute_silence_timeout
 from weightcast.fleet.view import FleetView
 from weightcast.log.client import LogClient
 from weightcast.system.tasks import cancel_tasks, create_logged_task
@@ -50,6 +51,33 @@ def compute_readiness(reports: Iterable[HostReport], version: int) -> FleetReadi
     return readiness
 
 
+class ReadinessTracker:
+    """A host that leaves the roster may only have lost a link, and its workers still admit.
+
+    So those that were not ready count until the host has had the time to return.
+    """
+
+    def __init__(self, version: int) -> None:
+        self._version = version
+        self._recent_reports: dict[str, tuple[HostReport, float]] = {}  # Each with its expiry.
+
+    def update_readiness(
+        self, hosts: Mapping[str, HostReport], now_seconds: float
+    ) -> FleetReadiness:
+        departures = {
+            address: (report, expiry_seconds)
+            for address, (report, expiry_seconds) in self._recent_reports.items()
+            if address not in hosts and now_seconds < expiry_seconds
+        }
+        expiry_seconds = now_seconds + compute_silence_timeout(len(hosts))
+        self._recent_reports = departures | {a: (r, expiry_seconds) for a, r in hosts.items()}
+        readiness = compute_readiness(hosts.values(), self._version)
+        departed = compute_readiness((report for report, _ in departures.values()), self._version)
+        readiness.worker_count += departed.worker_count - departed.ready_count
+        readiness.causes += departed.causes
+        return readiness
+
+
 async def wait_for_fleet(
     config: ClusterConfig, version: int, fraction: float, timeout_seconds: float
 ) -> None:
@@ -60,11 +88,11 @@ async def wait_for_fleet(
     deadline, failure_deadline = time.monotonic() + timeout_seconds, math.inf
     async with OriginConnections(config, Role.PUBLISH) as origins:
         await LogClient(origins).read_entry(version, timeout_seconds=timeout_seconds)
-        view = FleetView(origins)
+        view, tracker = FleetView(origins), ReadinessTracker(version)
         view_task = create_logged_task(view.run())
         try:
             while True:
-                readiness, now = compute_readiness(view.hosts.values(), version), time.monotonic()
+                readiness = tracker.update_readiness(view.hosts, now := time.monotonic())
                 worker_count = max(1, readiness.worker_count)
                 if readiness.ready_count / worker_count >= fraction:
                     return

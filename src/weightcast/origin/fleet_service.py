@@ -96,6 +96,7 @@ class FleetService:
         self._root_announcer = RootAnnouncer(router, self._topology.list_roots)
         self._planner = ReplicaPlanner()
         self._links: dict[str, _HostLink] = {}
+        self._relayed_reports: dict[str, HostReport] = {}  # Since the last on the host's own link.
         self._addresses: dict[Connection, str] = {}
         self._push_addresses: OrderedDict[str, None] = OrderedDict()  # A queue without repeats.
         self._shared_address_deadlines: dict[str, float] = {}
@@ -119,7 +120,7 @@ class FleetService:
             self._is_planning_due.set,
         )
         router.add(Heartbeat, self._handle_heartbeat)
-        router.add(RelayedHeartbeat, self._handle_relayed_heartbeat)
+        router.add(RelayedHeartbeat, lambda _, message: self._record_relayed_report(message.report))
         router.add(ReadRosterSummary, lambda _connection, _message: self.get_summary())
         router.add(ReadRoster, self._read_roster)
         router.add(RequestVersion, self._handle_version_request)
@@ -154,6 +155,7 @@ class FleetService:
             if (old_link := self._links.get(report.address)) and old_link.connection is connection:
                 self._remove_host(report.address, "disconnected")
             return self.get_summary()
+        self._relayed_reports.pop(report.address, None)
         if self._is_address_shared(report.address, connection):
             report = replace(report, link_error=SHARED_ADDRESS_ERROR)
         for origin in self._list_relay_targets(heartbeat.relay_indexes):
@@ -172,12 +174,13 @@ class FleetService:
             self._roster_changed.set()
         return self.get_summary()
 
-    def _handle_relayed_heartbeat(self, _: Connection, heartbeat: RelayedHeartbeat) -> None:
+    def _record_relayed_report(self, report: HostReport) -> None:
         """Such a host leaves the roster when it is silent. Its own link takes precedence."""
-        report = heartbeat.report
-        if is_other_cluster(report.cluster_id, self._cluster_id) or report.address in self._links:
+        if is_other_cluster(report.cluster_id, self._cluster_id):
             return
-        if self.roster.record_report(report, self._clock_seconds):
+        if report.address in self._links:
+            self._relayed_reports[report.address] = report
+        elif self.roster.record_report(report, self._clock_seconds):
             self._planner.update_host(report, is_follower=False, adopts_plan=True)
             self._is_planning_due.set()
             self._roster_changed.set()
@@ -236,6 +239,8 @@ class FleetService:
         self._shared_address_deadlines.pop(address, None)
         self.roster.remove_host(address)
         self._planner.remove_host(address)
+        if (report := self._relayed_reports.pop(address, None)) is not None:
+            self._record_relayed_report(report)  # Only its link has failed, so no reader misses it.
         self._rebuild_trees()
         self._is_planning_due.set()
         self._roster_changed.set()
