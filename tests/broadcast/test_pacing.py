@@ -59,7 +59,7 @@ def draw_costs(total_seconds):
 def test_update_runs_at_an_even_rate_until_its_deadline(total_seconds):
     duration_seconds, peak_seconds = run_update(draw_costs(total_seconds), MIN_SPARE_SHARE)
     assert -DEADLINE_MARGIN_SECONDS < duration_seconds - MAX_UPDATE_SECONDS < 0.3
-    assert peak_seconds < 1.3 * total_seconds / (MAX_UPDATE_SECONDS - DEADLINE_MARGIN_SECONDS)
+    assert peak_seconds < 1.3 * total_seconds / MAX_UPDATE_SECONDS
 
 
 def test_cost_of_the_first_chunks_is_not_extrapolated():

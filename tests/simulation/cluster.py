@@ -201,6 +201,7 @@ class Cluster:
                 model_bytes=shape.model_bytes,
                 step_read_bytes=STEP_READ_BYTES,
                 max_resident_versions=shape.max_resident_versions,
+                lease_seconds=shape.lease_seconds,
                 max_pin_seconds=shape.max_pin_seconds,
                 seed=seed,
                 is_in_place=shape.is_in_place,

@@ -279,6 +279,17 @@ SIMULATED_DEFECTS = {
     "recheck_does_not_revoke": SimulatedDefect(
         "flipped_bit", "P1", [Defect(SlotMonitor._repeat_recheck, "if cause:", "if False:")]
     ),
+    "limit_stays_raised_after_a_compaction": SimulatedDefect(
+        "compaction",
+        "archive limit",
+        [
+            Defect(
+                ContentService._compact_oldest_version,
+                "logger.info(",
+                "store.limit_bytes = (560 + 256) << 10; logger.info(",
+            )
+        ],
+    ),
     # Pacing.
     "streams_are_not_paced": SimulatedDefect(
         "returning_inference",
@@ -302,7 +313,7 @@ SIMULATED_DEFECTS = {
         [Defect(compute_required_rate, "return cpu_seconds /", "return 5 * cpu_seconds /")],
     ),
     "pacing_delays_a_small_update": SimulatedDefect(
-        "returning_inference", "P4", [Defect(compute_spare_rate, "MIN_SPARE_SHARE", "0.01")]
+        "returning_inference", "P4", [Defect(compute_spare_rate, "MIN_SPARE_SHARE", "0.024")]
     ),
     "allocation_is_not_paced": SimulatedDefect(
         "even_rate",

@@ -49,6 +49,8 @@ class Invariants(logging.Handler):
         wrap_function(Replica, "learn_entry", self._check_entry)
         wrap_function(LocalVersions, "check_admission", self._check_admission)
         wrap_function(ArchiveStore, "remove_packs", self._check_removal)
+        if cluster.shape.archive_limit_bytes:
+            wrap_function(ArchiveStore, "_take_space", self._check_archive_limit)
         wrap_function(os, "mkdir", self._check_slot_count)
         wrap_function(Host, "commit", self._check_content)
 
@@ -143,6 +145,26 @@ class Invariants(logging.Handler):
                     kernel.fail("P2", f"{kernel.process.name} drops a pack of {entry}")
         self.counts["dropped_pack"] += len(update_ids)
         return remove(store, update_ids)
+
+    def _check_archive_limit(
+        self, take_space: Callable, store: ArchiveStore, byte_count: int, *, may_exceed_limit: bool
+    ) -> None:
+        """Only a compaction or a repair in progress may exceed the limit."""
+
+        def measure_excess() -> tuple[int, bool]:
+            paths = [path for path in store.directory.iterdir() if path.stem in store.packs]
+            total_bytes = sum(path.stat().st_size for path in paths) + byte_count
+            limit_bytes = self._cluster.shape.archive_limit_bytes
+            return total_bytes - limit_bytes, store.unlimited_writer_lock.locked()
+
+        # The call may drop packs, and another thread may seal one before it returns.
+        previous_bytes, was_rewriting = measure_excess()
+        take_space(store, byte_count, may_exceed_limit=may_exceed_limit)
+        excess_bytes, is_rewriting = measure_excess()
+        if byte_count > 0 and min(previous_bytes, excess_bytes) > 0:
+            self.counts["write_above_archive_limit"] += 1
+            if not (was_rewriting or is_rewriting):
+                kernel.fail("archive limit", f"{kernel.process.name} stores {excess_bytes=}")
 
     def _check_slot_count(
         self, create_directory: Callable, *arguments: Any, **options: Any

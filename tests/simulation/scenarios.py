@@ -491,6 +491,18 @@ def publish_at_archive_limit(world: World) -> None:
         kernel.fail("retention", "the archive dropped no pack at its limit")
 
 
+@add_schedule(
+    "compaction", max_pin_seconds=0.5, model_bytes=256 * KIB, archive_limit_bytes=560 * KIB
+)
+def fill_archive_with_one_chain(world: World) -> None:
+    """A full copy would leave no space for an upload, so only a compaction shortens the chain."""
+    world.training.has_uniform_updates = True
+    for _ in range(45):
+        world.publish_versions(is_dense=False)
+        kernel.sleep(0.2)
+    require_events(world, "dropped_pack")
+
+
 def outpace_host(
     world: World, interval_seconds: float, bytes_per_second: float, timeout_seconds: float
 ) -> None:
@@ -648,7 +660,7 @@ def pace_only_saturated_host(world: World) -> None:
     machine.saturation_start_seconds = kernel.now_seconds
     kernel.sleep(DETECTION_SECONDS + WINDOW_SECONDS)
     strict_machines.append(machine)
-    world.timeout_seconds = 10.0  # With its pages, the update takes 8.2 s at 3% of the core.
+    world.timeout_seconds = 7.5  # The update takes 6 s at 3% of the core, and its ramp 0.8 s.
     world.advance_fleet()
     require_events(world, "paced_window")
 
@@ -671,8 +683,8 @@ def update_at_pacing_deadline(world: World) -> None:
 
 
 @add_schedule("even_rate", host_core_count=1, saturated_host_count=1, model_bytes=28 * MIB)
-def spread_update_evenly(world: World, cpu_time_multiplier: float = 21.0) -> None:
-    """A restarted agent allocates two slots. An update needs 5% of the core, with its pages."""
+def spread_update_evenly(world: World, cpu_time_multiplier: float = 30.0) -> None:
+    """A restarted agent allocates two slots. An update needs 7% of the core, with its pages."""
     agent = world.cluster.agents[0]
     with world.injector.kill(agent):
         agent.machine.cpu_time_multiplier = 30.0
@@ -687,8 +699,8 @@ def spread_update_evenly(world: World, cpu_time_multiplier: float = 21.0) -> Non
 
 @add_schedule("costly_update", host_core_count=1, saturated_host_count=1, model_bytes=28 * MIB)
 def spread_costly_update_evenly(world: World) -> None:
-    """The update needs 7% of the core. It fails P7: see tests/known_issues."""
-    spread_update_evenly(world, cpu_time_multiplier=30.0)
+    """The update needs 12% of the core. It fails P7: see tests/known_issues."""
+    spread_update_evenly(world, cpu_time_multiplier=50.0)
 
 
 @add_schedule(

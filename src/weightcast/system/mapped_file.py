@@ -16,7 +16,7 @@ from weightcast.system.available_memory import STAT_BLOCK_SIZE, MemoryLimitError
 from weightcast.system.huge_pages import HUGE_PAGE_SIZE, allocate_huge_pages
 
 NO_DESCRIPTOR = -1
-ALLOCATION_STEP_BYTES = 4 << 20
+ALLOCATION_STEP_BYTES = HUGE_PAGE_SIZE  # The pacer cannot pause a thread within a step.
 _MAP_FIXED = 0x10
 _MADV_POPULATE_WRITE = 23
 _call_mmap = ctypes.CFUNCTYPE(

@@ -17,7 +17,7 @@ MIN_SPARE_SHARE = 0.03
 LOAD_MARGIN_MULTIPLE = 1.5
 MAX_UPDATE_SECONDS = 20.0  # From the commit. The rest of P4's 30 s is for the engine's load.
 MAX_PACED_LAG = MAX_VERSION_LAG - 0.5  # In publish intervals: 1.5 before a refusal under P5.
-DEADLINE_MARGIN_SECONDS = 2.0  # Absorbs an underestimate, which would otherwise end in a burst.
+DEADLINE_MARGIN_SECONDS = 1.0  # Absorbs an underestimate, which would otherwise end in a burst.
 # Progress counts as at least the smaller of these, and as less near the deadline. An extrapolation
 # from the first few chunks would triple the rate.
 MIN_SAMPLE_SHARE = 0.2
