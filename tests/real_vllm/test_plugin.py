@@ -1,6 +1,7 @@
 """The plugin in vLLM's CPU build, behind a worker and a gateway. `scripts/test-vllm` runs these."""
 
 import asyncio
+import contextlib
 import json
 import re
 import shlex
@@ -16,7 +17,10 @@ import weightcast
 from tests.support.cluster import wait_until_async
 from tests.support.tiny_model import write_tiny_model
 from tests.support.vllm_fleet import FAULT_ARGUMENT, VLLM_ARGUMENTS, VLLM_COMMAND, open_vllm_fleet
+from weightcast.engines.external.client import UNIX_SOCKET_URL, ServerClient, ServerError
+from weightcast.engines.external.vllm import VllmApi
 from weightcast.engines.vllm_plugin.protocol import PLUGIN_ARGUMENTS, PluginRequest, RankReport
+from weightcast.system.tasks import cancel_tasks
 
 pytestmark = pytest.mark.timeout(560)
 
@@ -104,11 +108,29 @@ async def test_patched_engine_equals_one_that_starts_from_the_slot(fleet, learne
         assert read_last_count(worker, "written_bytes") <= max_written_share * model_bytes
         assert read_last_count(worker, "verified_bytes") >= model_bytes
         assert read_last_count(worker, "unverified_parameter_count") == 0
-    fleet.servers[0].terminate(10)  # It ends the ranks, but can wait for the worker's connection.
-    fleet.servers[0].restart()
+    assert fleet.servers[0].terminate() is not None
+    fleet.servers[0].start()
     await fleet.wait_for_version(5)
     assert read_last_count(worker, "written_bytes") == 0
     assert await learner.check_logprobs(fleet) == logprobs
+
+
+async def test_server_exits_although_checks_arrive_while_it_stops(fleet, learner):
+    async def repeat_checks() -> None:
+        while server.is_running:
+            with contextlib.suppress(ServerError):
+                await VllmApi(client).read_label()
+            await asyncio.sleep(0.001)
+
+    await fleet.add_reloading_worker()
+    await fleet.serve_directory(learner.save_step(0.02))
+    (server,) = fleet.servers
+    client = ServerClient(UNIX_SOCKET_URL, 120, socket_path=fleet.get_socket_path())
+    checks = asyncio.create_task(repeat_checks())
+    exit_status = await asyncio.to_thread(server.terminate)
+    await cancel_tasks([checks])
+    await client.close()
+    assert exit_status is not None
 
 
 async def test_faults_are_named_and_repaired_before_a_request(fleet, learner, tmp_path):

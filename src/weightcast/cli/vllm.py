@@ -60,6 +60,7 @@ def run_vllm(
     command = [
         *(sys.executable, "-P", "-m", "vllm.entrypoints.launchers.api_server.entry"),
         *("--model", str(model_directory), "--uds", str(socket), *PLUGIN_ARGUMENTS),
+        *("--middleware", "weightcast.engines.vllm_plugin.shutdown.StoppedEngineMiddleware"),
         *("--model-loader-extra-config", loader_settings, *(arguments or ())),
     ]
     environment = {k: v for k, v in os.environ.items() if not k.startswith("WEIGHTCAST_")}
