@@ -97,13 +97,15 @@ def sample_resources(harness: Harness, path: Path, interval_seconds: float) -> I
         sampler.join()
 
 
-def compute_window_medians(values: list[float]) -> list[float]:
+def compute_window_levels(values: list[float], metric: str) -> list[float]:
+    """Return each window's median. Freed memory stays private until a trim, so take its minimum."""
     bounds = [len(values) * index // WINDOW_COUNT for index in range(WINDOW_COUNT + 1)]
-    return [round(median(values[start:end]), 1) for start, end in pairwise(bounds)]
+    compute_level = min if metric == "private_mib" else median
+    return [round(compute_level(values[start:end]), 1) for start, end in pairwise(bounds)]
 
 
 def summarize_samples(path: Path, archive_limit_mib: int) -> tuple[dict[str, Any], list[str]]:
-    """Return each role's highest window medians and peak, and a message for each growth.
+    """Return each role's highest window levels and peak, and a message for each growth.
 
     The first half of a run is warm-up: slots and thread pools fill. Growth is a rise from the
     second or third window to the last. An archive grows by design, but only to its limit.
@@ -119,12 +121,14 @@ def summarize_samples(path: Path, archive_limit_mib: int) -> tuple[dict[str, Any
     messages = []
     for (role, metric), values_by_name in sorted(series.items()):
         rows = [
-            compute_window_medians(v) for v in values_by_name.values() if len(v) >= WINDOW_COUNT
+            compute_window_levels(v, metric)
+            for v in values_by_name.values()
+            if len(v) >= WINDOW_COUNT
         ]
-        medians = [max(column) for column in zip(*rows, strict=True)]
+        levels = [max(column) for column in zip(*rows, strict=True)]
         peak = max(max(values) for values in values_by_name.values())
-        summary[role][metric] = {"window_medians": medians, "peak": round(peak, 1)}
-        baseline = max(medians[1 : WINDOW_COUNT // 2 + 1])
+        summary[role][metric] = {"window_levels": levels, "peak": round(peak, 1)}
+        baseline = max(levels[1 : WINDOW_COUNT // 2 + 1])
         absolute_tolerance, relative_tolerance = GROWTH_TOLERANCES[metric]
         if role == "origin" and metric in ("directory_mib", "file_count"):
             if metric == "directory_mib" and peak > archive_limit_mib + DATABASE_ALLOWANCE_MIB:
@@ -133,6 +137,6 @@ def summarize_samples(path: Path, archive_limit_mib: int) -> tuple[dict[str, Any
             limit_mib = max(series["publisher", metric]["publisher"])
             if peak > limit_mib + absolute_tolerance:
                 messages.append(f"an encoder maps {peak=:.1f} MiB, its publisher {limit_mib=:.1f}")
-        elif medians[-1] > baseline * (1 + relative_tolerance) + absolute_tolerance:
-            messages.append(f"{metric} of {role=} grew: window_medians={medians}")
+        elif levels[-1] > baseline * (1 + relative_tolerance) + absolute_tolerance:
+            messages.append(f"{metric} of {role=} grew: window_levels={levels}")
     return summary, messages

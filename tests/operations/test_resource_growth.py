@@ -27,6 +27,17 @@ def test_growth_is_reported_after_the_warm_up(tmp_path, name, metric, values, is
     assert len(messages) == is_growth
 
 
+@pytest.mark.parametrize(("leaked_mib", "is_growth"), [(0, False), (4, True)])
+def test_freed_buffers_that_await_a_trim_are_not_growth(tmp_path, leaked_mib, is_growth):
+    values = 4 * ([37] * 6 + [42] * 4) + [37 + leaked_mib] * 4 + [42 + leaked_mib] * 6
+    samples = [{"processes": {"origin0": {"private_mib": value}}} for value in values]
+    (path := tmp_path / "samples.jsonl").write_text("\n".join(map(json.dumps, samples)))
+
+    _, messages = summarize_samples(path, archive_limit_mib=128)
+
+    assert len(messages) == is_growth
+
+
 @pytest.mark.parametrize(("last_mib", "is_growth"), [(128, False), (160, True)])
 def test_encoder_may_map_no_more_than_its_publisher(tmp_path, last_mib, is_growth):
     path = tmp_path / "samples.jsonl"
