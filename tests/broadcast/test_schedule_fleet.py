@@ -252,8 +252,7 @@ def test_healthy_hosts_finish_with_bounded_traffic(faults, target):
         # Roots that download but relay nothing take a whole sparse update each, and so can the
         # hosts that then fall back, before any of them has shared a chunk.
         is_unshared = target == "roots" and CHUNK_COUNT == 64 and set(faults) & set(FAULTS[3:])
-        unshared_copies = (STRIPE_COUNT + MAX_FALLBACK_COUNT + 2) / len(fleet.origins)
-        assert origin_copies <= (unshared_copies if is_unshared else 4), context
+        assert origin_copies <= (5.5 if is_unshared else 4), context
 
 
 def test_seed_reproduces_the_result():

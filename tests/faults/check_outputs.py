@@ -174,11 +174,10 @@ def _find_ending_defect(completion: Completion, timeline: FaultTimeline) -> str 
 def check_sessions(history: History) -> Iterator[Violation]:
     """P6: a session keeps its version, and never runs again after deletion or expiry."""
     sessions = {session.session_id: session for session in history.get_records(Session)}
-    deletions = {
-        deletion.session_id: deletion
-        for deletion in reversed(history.get_records(SessionDeletion))
-        if deletion.is_acknowledged
-    }
+    deletions: dict[str, list[SessionDeletion]] = defaultdict(list)
+    for deletion in history.get_records(SessionDeletion):
+        if deletion.is_acknowledged:
+            deletions[deletion.session_id].append(deletion)
     restores = history.get_records(Restore)
 
     def is_undone(deletion: SessionDeletion, time: float) -> bool:
@@ -189,10 +188,12 @@ def check_sessions(history: History) -> Iterator[Violation]:
     for completion in history.get_records(Completion):
         if completion.session_id is None or not completion.labels:
             continue
-        session, deletion = (
-            sessions.get(completion.session_id),
-            deletions.get(completion.session_id),
-        )
+        session = sessions.get(completion.session_id)
+        earlier_deletions = [
+            deletion
+            for deletion in deletions[completion.session_id]
+            if deletion.end < completion.start and not is_undone(deletion, completion.end)
+        ]
         lifetime_seconds = history.setup.max_pin_seconds + EXPIRY_MARGIN_SECONDS
         if session is None:
             yield Violation("P6", "an unknown session got a pin", (completion,))
@@ -200,9 +201,8 @@ def check_sessions(history: History) -> Iterator[Violation]:
             yield Violation("P6", "a session changed its version", (session, completion))
         elif session.digest not in (None, completion.labels[0][1]):
             yield Violation("P6", "a session changed its digest", (session, completion))
-        elif (
-            deletion and deletion.end < completion.start and not is_undone(deletion, completion.end)
-        ):
-            yield Violation("P6", "a deleted session ran", (session, deletion, completion))
+        elif earlier_deletions:
+            records = (session, *earlier_deletions, completion)
+            yield Violation("P6", "a deleted session ran", records)
         elif completion.start > session.end + lifetime_seconds:
             yield Violation("P6", "an expired session ran", (session, completion))

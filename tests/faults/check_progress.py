@@ -48,7 +48,7 @@ def check_activation(
     workers: dict[str, VersionObservations],
     timeline: FaultTimeline,
 ) -> Iterator[Violation]:
-    """P4: no worker is connected for 30 s after a publication without serving it.
+    """P4: no worker is connected for 30 s in total after a publication without serving it.
 
     An engine that holds one version may keep an old one for as long as requests run on it. While a
     worker admits nothing, its version is unknown, so a request on any old version excuses it.
@@ -69,13 +69,14 @@ def check_activation(
         yield from _check_keeper_count(pins, log, workers, timeline, history_end)
         yield from _check_kept_versions(history, pins, log, timeline)
     for worker, observations in workers.items():
-        impairments = timeline.get_worker_faults(worker) + timeline.quorum_outages + keeping_spans
+        restarts = timeline.list_worker_restarts(worker) + keeping_spans
+        impairments = timeline.get_worker_faults(worker) + timeline.quorum_outages
         for version in sorted(filterfalse(log.is_unloadable, log.entries)):
             published_time = log.published.find_first_time(version)
             served_time = min(observations.find_first_time(version), history_end)
             if served_time - published_time <= ACTIVATION_LIMIT_SECONDS:
                 continue
-            delay_seconds = find_longest_gap(impairments, published_time, served_time)
+            delay_seconds = find_longest_gap(restarts, published_time, served_time, impairments)
             if delay_seconds > ACTIVATION_LIMIT_SECONDS:
                 message = (
                     f"{worker} was healthy for {delay_seconds:.1f} s after {published_time=:.3f} "

@@ -5,8 +5,12 @@ from hashlib import sha256
 import pytest
 from msgspec.structs import replace
 
+from tests.faults.check_availability import check_previous_version
+from tests.faults.check_log import ObservedLog
+from tests.faults.check_outputs import observe_workers
 from tests.faults.checker import check_history
 from tests.faults.history import (
+    ROLLBACK_PUBLISHER,
     Completion,
     Entry,
     Fault,
@@ -16,6 +20,7 @@ from tests.faults.history import (
     Publish,
     Record,
     Restore,
+    Revocation,
     Session,
     SessionDeletion,
     Setup,
@@ -24,6 +29,7 @@ from tests.faults.history import (
     read_history,
 )
 from tests.faults.reference import Content, WeightsBuilder, compute_tokens
+from tests.faults.timeline import FaultTimeline
 
 WORKER, OTHER_WORKER, GATEWAY = "host1:2", "host2:2", "host3:2"
 SETUP = Setup(
@@ -98,6 +104,14 @@ TIMED_OUT_PUBLISH = replace(FAILED_PUBLISH, end=100)
 FAILED_FETCH = Fetch(version=2, start=8, end=9, weights_sha256=None)
 FAILED_READ = LogRead(start=8, end=9, entries=None)
 ORIGIN_OUTAGE = Fault(kind="kill", targets=["origin1", "origin2"], start=7.5)
+HOST_FAULT = Fault(kind="kill", targets=["host2"], start=6.9)
+SHORT_PAUSE = Fault(kind="pause", targets=["host2"], start=20, end=20.1)
+RETRIES = [replace(FAILED_PUBLISH, start=start, end=start + 5) for start in range(7, 100, 6)]
+NO_SPACE = replace(FAILED_PUBLISH, error="InsufficientSpaceError", start=80, end=81)
+FULL_DISKS = replace(ORIGIN_OUTAGE, kind="full_disk", end=9)
+REFUSED_ROLLBACK = replace(
+    NO_SPACE, publisher=ROLLBACK_PUBLISHER, content=Content(1, 2), error="VersionUnavailableError"
+)
 RANK_FAILURE = replace(FAILED_PUBLISH, rank=1, error="RankFailedError")
 RANK_FAULT = Fault(kind="kill", targets=[], start=7.1, end=7.2)
 SEEDLESS = create_output(6, 8, seed=None, is_seed_omitted=True, reported_seeds=[0])
@@ -151,7 +165,15 @@ CORRECT_CASES = {
     "fetch without a majority": [FAILED_FETCH, ORIGIN_OUTAGE],
     "fetch after the last pin": [replace(FAILED_FETCH, start=907, end=908)],
     "publish and read without a majority": [TIMED_OUT_PUBLISH, FAILED_READ, ORIGIN_OUTAGE],
-    "publish waits for a lease": [replace(TIMED_OUT_PUBLISH, end=67)],
+    "publish waits for a lease": [replace(TIMED_OUT_PUBLISH, end=67), HOST_FAULT],
+    "retries wait for a lease": [*RETRIES[:12], HOST_FAULT],
+    "separate short timeouts": RETRIES[::2],
+    "full disks of a majority": [NO_SPACE, replace(FULL_DISKS, end=90)],
+    "rollback to a revoked version": [
+        Revocation(version=2, start=7, end=8, is_confirmed=True),
+        REFUSED_ROLLBACK,
+    ],
+    "restart repeats an update": [*LAGGING_WORKER, replace(SHORT_PAUSE, kind="kill")],
     "correct fetch": [
         Fetch(version=2, start=8, end=9, weights_sha256=sha256(build_weights(2)).hexdigest())
     ],
@@ -214,6 +236,12 @@ VIOLATING_CASES = {
         *LAGGING_WORKER,
         Fault(kind="kill", targets=["origin1"], start=7),
     ],
+    "P4 short pause does not restart the time": [*LAGGING_WORKER, SHORT_PAUSE],
+    "P4 short outage does not restart the time": [
+        *LAGGING_WORKER,
+        create_output(7, 50, WORKER),
+        replace(ORIGIN_OUTAGE, start=25, end=26),
+    ],
     "P5 lag of four": [create_output(2, 8)],
     "P5 stale session": [Session(session_id="stale", version=2, start=8, end=8.1)],
     "P6 truncated output": [create_output(6, 8, token_ids=TOKENS[:3])],
@@ -223,12 +251,32 @@ VIOLATING_CASES = {
     "P6 altered resumption runs": [create_output(6, 8, resumed_version=6, is_resume_altered=True)],
     "P6 session switches": [create_output(6, 8, session_id="session")],
     "P6 deleted session runs": [create_output(2, 10, session_id="session")],
+    "P6 restore undoes a deletion that its backup has": [
+        replace(RESTORE[0], head_version=HEAD_VERSION, backup_start=10),
+        RESTORE[1],
+        create_output(2, 30, session_id="session"),
+    ],
+    "P6 revived session runs after another deletion": [
+        *RESTORE,
+        SessionDeletion(session_id="session", is_acknowledged=True, start=25, end=25.1),
+        create_output(2, 30, session_id="session"),
+    ],
     "P8 needless abort": [ABORT],
     "P8 open session expires": [
         replace(ABORT, error_code="session_expired", session_id="session", labels=[], token_ids=[]),
         Fault(kind="kill", targets=["host1", "host2"], start=8),
     ],
     "availability of publish": [TIMED_OUT_PUBLISH],
+    "availability without a lease to wait for": [replace(TIMED_OUT_PUBLISH, end=67)],
+    "availability to retries with short timeouts": [*RETRIES, HOST_FAULT],
+    "availability after an immediate error": [replace(FAILED_PUBLISH, error="ProtocolError")],
+    "availability of rollback": [REFUSED_ROLLBACK],
+    "availability long after full disks": [NO_SPACE, FULL_DISKS],
+    "availability with one full disk": [NO_SPACE, replace(FULL_DISKS, targets=["origin1"], end=90)],
+    "availability to a publisher after a rollback": [
+        create_publish(7, publisher=ROLLBACK_PUBLISHER),
+        create_publish(8, version=None, digest=None, error="PublisherFencedError"),
+    ],
     "availability of the log": [FAILED_READ],
     "availability of space": [replace(FAILED_PUBLISH, error="InsufficientSpaceError")],
     "availability to the only publisher": [replace(FAILED_PUBLISH, error="PublisherFencedError")],
@@ -265,6 +313,33 @@ def test_released_pin_explains_an_abort_for_one_second(release_time: float, expe
     assert report.violated_promises == expected, report.format_violations()
     # An idle session in place of the long request explains nothing.
     assert check_history(create_history(released, abort)).violated_promises == {"P8"}
+
+
+@pytest.mark.parametrize(
+    ("start", "faults", "expected"),
+    [(900, [], set()), (950, [], {"availability"}), (950, [replace(ORIGIN_OUTAGE, end=90)], set())],
+)
+def test_only_protected_versions_fill_an_archive(start: float, faults, expected: set[str]):
+    """Six versions are protected until time 905, and four after 907."""
+    history = create_history(replace(NO_SPACE, start=start, end=start + 1), *faults)
+    history.setup = replace(SETUP, archive_limit_bytes=9 * SETUP.model_bytes)
+    assert check_history(history).violated_promises == expected
+
+
+@pytest.mark.parametrize(
+    ("pause_seconds", "period_seconds", "expected"),
+    [(4, 44, set()), (11, 200, {"availability"}), (4, 5, {"availability"})],
+)
+def test_failed_reloads_pause_a_worker_for_a_bounded_time(pause_seconds, period_seconds, expected):
+    history = create_history(UNLOADABLE[0])
+    history.setup = replace(SETUP, engine="reload")
+    for start in range(8, 100, period_seconds):
+        history.add_record(create_output(6, start, WORKER))
+        history.add_record(replace(REFUSAL, start=start + pause_seconds, end=start + pause_seconds))
+    violations = check_previous_version(
+        history, ObservedLog(history), observe_workers(history), FaultTimeline(history)
+    )
+    assert {violation.promise for violation in violations} == expected
 
 
 @pytest.mark.parametrize("name", CORRECT_CASES)

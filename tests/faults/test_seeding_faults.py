@@ -1,8 +1,11 @@
 """Faults while ranks seed two replicas of two hosts, under load. The archive is a directory."""
 
+import random
+
 import pytest
 
 from tests.faults.harness import MIB, Harness, StartScenario
+from tests.faults.injector import flip_bytes
 from tests.faults.recorder import wait_until
 from tests.faults.test_broadcast_faults import read_link_bytes
 from tests.faults.workload import LoadProfile
@@ -64,10 +67,13 @@ def test_seeding_outlasts_restarted_corrupting_and_unreachable_hosts(start_seede
     injector, recorder, agents = harness.injector, harness.recorder, harness.cluster.agents
     with injector.slow_link(injector.learner_host, 5):
         version = commit_before_seeding_ends(harness)
-        # P1 assumes that root does not write to the slots of a running worker.
-        host = injector.get_host_processes(agents[1])
-        with injector.kill(agents[0], disk="empty"), injector.kill(*host, disk="corrupt"):
-            pass
+        # The worker keeps its pins. It is paused until its agent has checked the slots, because
+        # nothing else does: see `no_token_comes_from_changed_slot_bytes` in tests/known_issues.
+        with injector.pause(*harness.cluster.get_agent_workers(agents[1])):
+            with injector.kill(agents[0], disk="empty"), injector.kill(agents[1], disk="corrupt"):
+                for path in agents[1].data_directory.rglob("*.safetensors"):
+                    flip_bytes(path, random.Random(0), 1000)
+            wait_until(lambda: harness.is_healthy(agents[1]), "the agent had a lease")
     recorder.wait_until_served(version)
 
     with injector.corrupt_packets(agents[0].host):

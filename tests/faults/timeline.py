@@ -1,7 +1,7 @@
 """Derives from the fault schedule when each node, and the origin quorum, was impaired."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import combinations
 
 from tests.faults.history import Fault, History, format_server_target
@@ -14,21 +14,49 @@ FAULT_MARGIN_SECONDS = 1.0
 # A restarted origin counts as failed until it has recovered and refilled its archive. Clients
 # cannot observe that, so a second origin fault within this time counts as simultaneous.
 ORIGIN_RECOVERY_SECONDS = 2.0
+# A host keeps its download and its load through these faults. After any other, it may start again.
+SUSPENDING_FAULT_KINDS = (
+    "pause",
+    "partition",
+    "inbound_partition",
+    "outbound_partition",
+    "zone_partition",
+    "slow_link",
+    "corrupt_packets",
+    "connection_reset",
+    "corruption",
+    "delay",
+    "loss",
+    "overloaded_processor",
+)
 
 
 def overlaps(intervals: Iterable[Interval], start: float, end: float) -> bool:
     return any(first <= end and start <= last for first, last in intervals)
 
 
-def find_longest_gap(intervals: Iterable[Interval], start: float, end: float) -> float:
-    """Return the length of the longest part of [start, end] that no interval covers."""
-    longest, position = 0.0, start
-    for first, last in sorted(intervals):
-        if first >= end:
-            break
-        longest = max(longest, first - position)
+def list_gaps(intervals: Iterable[Interval], start: float, end: float) -> list[Interval]:
+    """Return the parts of [start, end] that no interval covers."""
+    gaps, position = [], start
+    for first, last in [*sorted(intervals), (end, end)]:
+        if position < min(first, end):
+            gaps.append((position, min(first, end)))
         position = max(position, last)
-    return max(longest, end - position)
+    return gaps
+
+
+def find_longest_gap(
+    intervals: Iterable[Interval], start: float, end: float, suspensions: Sequence[Interval] = ()
+) -> float:
+    """Return the length of the longest part of [start, end] that no interval covers.
+
+    Time in `suspensions` does not count, but does not end a part either.
+    """
+    lengths = (
+        sum(last - first for first, last in list_gaps(suspensions, *gap))
+        for gap in list_gaps(intervals, start, end)
+    )
+    return max(lengths, default=0.0)
 
 
 class FaultTimeline:
@@ -38,6 +66,11 @@ class FaultTimeline:
         self._intervals: dict[str, list[Interval]] = {}
         self.all_intervals = [self._get_interval(fault) for fault in self._faults]
         self.learner_faults = [self._get_interval(f) for f in self._faults if not f.targets]
+        self.full_origin_disks = [
+            self._get_interval(fault)
+            for fault in self._faults
+            if fault.kind.startswith("full_disk") and any(map(fault.affects, setup.origins))
+        ]
         self.quorum_outages = self._find_quorum_outages(setup.origins)
 
     @staticmethod
@@ -56,6 +89,15 @@ class FaultTimeline:
         """Return the faults of a worker, its agent, its replica and its external servers."""
         targets = [*self._setup.list_dependencies(address), format_server_target(address)]
         return [interval for target in targets for interval in self.get_process_faults(target)]
+
+    def list_worker_restarts(self, address: str) -> list[Interval]:
+        """Return those of `get_worker_faults` that may discard the progress of an update."""
+        restarts = {
+            self._get_interval(fault)
+            for fault in self._faults
+            if not fault.kind.startswith(SUSPENDING_FAULT_KINDS)
+        }
+        return [interval for interval in self.get_worker_faults(address) if interval in restarts]
 
     def count_healthy_hosts(self, start: float, end: float) -> int:
         impaired_hosts = {

@@ -3,6 +3,7 @@
 `python -m tests.operations.test_wire_format` prints the fingerprint of the present messages.
 """
 
+import enum
 import hashlib
 import importlib
 from pathlib import Path
@@ -14,14 +15,16 @@ from weightcast.broadcast import streams
 from weightcast.transport import framing
 from weightcast.transport.handshake import PROTOCOL_VERSION
 
-# By protocol version.
+# By protocol version. Those up to 4 omit enumerations and named tuples.
 FINGERPRINTS = {
     2: "de015e5023091be7",
     3: "3a6633c5d96ebd89",
     4: "d4a1e53b15a199aa",
-    5: "7cb07a32313dcb76",
+    5: "1df23ddadd1659d4",
 }
 OTHER_MODULES = (
+    "format.chunk_table",
+    "format.encoding",
     "format.manifest",
     "format.partition",
     "log.entry",
@@ -35,9 +38,15 @@ def describe_messages():
     for name in (*OTHER_MODULES, *(f"{path.parent.name}.messages" for path in paths)):
         module = importlib.import_module(f"weightcast.{name}")
         for value in vars(module).values():
-            if isinstance(value, msgspec.StructMeta) and value.__module__ == module.__name__:
-                fields = [(field.name, str(field.type)) for field in msgspec.structs.fields(value)]
+            if not isinstance(value, type) or value.__module__ != module.__name__:
+                continue
+            if isinstance(value, msgspec.StructMeta):
+                fields = [(f.encode_name, str(f.type)) for f in msgspec.structs.fields(value)]
                 yield f"{value.__name__} {value.__struct_config__.array_like} {fields}"
+            elif issubclass(value, enum.Enum):
+                yield f"{value.__name__} {[(member.name, member.value) for member in value]}"
+            elif issubclass(value, tuple):
+                yield f"{value.__name__} {value._fields}"
 
 
 def compute_fingerprint():
