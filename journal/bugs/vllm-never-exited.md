@@ -1,7 +1,7 @@
 # vLLM did not exit after SIGTERM
 
 - **Found by:** a test with vLLM's CPU build, which was then changed to kill the server after 10 s.
-- **Symptom:** the ranks ended, but the API server kept running. With continual checks, it was still there after 30 s in 3 of 3 runs.
+- **Symptom:** the ranks ended, but the API server kept running. With continual checks, it was still there after 30 s in 2 of 2 runs.
 - **Cause:** vLLM stops its engine before its listener. The worker's `/weight_info` that arrives between the two is never answered, and uvicorn waits for that handler without a timeout.
 - **Tried:** the worker closed its request once the server had stopped listening. uvicorn then waited for the handler's task instead of the connection.
 - **Fix:** `weightcast vllm` adds a middleware that fails that request once the engine has stopped. A server that is started otherwise needs the same option.
