@@ -1,5 +1,6 @@
 """A version that exceeds a control group's memory limit is refused before it is allocated."""
 
+import asyncio
 import os
 import tempfile
 from pathlib import Path
@@ -7,12 +8,15 @@ from pathlib import Path
 import numpy
 import pytest
 
+from tests.support.cluster import wait_until_async
 from tests.support.host import create_files, create_manifest, install_version, open_host
 from weightcast import InsufficientSpaceError, Publisher
-from weightcast.agent import memory_limit
+from weightcast.agent import memory_limit, retention
 from weightcast.config import GIB, MIB
+from weightcast.fleet.messages import RetentionPlan
 from weightcast.system import available_memory
 from weightcast.system.mapped_file import MappedFile
+from weightcast.system.tasks import cancel_tasks
 
 
 @pytest.fixture
@@ -49,6 +53,27 @@ async def test_host_keeps_updating_with_the_slots_that_fit(tmpfs_directory, limi
         await install_version(host, 3, create_files(3, 8 * MIB))
         assert host.get_versions() == [2, 3]
         assert host.get_state().resident_bytes < 17 * MIB
+
+
+async def test_host_reloads_once_it_has_space_again(tmpfs_directory, limit_memory, monkeypatch):
+    monkeypatch.setattr(retention, "RELOAD_RETRY_SECONDS", 0.05)
+    async with open_host(tmpfs_directory, 6) as host:
+
+        async def reload_version(version):
+            await host.acquire_slot(create_manifest(create_files(version)))
+
+        for version in (2, 3):
+            await install_version(host, version)
+        limit_memory(0)
+        controller = retention.RetentionController(host, reload_version)
+        controller.set_plan(RetentionPlan(1, (1, 2), reload_versions=(1,)))
+        task = asyncio.create_task(controller.run())
+        try:
+            await wait_until_async(lambda: controller.reload_counts["failed"])
+            limit_memory(GIB)
+            await wait_until_async(lambda: controller.reload_counts["succeeded"])
+        finally:
+            await cancel_tasks([task])
 
 
 async def test_version_that_exceeds_the_machines_memory_is_refused(

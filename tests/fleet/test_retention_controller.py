@@ -1,5 +1,6 @@
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -238,7 +239,8 @@ def test_unloadable_head_displaces_no_retained_version_and_blocks_no_reload():
 
 
 async def test_host_without_space_defers_a_reload_that_it_cannot_start(start_controller):
-    host, controller = start_controller({5: 0}, RetentionPlan(1, (1,), (), (1,)))
+    reload_version = AsyncMock(side_effect=InsufficientSpaceError("no space"))
+    host, controller = start_controller({5: 0}, RetentionPlan(1, (1,), (), (1,)), reload_version)
     host.is_space_limited = True
     await wait_until_async(controller.get_deferred_reload_versions, 5)
     assert controller.get_deferred_reload_versions() == (1,)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from weightcast.agent.fleet_reporter import ReportedHost
 from weightcast.errors import (
     ConnectionFailedError,
+    ErrorCode,
     InsufficientSpaceError,
     LimitExceededError,
     NotReadyError,
@@ -200,11 +201,14 @@ class RetentionController:
             resident.is_evicting and resident.pin_count for resident in state.versions
         )
         backup_versions = () if is_slot_needed else self._plan.released_versions
+        has_unknown_pins = any(w.refusal_code == ErrorCode.WORKER_LOST for w in state.workers)
         self._idle_start_times = {
             resident.version: self._idle_start_times.get(resident.version, now_seconds)
             for cost, resident in rank_eviction_candidates(state, self._plan)
             if cost is EvictionCost.NONE
-            and not (resident.is_evicting or resident.version in backup_versions)
+            and not (
+                has_unknown_pins or resident.is_evicting or resident.version in backup_versions
+            )
         }
         retirement_seconds = (
             EARLY_RETIREMENT_SECONDS if self._host.needs_allocation else IDLE_RETIREMENT_SECONDS
@@ -245,11 +249,9 @@ class RetentionController:
         missing_version = select_reload(state, self._plan)
         if missing_version is None or missing_version in self._reload_retry_times:
             return
-        if self._host.has_free_slot:
+        # Only an attempt shows whether there is space again. A failed one defers the reload.
+        if self._host.has_free_slot or (self._host.is_space_limited and not self._evicted_versions):
             self._reload = missing_version, tasks.create_task(self._run_reload(missing_version))
-        elif self._host.is_space_limited and not self._evicted_versions:
-            self._reload_retry_times[missing_version] = now_seconds + RELOAD_RETRY_SECONDS
-            self._deferred_versions.add(missing_version)  # The planner assigns another host.
 
     async def _run_reload(self, version: int) -> None:
         logger.info("reloading from the archive: version=%d", version)
