@@ -8,7 +8,6 @@ import tracemalloc
 import pytest
 
 from tests.archive.conftest import start_archive  # noqa: F401
-from tests.cluster.test_cluster_up import find_lease_marker
 from tests.log.test_abandoned_log import (
     append_everywhere,
     replace_directory,
@@ -20,12 +19,9 @@ from tests.log.test_log_follower import run_host
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, LogOrigins, run_log_origins
 from tests.support.log_scenarios import create_log
-from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 from weightcast.errors import OperationTimeoutError, VersionUnavailableError, WeightcastError
 from weightcast.log.evicted_entries import EvictedEntries
 from weightcast.log.lease_file import consume_leases
-from weightcast.log.messages import Ballot, Prepare, Vote
-from weightcast.log.storage import LogStorage
 
 
 def mark_open_bug(reason: str) -> pytest.MarkDecorator:
@@ -171,27 +167,3 @@ async def test_abandoned_disk_stays_inactive_while_a_peer_restarts(tmp_path):
         await origins.start_origin(0)
         await start_origins(origins, 1)
         assert origins.services[1].head.version == 1
-
-
-@mark_open_bug("a promise for the next version stores the entries before it")
-async def test_backup_has_the_weights_of_its_head_after_a_vote_on_the_next_version(tmp_path):
-    async with run_log_origins(tmp_path) as origins:
-        await append_everywhere(origins, "stored")
-        origins.indexes_without_content.add(0)
-        appender = await append_everywhere(origins, "arriving")
-        request = Prepare("cluster", Ballot(9, 1, "proposer"), appender.head)
-        await origins.connect()[0].call(request, Vote, timeout_seconds=60)
-        await origins.stop_origin(0)
-
-    with contextlib.closing(LogStorage(origins.directories[0])) as storage:
-        assert [entry.request_id for entry in storage.entries] == ["stored"]
-
-
-@mark_open_bug("the reaper does not know the marker's name")
-def test_killed_launcher_leaves_no_lease_marker(request):
-    with LocalCluster(ClusterSpec(origin_count=1, agent_count=0, gateway_count=0)) as cluster:
-        cluster.origins[0].terminate()
-        marker_path = find_lease_marker(cluster.origins[0].data_directory)
-        request.addfinalizer(lambda: marker_path.unlink(missing_ok=True))
-        cluster.reaper.close()  # The only cleanup that runs after SIGKILL.
-    assert not marker_path.exists()

@@ -1,30 +1,20 @@
 """Open bugs of an archive on storage, and of a restore without one."""
 
 import contextlib
-import shutil
 import time
-from unittest.mock import Mock
 
-import numpy as np
 import pytest
 
 import weightcast
 from tests.storage.test_archive_consistency import read_cluster_id
-from tests.support.log_scenarios import create_entry
 from tests.support.storage import StoredArchive
-from weightcast.archive.objects.bucket import Bucket
-from weightcast.archive.objects.catalog import ObjectCatalog
-from weightcast.archive.objects.log import ArchivedLog, LogRecord
 from weightcast.archive.objects.ownership import (
     claim_archive,
     register_cluster,
-    write_owner_addresses,
 )
 from weightcast.config import MIB
 from weightcast.errors import NotReadyError
 from weightcast.log.messages import AcquireLease, Outcome, Vote
-from weightcast.origin.copy_fence import CopyFence
-from weightcast.publisher import log_writer
 
 
 @pytest.fixture
@@ -62,33 +52,6 @@ def test_protected_versions_stay_within_the_limit(start_archive):
     assert archive.count_stored_bytes() <= 10 * MIB + archive.count_stored_bytes(1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only clocks order epochs that a restore has lost"
-)
-def test_a_new_learner_fences_the_survivor_of_a_restore_that_lost_two_epochs(
-    start_cluster, tmp_path, monkeypatch
-):
-    cluster = start_cluster(
-        origin_count=1, agent_count=0, gateway_count=0, init_arguments=["--lease-seconds=1"]
-    )
-    (origin,), weights = cluster.origins, {"w": np.zeros(8)}
-    origin.kill()
-    shutil.copytree(origin.data_directory, tmp_path / "backup")
-    origin.start()
-    with weightcast.Publisher() as predecessor:
-        predecessor.publish(weights)
-    with weightcast.Publisher() as survivor, weightcast.Publisher() as new_publisher:
-        survivor.publish(weights)
-        origin.kill()
-        shutil.rmtree(origin.data_directory)
-        shutil.copytree(tmp_path / "backup", origin.data_directory)
-        origin.start()
-        monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
-        new_publisher.publish(weights)
-        error = survivor.publish_async(weights).exception()
-    assert isinstance(error, weightcast.PublisherFencedError)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a storage outage")
 def test_superseded_cluster_without_its_storage_grants_no_lease(start_archive):
     old = start_archive()
@@ -110,34 +73,3 @@ def test_superseded_cluster_without_its_storage_grants_no_lease(start_archive):
     request = AcquireLease(read_cluster_id(old), "host", 1, 1, 1.0)
     with contextlib.suppress(NotReadyError):
         assert old.call_origin(old.origins[0], request, Vote).outcome is not Outcome.GRANTED
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy appends no claim")
-async def test_record_in_flight_is_refused_after_a_copy_has_taken_over(tmp_path):
-    bucket = Bucket(tmp_path.as_uri())
-    register_cluster(bucket, "cluster")
-    record = LogRecord(
-        claim_archive(bucket, "cluster").number + 1, "cluster", 1, create_entry(None, "late")
-    )
-    write_owner_addresses(bucket, "cluster", "original")
-    await CopyFence(ObjectCatalog(bucket), "cluster", ["copy"]).take_ownership()
-    assert ArchivedLog(bucket).append_record(record) != record
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit joins the storage threads")
-def test_origin_stops_while_its_storage_stalls(start_archive):
-    archive = start_archive()
-    (origin,), marker_path = archive.origins, archive.directory / "stall"
-    archive.restart_with_program(
-        origin,
-        "import os, time\n"
-        "from weightcast.origin import object_archive\n"
-        "def write_heartbeat(*arguments):\n"
-        f"    while os.path.exists({str(marker_path)!r}): time.sleep(0.05)\n"
-        "object_archive.write_heartbeat = write_heartbeat\n"
-        "object_archive.LAST_HEARTBEAT_TIMEOUT_SECONDS = 2\n",
-    )
-    marker_path.touch()
-    exit_status = origin.terminate(timeout_seconds=4)
-    marker_path.unlink()
-    assert exit_status == 0

@@ -5,9 +5,13 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from tests.storage.test_archive_consistency import back_up_origins, start_copy
+from tests.support.cluster import wait_until
+from tests.support.log_scenarios import create_entry
 from weightcast.archive.objects import ownership
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.catalog import ObjectCatalog
+from weightcast.archive.objects.log import ArchivedLog, LogRecord
 from weightcast.errors import ConfigurationError, InsufficientSpaceError, StorageUnavailableError
 from weightcast.log.messages import LeaseRecord
 from weightcast.origin import copy_fence
@@ -104,8 +108,7 @@ async def test_every_origin_of_a_waiting_copy_reports_the_takeover(bucket):
 @pytest.mark.parametrize("method", ["import_log", "synchronize_log"])
 async def test_origin_reads_the_owner_before_the_log(bucket, method):
     ownership.write_owner_addresses(bucket, "cluster", "d,e,f")
-    catalog, log = ObjectCatalog(bucket), Mock(chosen_version=0)
-    archiver = LogArchiver(log, catalog, "cluster", CopyFence(catalog, "cluster", "abc"))
+    archiver = create_archiver(bucket, "abc", log := Mock(chosen_version=0))
     with pytest.raises(ConfigurationError, match="has taken over"):
         await getattr(archiver, method)()
     assert not log.method_calls
@@ -122,3 +125,57 @@ def test_lease_counts_only_if_a_majority_of_heartbeats_may_name_it(bucket):
     assert read_versions() == [5]
     write_heartbeat(bucket, 1)
     assert read_versions() == []
+
+
+def create_archiver(bucket, origins, log):
+    catalog = ObjectCatalog(bucket)
+    return LogArchiver(log, catalog, "cluster", CopyFence(catalog, "cluster", origins))
+
+
+def test_record_in_flight_is_refused_after_a_copy_has_taken_over(start_archive):
+    original = start_archive("--lease-seconds=1", origin_count=1)
+    original.publish_dense()
+    back_up_origins(original)
+    wait_until(lambda: original.list_objects("heartbeats"))
+    original.origins[0].kill()
+    log = ArchivedLog(original.bucket)
+    last = log.find_last_record()
+    record = LogRecord(last.number + 1, last.cluster_id, 2, create_entry(last.entry, "late"))
+    copy = start_copy(original, start_archive)
+    copy.wait_for_origins()
+    assert log.append_record(record) != record
+    copy.weights = dict(original.weights)
+    copy.publish_dense()
+    copy.assert_fetchable()
+
+
+async def test_origin_appends_nothing_after_the_claim_of_its_copy(bucket):
+    log = Mock(chosen_version=1, read_entry=AsyncMock(return_value=create_entry(None, "late")))
+    original = create_archiver(bucket, "abc", log)
+
+    async def take_over(_):
+        await CopyFence(ObjectCatalog(bucket), "cluster", "def").take_ownership()
+        await create_archiver(bucket, "def", Mock(chosen_version=0)).append_claim()
+        return log.read_entry.return_value
+
+    log.read_entry.side_effect = take_over
+    with pytest.raises(ConfigurationError, match="has taken over"):
+        await asyncio.wait_for(original.synchronize_log(1), 60)
+    assert ArchivedLog(bucket).find_last_record().head_version == 0
+
+
+async def test_corrupt_claim_of_a_copy_is_restored(bucket):
+    log = Mock(chosen_version=1, read_entry=AsyncMock(return_value=create_entry(None, "next")))
+    archiver = create_archiver(bucket, "def", log)
+    await archiver.append_claim()
+    await archiver.synchronize_log()
+    bucket.write_object("log/000000000002", [b"corrupt"])
+    await archiver.verify_records()
+    assert ArchivedLog(bucket).read_record(2) == LogRecord(2, "cluster", 0, None)
+
+
+async def test_takeover_that_stopped_after_the_owner_is_reported_again(bucket):
+    write_heartbeat(bucket, 1)
+    ownership.write_owner_addresses(bucket, "cluster", "d,e,f")
+    assert await CopyFence(ObjectCatalog(bucket), "cluster", "def").take_ownership()
+    assert not await CopyFence(ObjectCatalog(bucket), "cluster", "def", "table").take_ownership()

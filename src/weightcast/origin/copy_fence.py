@@ -9,6 +9,7 @@ from blake3 import blake3
 from weightcast.archive.objects import ownership
 from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.errors import ConfigurationError, InsufficientSpaceError
+from weightcast.log.rounds import get_majority_count
 from weightcast.system.runtime import get_boot_seconds
 
 
@@ -85,7 +86,9 @@ class CopyFence:
             for heartbeat in heartbeats
             if heartbeat.lease_table_id == self._lease_table_id
         }
-        self._has_copy_run |= bool(self._predecessors - own_lists)
+        # Origins that stopped after writing the owner have replaced none of the heartbeats.
+        is_interrupted = not own_lists and len(heartbeats) >= get_majority_count(len(self._origins))
+        self._has_copy_run |= is_interrupted or bool(self._predecessors - own_lists)
 
     def _get_replacement_marker_name(self, origins: frozenset[str]) -> str:
         """The object exists once another origin list has taken over from `origins`."""

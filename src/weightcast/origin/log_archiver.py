@@ -5,7 +5,7 @@ import logging
 
 from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.archive.objects.log import ArchivedLog, LogRecord
-from weightcast.archive.objects.ownership import claim_archive, list_claimants
+from weightcast.archive.objects.ownership import append_copy_claim, claim_archive, list_claimants
 from weightcast.archive.objects.revocations import list_revoked_versions, write_revocation
 from weightcast.errors import ChecksumMismatchError, ConfigurationError, PublisherFencedError
 from weightcast.origin.copy_fence import CopyFence
@@ -65,6 +65,15 @@ class LogArchiver:
         """Like `synchronize_log`, but it appends no entry, so it succeeds on a full storage."""
         await self._fence.confirm_ownership()
         await self._follow_records(0, may_append=False)
+
+    async def append_claim(self) -> None:
+        """Take the number of any record that replaced origins are still writing."""
+        while True:
+            await self.import_log()
+            assert self._last is not None, "import_log has read no record"
+            record = await self._catalog.call_storage(append_copy_claim, self._bucket, self._last)
+            if record.entry is None:
+                return
 
     async def import_revocations(self) -> set[int]:
         """Return the archived ones. Call it after the claim, which an earlier cluster checks."""
@@ -164,6 +173,8 @@ class LogArchiver:
     async def _check_record(self, record: LogRecord) -> LogRecord:
         if record.cluster_id != self._cluster_id:
             self._successor_id = record.cluster_id
+        elif record.entry is None:  # A copy writes the owner before its claim.
+            await self._fence.confirm_ownership()
         self.raise_if_superseded()
         version = record.head_version
         is_known = record.entry is not None and version <= self._log.chosen_version

@@ -116,10 +116,12 @@ class ObjectArchive:
 
     async def import_archive(self) -> None:
         try:
-            if await self._fence.take_ownership():
+            if has_copy_run := await self._fence.take_ownership():
                 self._log.assume_unknown_hosts()
             await self._archiver.import_log()
             await self._archiver.import_revocations()
+            if has_copy_run:  # Last, so that the retries of a failing step append no claims.
+                await self._archiver.append_claim()
         except WeightcastError as error:
             self._record_error(error)
             raise

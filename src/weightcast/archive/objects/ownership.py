@@ -133,12 +133,20 @@ def claim_archive(bucket: Bucket, cluster_id: str) -> LogRecord:
     return log.append_record(LogRecord(number, cluster_id, head_version, None))
 
 
+def append_copy_claim(bucket: Bucket, last: LogRecord) -> LogRecord:
+    """Claim the number after `last` for its cluster. Return the record that has that number."""
+    number = last.number + 1
+    bucket.create_object(_get_registration_name(f"{last.cluster_id}.{number}"), b"%d" % number)
+    claim = LogRecord(number, last.cluster_id, last.head_version, None)
+    return ArchivedLog(bucket).append_record(claim)
+
+
 def list_claimants(bucket: Bucket, number: int) -> list[str]:
     """Return the clusters whose claim, if it has succeeded, is the record `number`."""
     return [
-        cluster_id
-        for cluster_id in bucket.list_objects(REGISTRATION_PREFIX)
-        if bucket.read_object(_get_registration_name(cluster_id)) == b"%d" % number
+        name.partition(".")[0]
+        for name in bucket.list_objects(REGISTRATION_PREFIX)
+        if bucket.read_object(_get_registration_name(name)) == b"%d" % number
     ]
 
 
