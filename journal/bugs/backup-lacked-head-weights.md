@@ -5,6 +5,6 @@
 - **Cause:** an origin stored an entry that the others had chosen while its upload was still arriving.
 - **Fix:** an active origin learns such an entry at once, but writes it only with its weights or a later version's. The majority that accepted it has stored it, so no vote depends on that write.
 - **Not chosen:** finishing the upload at SIGTERM, which does not help a snapshot.
-- **What remains:** a promise for the next version, a revocation of the previous one, or a page of unwritten entries forces the write. After a restore of a backup from that moment, roll back, or publish with `allow_schema_change`.
+- **What remained:** votes and revocations forced the write, until [a later fix](vote-stored-head-without-weights.md).
 - **Cost:** such a backup ends one version earlier.
 - **Tests:** `tests/log/test_backup.py`.

@@ -45,6 +45,7 @@ class EvictedEntries:
     def __init__(self) -> None:
         self._request_ids = _PackedStrings()
         self._update_ids = _PackedStrings()
+        self.epochs = array("Q")  # Each publisher_epoch, without consecutive duplicates.
 
     def __len__(self) -> int:
         return len(self._request_ids)
@@ -53,6 +54,8 @@ class EvictedEntries:
         assert entry.version == len(self) + 1, f"{entry.version=} does not follow {len(self)}"
         self._request_ids.append(entry.request_id)
         self._update_ids.append(entry.update_id)
+        if entry.publisher_epoch not in self.epochs[-1:]:
+            self.epochs.append(entry.publisher_epoch)
 
     def matches_entry(self, entry: LogEntry) -> bool:
         index = entry.version - 1

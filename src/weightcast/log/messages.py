@@ -159,6 +159,14 @@ class EntryPage(msgspec.Struct, frozen=True):
     entries: tuple[LogEntry, ...]
 
 
+class ReadEpochs(ClusterRequest, frozen=True):
+    pass
+
+
+class EpochList(msgspec.Struct, frozen=True):
+    epochs: tuple[int, ...]  # Every publisher_epoch of the replica's chosen entries.
+
+
 class ReadSettings(msgspec.Struct, frozen=True):
     """An active replica answers with its ClusterSettings."""
 

@@ -283,6 +283,10 @@ class Replica:
                 )
             case messages.ReadEntries(_, first_version, last_version):
                 return self._get_page(first_version, last_version)
+            case messages.ReadEpochs():
+                evicted_epochs = self._evicted.epochs if self._evicted else ()
+                resident_epochs = (entry.publisher_epoch for entry in self.entries)
+                return messages.EpochList((*evicted_epochs, *resident_epochs))
             case messages.FindRequest(_, request_id):
                 found = self._find_request(request_id)
                 return EntryPage(self.head_version, (found,) if found else ())

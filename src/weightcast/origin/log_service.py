@@ -55,6 +55,7 @@ _FLEET_REQUEST_TYPES = (
     messages.ReadTail,
     messages.ReadEntries,
     messages.FindRequest,
+    messages.ReadEpochs,
     messages.ConfirmIncarnation,
     messages.AcquireLease,
     messages.ReleaseLease,
@@ -313,6 +314,10 @@ class LogService:
             raise
 
     async def _handle_durable_request(self, _: Connection, request: msgspec.Struct) -> Reply:
+        if isinstance(request, messages.Prepare | messages.DiscardProposals):
+            await self._require_saved_entry(get_version(request.parent))
+        elif isinstance(request, messages.RevokeVersion):
+            await self._require_saved_entry(request.version + 1)
         reply = await self._handle_with_storage(request)
         self._announce_changes()  # A chosen entry is final, so its notice need not wait for fsync.
         if isinstance(request, messages.RevokeVersion) and isinstance(reply, messages.Vote):
@@ -321,6 +326,13 @@ class LogService:
             self._repair_requested.set()
         await self._save_replica()
         return reply
+
+    async def _require_saved_entry(self, version: int) -> None:
+        """Refuse a vote that would write the chosen entry of `version` before its weights."""
+        if self.is_active and self._saved_version < version <= self._replica.head_version:
+            await self._save_replica()
+            if self._saved_version < version:
+                raise NotReadyError(f"the origin has not stored the weights of version {version}")
 
     async def _save_replica(self) -> None:
         """Return once the replica's present votes, or later ones, are durable."""
@@ -340,8 +352,8 @@ class LogService:
     def _select_state_to_save(self) -> tuple[messages.AcceptorState, list[LogEntry]]:
         """Omit the last entries while their weights are missing, so that a backup has its head's.
 
-        The majority that accepted those entries has stored them, so only a vote on a later
-        version, or a revocation, needs them on this disk.
+        The majority that accepted those entries has stored them. The revocations that need them
+        are omitted too: this origin has learned those from its peers, and has not voted for them.
         """
         replica, acceptor, saved = self._replica, self._replica.acceptor, self._saved_acceptor
         entries = replica.get_entries(range(self._saved_version + 1, replica.head_version + 1))
@@ -352,16 +364,17 @@ class LogService:
             or len(entries) >= messages.MAX_PAGE_ENTRY_COUNT
         ):
             return acceptor, entries
-        count, last_revoked_version = len(entries), max(acceptor.revoked_versions, default=-1)
-        while (
-            count
-            and entries[count - 1].version > last_revoked_version + 1
-            and not self.has_content(entries[count - 1])
-        ):
+        count, min_count = len(entries), int(saved.accepted is not None)
+        while count > min_count and not self.has_content(entries[count - 1]):
             count -= 1
-        if count or not entries or saved.accepted or saved.discarded != messages.Ballot():
-            return acceptor, entries[: max(count, 1)]
-        return replace(acceptor, promised=saved.promised), []
+        if count == len(entries):
+            return acceptor, entries
+        last_version = self._saved_version + count
+        versions = tuple(
+            v for v in acceptor.revoked_versions if v < last_version or v in saved.revoked_versions
+        )
+        state = replace(acceptor if count else saved, epoch=acceptor.epoch)
+        return replace(state, revoked_versions=versions), entries[:count]
 
     async def _save_full_page(self) -> None:
         """Bound the memory of a replica that learns many entries in one operation."""
