@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import random
 import shutil
 import time
 from unittest.mock import Mock
@@ -69,7 +70,13 @@ def test_publisher_that_starts_after_the_restore_fences_the_survivor(restore_ori
             survivor.publish(create_weights(4))
 
 
-def test_new_publisher_with_an_earlier_clock_fences_the_survivor(restore_origins, monkeypatch):
+@pytest.mark.parametrize("loses_predecessor", [False, True])
+def test_new_publisher_with_an_earlier_clock_fences_the_survivor(
+    restore_origins, monkeypatch, loses_predecessor
+):
+    if loses_predecessor:
+        with Publisher() as predecessor:
+            predecessor.publish(create_weights(6))
     with Publisher() as survivor, Publisher() as new_publisher:
         survivor.publish(create_weights(2))
         restore_origins()
@@ -78,6 +85,12 @@ def test_new_publisher_with_an_earlier_clock_fences_the_survivor(restore_origins
         with pytest.raises(weightcast.PublisherFencedError):
             survivor.publish(create_weights(4))
         assert new_publisher.publish(create_weights(5)).version == 3
+
+
+def test_publishers_with_earlier_clocks_take_different_epochs(restore_origins, monkeypatch):
+    monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
+    monkeypatch.setattr(random, "randint", random.Random(0).randint)
+    test_publisher_that_starts_after_the_restore_fences_the_survivor(restore_origins)
 
 
 def test_late_upload_of_a_lost_epoch_fences_no_publisher(cluster):

@@ -85,6 +85,10 @@ class LogClient:
             timeout_seconds,
         )
 
+    async def read_epochs(self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> set[int]:
+        """The result may lack the head's publisher_epoch."""
+        return await self._run(reads.read_epochs, _READ_DESCRIPTION, timeout_seconds)
+
     async def read_revoked_versions(
         self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     ) -> set[int]:
@@ -109,11 +113,15 @@ class LogClient:
         )
 
     async def acquire_epoch(
-        self, *, min_epoch: int = 1, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+        self,
+        *,
+        min_epoch: int = 1,
+        increment: int = 1,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> int:
         """Fence every earlier publisher. Read the head afterward: they may have moved it."""
         self._epoch = await self._run(
-            lambda quorum: proposer.acquire_epoch(quorum, min_epoch),
+            lambda quorum: proposer.acquire_epoch(quorum, min_epoch, increment),
             "acquire a publisher epoch",
             timeout_seconds,
         )

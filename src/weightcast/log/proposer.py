@@ -51,10 +51,15 @@ class PublisherEpoch:
         return is_unused
 
 
-def acquire_epoch(quorum: Quorum, min_epoch: int = 1) -> Operation[PublisherEpoch]:
+def acquire_epoch(
+    quorum: Quorum, min_epoch: int = 1, increment: int = 1
+) -> Operation[PublisherEpoch]:
+    """Take `min_epoch` if it exceeds the current epoch, or else add `increment` to that."""
     while True:
         tails = yield from read_majority_tails(quorum)
-        request = AcquireEpoch(quorum.cluster_id, max(min_epoch, *(t.epoch + 1 for t in tails)))
+        current_epoch = max(tail.epoch for tail in tails)
+        epoch = min_epoch if min_epoch > current_epoch else current_epoch + increment
+        request = AcquireEpoch(quorum.cluster_id, epoch)
         votes = yield from quorum.request_votes(request)
         if (yield from quorum.confirm_votes(request, votes)):
             accepted_version = max(vote.accepted_version for vote in select_granted(votes).values())

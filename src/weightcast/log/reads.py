@@ -6,9 +6,11 @@ from weightcast.errors import ConfigurationError
 from weightcast.log.entry import ClusterSettings, LogEntry, get_version
 from weightcast.log.messages import (
     EntryPage,
+    EpochList,
     FindRequest,
     LogTail,
     ReadEntries,
+    ReadEpochs,
     ReadSettings,
     ReadTail,
 )
@@ -120,3 +122,13 @@ def find_request(quorum: Quorum, request_id: str) -> Operation[LogEntry | None]:
         if is_complete(pages):
             return next((page.entries[0] for page in pages.values() if page.entries), None)
         yield Backoff(f"no origin that answered has version {head_version}")
+
+
+def read_epochs(quorum: Quorum) -> Operation[set[int]]:
+    """Return the publisher_epoch of every entry before the head, and possibly the head's."""
+    request = ReadEpochs(quorum.cluster_id)
+    while True:
+        replies = yield from run_round(request, EpochList, quorum.indexes, quorum.has_majority)
+        if quorum.has_majority(replies):
+            return {epoch for reply in replies.values() for epoch in reply.epochs}
+        yield _NO_MAJORITY

@@ -1,6 +1,7 @@
 """A publisher's use of the manifest log: retries, the schema check, its epoch, and the commit."""
 
 import contextlib
+import random
 import time
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -14,6 +15,9 @@ from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.schema_check import SchemaCheck
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.transport.persistent import OriginConnections
+
+# Publishers whose clocks are behind the same restored epoch rarely take equal ones.
+MAX_EPOCH_INCREMENT = 1000
 
 
 class LogState(NamedTuple):
@@ -37,7 +41,7 @@ class LogWriter:
         self._log = LogClient(origins)
         self._schema_check = SchemaCheck(archive)
         self._epoch = 0
-        self._previous_epoch = 0  # The highest other one of an entry that this publisher followed.
+        self._previous_epochs: set[int] = set()  # Of the entries before this publisher's first.
         self._has_committed = False
         self._fenced_message: str | None = None
 
@@ -63,7 +67,9 @@ class LogWriter:
             # Origins restored from a backup have forgotten epochs. With the time as a lower bound,
             # a new publisher still exceeds those, and never shares one with one that survived.
             self._epoch = await self._log.acquire_epoch(
-                min_epoch=int(1000 * time.time()), timeout_seconds=request.remaining_seconds
+                min_epoch=int(1000 * time.time()),
+                increment=random.randint(1, MAX_EPOCH_INCREMENT),
+                timeout_seconds=request.remaining_seconds,
             )
 
     async def commit(
@@ -75,8 +81,9 @@ class LogWriter:
     ) -> LogEntry:
         """Append the entry of a durable upload, or return the one that has the request's ID."""
         while True:
-            if head is not None and head.publisher_epoch < self._epoch:
-                self._previous_epoch = max(self._previous_epoch, head.publisher_epoch)
+            if head is not None and not self._has_committed:
+                epochs = await self._log.read_epochs(timeout_seconds=request.remaining_seconds)
+                self._previous_epochs |= {head.publisher_epoch, *epochs}
             try:
                 entry = await self._log.append(
                     epoch=self._epoch,
@@ -109,10 +116,10 @@ class LogWriter:
     def _is_newer_epoch(self, epoch: int) -> bool:
         """After a restore, a publisher whose clock is behind takes a lower epoch than this one's.
 
-        No entry before this publisher's first has an epoch above `_previous_epoch`.
+        So any epoch counts as newer that the log lacked at this publisher's first commit.
         """
         if self._has_committed:
-            return self._previous_epoch < epoch != self._epoch
+            return epoch != self._epoch and epoch not in self._previous_epochs
         return epoch > self._epoch > 0
 
     async def _read_and_check(self, request: PublishRequest, snapshot: Snapshot) -> LogState:
