@@ -53,3 +53,21 @@ def test_origin_writes_a_last_heartbeat_after_a_failed_scan(start_archive):
     heartbeat = read_heartbeat(archive.bucket, 0)
     assert origin.terminate() == 0
     assert read_heartbeat(archive.bucket, 0) != heartbeat
+
+
+def test_origin_stops_while_its_storage_stalls(start_archive):
+    archive = start_archive(origin_count=1)
+    (origin,), marker_path = archive.origins, archive.directory / "stall"
+    archive.restart_with_program(
+        origin,
+        "import os, time\n"
+        "from weightcast.origin import object_archive\n"
+        "def write_heartbeat(*arguments):\n"
+        f"    while os.path.exists({str(marker_path)!r}): time.sleep(0.05)\n"
+        "object_archive.write_heartbeat = write_heartbeat\n"
+        "object_archive.LAST_HEARTBEAT_TIMEOUT_SECONDS = 0.1\n",
+    )
+    marker_path.touch()
+    exit_status = origin.terminate()  # The stall outlasts any timeout.
+    marker_path.unlink()
+    assert exit_status == 0

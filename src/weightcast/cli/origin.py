@@ -1,5 +1,8 @@
 """`weightcast origin`."""
 
+import contextlib
+import os
+import time
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -7,6 +10,15 @@ from typing import Annotated
 import typer
 
 from weightcast.cli.options import AdvertiseOption, ListenOption, OriginsOption
+from weightcast.system.threads import ThreadLimitError, start_daemon_thread
+
+THREAD_JOIN_TIMEOUT_SECONDS = 1.0
+
+
+def _exit_after_join_timeout() -> None:
+    """The interpreter waits for every storage call. Abandoning one is as safe as a crash."""
+    time.sleep(THREAD_JOIN_TIMEOUT_SECONDS)
+    os._exit(0)
 
 
 def run_origin(
@@ -37,3 +49,5 @@ def run_origin(
         address = select_advertised_address(listen, advertise)
     configure_server_heap()
     run_service(partial(serve_origin, config, listen, address, data_directory, archive_limit_bytes))
+    with contextlib.suppress(ThreadLimitError):
+        start_daemon_thread(_exit_after_join_timeout, "exit-timeout")
