@@ -172,3 +172,12 @@ def test_sighup_stops_a_server_cleanly_unless_it_runs_under_nohup(start_cluster)
         gateway.send_signal(signal.SIGHUP)
     assert default.wait_for_exit() == 0
     assert detached.is_running
+
+
+def test_killed_launcher_leaves_no_lease_marker(request):
+    with LocalCluster(ClusterSpec(origin_count=1, agent_count=0, gateway_count=0)) as cluster:
+        cluster.origins[0].terminate()
+        marker_path = find_lease_marker(cluster.origins[0].data_directory)
+        request.addfinalizer(lambda: marker_path.unlink(missing_ok=True))
+        cluster.reaper.close()  # The only cleanup that runs after SIGKILL.
+    assert not marker_path.exists()

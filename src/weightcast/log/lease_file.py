@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 
 LEASE_FILE_NAME = "leases"
 MARKER_DIRECTORY = Path("/dev/shm")
+_MARKER_PREFIX = "weightcast-leases-"
 _FORMAT_NAME = "weightcast leases 2"  # Format 1 has no marker, so its table counts as unknown.
 
 
@@ -41,7 +42,16 @@ class _SavedLeases(msgspec.Struct, frozen=True):
 
     @property
     def marker_path(self) -> Path:
-        return MARKER_DIRECTORY / f"weightcast-leases-{self.marker_id.hex()}"
+        return MARKER_DIRECTORY / f"{_MARKER_PREFIX}{self.marker_id.hex()}"
+
+
+def _hash_path(directory: Path) -> bytes:
+    return blake3(bytes(directory.resolve())).digest(8)
+
+
+def get_marker_pattern(directory: Path) -> str:
+    """Return a glob pattern for the markers of the origin in `directory`."""
+    return f"{MARKER_DIRECTORY}/{_MARKER_PREFIX}{_hash_path(directory).hex()}*"
 
 
 def _compute_checksum(directory: Path, body: bytes) -> bytes:
@@ -52,7 +62,7 @@ def _compute_checksum(directory: Path, body: bytes) -> bytes:
 
 def save_leases(directory: Path, records: tuple[LeaseRecord, ...], table_id: str = "") -> None:
     """Call it after the last grant, with the log file closed. A lost file costs only time."""
-    marker_id = secrets.token_bytes(16)
+    marker_id = _hash_path(directory) + secrets.token_bytes(16)
     saved = _SavedLeases(marker_id, read_boot_id(), get_boot_seconds(), records, table_id)
     body = msgspec.msgpack.encode(saved)
     try:

@@ -6,6 +6,7 @@ This module runs as a script and imports the standard library only.
 """
 
 import contextlib
+import glob
 import json
 import os
 import shutil
@@ -32,7 +33,7 @@ class Reaper:
         )
         self.process_group = self._process.pid
 
-    def register_resource(self, kind: Literal["directory", "namespace"], name: str) -> None:
+    def register_resource(self, kind: Literal["directory", "glob", "namespace"], name: str) -> None:
         assert self._process.stdin is not None
         self._process.stdin.write(json.dumps([kind, name]).encode() + b"\n")
         self._process.stdin.flush()
@@ -79,6 +80,9 @@ def main() -> None:
     for kind, name in resources:
         if kind == "directory":
             remove_directory(name)
+        elif kind == "glob":
+            for path in glob.glob(name):
+                Path(path).unlink(missing_ok=True)
         else:
             subprocess.run(["ip", "netns", "delete", name], stderr=subprocess.DEVNULL, check=False)
 

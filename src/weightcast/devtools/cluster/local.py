@@ -19,7 +19,7 @@ from weightcast.config import ClusterConfig, TlsConfig, parse_address
 from weightcast.devtools.cluster.network import LoopbackNetwork, NamespaceNetwork, NetworkHost
 from weightcast.devtools.cluster.process import ServerProcess
 from weightcast.errors import ConfigurationError, OperationTimeoutError
-from weightcast.log.lease_file import consume_leases
+from weightcast.log.lease_file import get_marker_pattern
 from weightcast.system.reaper import Reaper
 
 WEIGHTCAST_COMMAND = (sys.executable, "-m", "weightcast")
@@ -173,9 +173,6 @@ class LocalCluster:
             process.send_signal(signal.SIGKILL)
         for process in self.processes:
             process.wait_for_exit()
-        for directory in filter(None, (origin.data_directory for origin in self.origins)):
-            with contextlib.suppress(ConfigurationError):
-                consume_leases(directory)  # An origin that stopped cleanly has a file in /dev/shm.
         self.reaper.close()
 
     def _start(self) -> None:
@@ -201,6 +198,7 @@ class LocalCluster:
         for host, address in zip(origin_hosts, self.config.origins, strict=True):
             name = f"origin{len(self.origins)}"
             directory = self.disk_directory / name
+            self.reaper.register_resource("glob", get_marker_pattern(directory))
             self.origins.append(
                 self._start_server("origin", name, host, spec.origin_arguments, directory, address)
             )
