@@ -11,3 +11,20 @@ Found by a model-run reader of the manual. Each has an expected failure in `test
 | `revoke` waits 16 minutes for a lost or removed host | Its workers may generate for that long. A clean stop of the agent does not end them either |
 
 An origin also keeps about 100 bytes per version in memory, for request IDs and update IDs. Moving them to an index in SQLite needs a new log format, and a disk read in every vote.
+
+## Second examination
+
+A model-run developer looked for a safe rule for each, again without code. In each row the origins see the same in both runs, so they must act alike.
+
+| Run in which the wait is useless | Run in which ending it breaks a promise |
+|---|---|
+| A restarts while B is down, and nothing is lost | A and B committed a version while C was cut off, and A's disk was rolled back. A and C would give the number to other weights (P2) |
+| A crashed, B and C saved their tables, and no host has a lease | A and a temporary replacement of B granted a lease that C missed. The host is cut off and admits (P5) |
+| A host with a long lease is dead | It is cut off, and admits until the lease ends (P5). Leases of 2 s would avoid that, and end admission in every longer outage |
+| The origins are down, and the host could admit | Only the host is cut off, and the origins publish once its short lease ends (P5). Here the host sees the same. This test and the previous one cannot both pass with one lease duration |
+| A removed host has no worker | Its agent has stopped, and a worker still generates on the revoked version |
+
+Narrower cases could be fixed, and were not built. If the restarting origins stopped cleanly, their peers could confirm that no other incarnation has run since.
+An agent that stops after all its workers could tell the origins to forget its host. Both change the protocol that P2, P5 and revocation rest on.
+
+The memory per version is 35 MB after a year at one version every 90 s, by calculation. Moving it to disk is possible, and was not tried.

@@ -1,0 +1,9 @@
+# A restore of every origin revives deleted sessions (open)
+
+- **Found by:** a model-run reader of the manual.
+- **Symptom:** a session that was deleted after the backup answers again, on its own version, until `max_pin_seconds` after its creation. So it takes a backup that is younger than that.
+- **Why no fix is possible without outside state:** take a snapshot of every origin with one open session. In one run the machines lose power at that moment, and the session must survive. In the other it is deleted, and the snapshot is restored. Both start from equal disks and empty memory, and gateways keep no durable state.
+- **Options that were considered, with no code:**
+  - Dropping the sessions of a directory that was copied, which its inode shows. It misses snapshots, and loses every session when all origins move to new disks.
+  - Writing each deletion to the archive URL. It puts a storage write into every trajectory, and deletions would fail in an outage of the storage.
+- **Test:** `test_deleted_session_stays_deleted_after_a_restore_of_every_origin`, as an expected failure.
