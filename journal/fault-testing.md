@@ -467,3 +467,20 @@ Up to ten campaigns ran beside the test suite, at a load average of 100 to 190 o
 The allocator threads run at niceness 10 even while an empty host waits for their pages, which may add to the last one. With 24 busy
 processes on an agent's four cores, its first download took 7.1, 11.4 and 12.3 s, and 3.1, 5.2 and 11.7 s with allocators at normal
 priority. That is too noisy to justify a change that could cost P7.
+
+## The unexplained failures, run again
+
+With protocol version 5, on 32 shared cores at a load average of about 15 to 50. That is lower than in most of the original runs, and a
+seed does not repeat a real interleaving, so a pass does not establish the original cause.
+
+| Failure | Result |
+|---|---|
+| P4 at 31.0 s in seed 33 | No violation in 57 and 111 faults; the slowest activations took 5.9 and 8.1 s. The first run ended early: protected versions filled its archive for 120 s, and the harness waits 90 s for a publish. The second had `--max-pin-seconds 30` |
+| `learner_death_at_each_step` above 300 s | It passed in 68 s, in one run |
+| Publishes with a 5 s timeout in seed 108 | None timed out among 120, with 66 faults and four hosts on two cores. **The run had one P8 violation:** `version_unavailable` came 1.1 s after a fifth old version had drained, and the rule allows 1 s. The probable cause is a decision from older heartbeats. Open, and not repeated |
+| `Fatal error on SSL protocol` | Twice in the driver in the first run of seed 33, and in no server. uvloop's `SSLProtocol._do_read` writes pending TLS bytes to a transport that is already closed. The checker found no violation in that run. Not fixed |
+| Another trace hash for seed 203 | One hash in 15 runs with different `PYTHONHASHSEED` values. 24 other campaigns also repeated their hashes |
+| Three sources for one chunk | [It still happens](bugs/relays-finish-evicted-chunks.md), in 1 of 24 seeds. The original trace was not recorded, and those 24 seeds pass just before `aef2dda` |
+| `bench` exits at its start with 16 GiB | Its resource check refuses: with the default updates it needs 475,200 MiB of disk, and says so |
+| False growth in the soak | [Fixed](bugs/soak-reported-false-growth.md). `quick` passed once before that change |
+| The slowest host at 140 GB, and idle workers on saturated hosts | Not run: they need separate machines, and an idle one |
