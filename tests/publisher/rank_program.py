@@ -16,7 +16,7 @@ import torch
 from torch import distributed
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.fsdp import fully_shard
-from torch.distributed.tensor import DTensor, Shard, distribute_tensor
+from torch.distributed.tensor import DTensor, Replicate, Shard, distribute_tensor
 
 import weightcast
 from weightcast.publisher.file_pool import FilePool
@@ -220,6 +220,12 @@ with weightcast.DistributedPublisher() as publisher:
         items = [(name, distribute_tensor(t, mesh, [Shard(1)])) for name, t in tensors.items()]
         publish(publisher, dict(items[::-1] if rank else items), allow_schema_change=True)
         publish(publisher, iter(items[::-1] if rank else items))
+    elif scenario == "descending_mesh":
+        descending_mesh = DeviceMesh("cpu", [list(reversed(range(rank_count)))])
+        tensor = torch.arange(36.0).reshape(6, 6)
+        value = DTensor.from_local(tensor, descending_mesh, [Shard(1), Replicate()])
+        assert torch.equal(value.full_tensor(), tensor)
+        publish(publisher, {"value": value}, allow_schema_change=True)
     elif scenario == "omitted_tensor":
         omitted_names = {"columns"} if rank == 1 else set()
         remaining = {name: value for name, value in weights.items() if name not in omitted_names}

@@ -136,6 +136,11 @@ def test_different_orders_on_the_ranks_never_mix_tensors(fetch_version, tmp_path
     torch.testing.assert_close(load_tensors(fetch_version(2)), expected, rtol=0, atol=0)
 
 
+def test_rows_keep_their_order_on_a_mesh_with_descending_ranks(fetch_version, tmp_path):
+    run_ranks("descending_mesh", tmp_path)
+    assert torch.equal(load_tensors(fetch_version(2))["value"], torch.arange(36.0).reshape(6, 6))
+
+
 def test_mapping_that_would_skip_a_redistribution_is_refused(cluster, tmp_path):
     results = run_ranks("omitted_tensor", tmp_path)
     assert len(results) == RANK_COUNT

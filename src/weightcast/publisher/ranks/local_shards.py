@@ -177,7 +177,10 @@ def _choose_placements(value: Any, needs_all_rows: bool) -> list[Any] | None:
     kinds = [(type(item), item) for item in value.placements if not item.is_replicate()]
     if not kinds or (kinds == [(Shard, Shard(0))] and not needs_all_rows):
         return None
-    last_placement = Shard(0) if value.ndim and not needs_all_rows else Replicate()
+    # torch selects a new shard by mesh coordinate, but orders shards by their global ranks.
+    has_ascending_ranks = bool((value.device_mesh.mesh.diff() > 0).all())
+    can_shard = value.ndim and has_ascending_ranks and not needs_all_rows
+    last_placement = Shard(0) if can_shard else Replicate()
     return [Replicate()] * (value.device_mesh.ndim - 1) + [last_placement]
 
 
