@@ -25,7 +25,10 @@ class Trainer:
 
     def restart_watcher(self):
         queue = CheckpointQueue(
-            self.directory, "STABLE", FilePatterns.from_arguments(None, "STABLE")
+            self.directory,
+            "STABLE",
+            FilePatterns.from_arguments(None, "STABLE"),
+            lambda: self.entries[-1].request_id,
         )
         queue.restore_history(self.entries)
         self.watcher = CheckpointWatcher(queue, self.append_entry)
@@ -137,7 +140,35 @@ def test_copy_of_a_deleted_checkpoint_that_was_skipped_is_not_published(trainer,
     assert trainer.publish_pending() == []
 
 
-def test_each_skipped_checkpoint_is_recorded_once(trainer):
+def test_oldest_of_many_skipped_checkpoints_is_known_after_a_restart(trainer):
+    trainer.save_steps(*range(5, 105))
+    assert trainer.publish_pending() == ["step_104"]
+    copy_with_new_times(trainer.directory / "step_5", trainer.directory / "best")
+    shutil.rmtree(trainer.directory / "step_5")
+    trainer.restart_watcher()
+    assert trainer.publish_pending() == []
+
+
+def test_original_that_is_deleted_while_its_copy_is_read_is_recognized(trainer, monkeypatch):
+    def compute_and_delete(files, compute_checksum=checkpoint_queue._compute_checksum):
+        shutil.rmtree(trainer.directory / "step_1", ignore_errors=True)
+        return compute_checksum(files)
+
+    copy_with_new_times(trainer.directory / "step_1", trainer.directory / "best")
+    monkeypatch.setattr(checkpoint_queue, "_compute_checksum", compute_and_delete)
+    assert trainer.publish_pending() == []
+
+
+def test_copy_of_the_last_checkpoint_does_not_undo_a_rollback(trainer):
+    trainer.append_entry(None, "rollback", trainer.entries[-2].metadata)
+    copy_with_new_times(trainer.directory / "step_4", trainer.directory / "debug")
+    assert trainer.publish_pending() == []
+    trainer.save_steps(5)
+    assert trainer.publish_pending() == ["step_5"]
+
+
+def test_each_skipped_checkpoint_is_recorded_once(trainer, monkeypatch):
+    monkeypatch.setattr(checkpoint_queue, "_MAX_SKIPPED_BYTES", 1500)
     trainer.save_steps(*range(5, 46))
     assert trainer.publish_pending() == ["step_45"]
     trainer.restart_watcher()

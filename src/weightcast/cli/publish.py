@@ -80,7 +80,12 @@ def run_publish(
     from weightcast.tensors.cast import TensorCast
     from weightcast.tensors.file_selection import FilePatterns
     from weightcast.watcher.checkpoint_queue import CheckpointQueue
-    from weightcast.watcher.watch import CheckpointWatcher, WatchPublisher, read_log_entries
+    from weightcast.watcher.watch import (
+        CheckpointWatcher,
+        WatchPublisher,
+        read_head_request_id,
+        read_log_entries,
+    )
 
     given_metadata = parse_metadata(metadata or [])
     if not path:  # An unset shell variable must not publish the working directory.
@@ -118,8 +123,11 @@ def run_publish(
         if watch:
             configure_logging()
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-            queue = CheckpointQueue(Path(path), marker, patterns)
-            if queue.restore_history(read_log_entries(load_config(origins))):
+            config = load_config(origins)
+            queue = CheckpointQueue(
+                Path(path), marker, patterns, lambda: read_head_request_id(config)
+            )
+            if queue.restore_history(read_log_entries(config)):
                 publisher.acquire_epoch()
             results = CheckpointWatcher(queue, publish_path).publish_forever()
         else:

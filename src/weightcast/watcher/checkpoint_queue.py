@@ -7,17 +7,18 @@ import os
 import re
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import msgspec
 from blake3 import blake3
 from xxhash import xxh3_128_digest
 
 from weightcast.config import KIB, MAX_VERSION_LAG, MIB
 from weightcast.errors import ConfigurationError, InvalidWeightsError, WeightcastError
 from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, CONFIGURATION_NAME
-from weightcast.log.entry import LogEntry
+from weightcast.log.entry import MAX_METADATA_BYTES, LogEntry
 from weightcast.system.heap import allocate_buffer
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.tensors.file_selection import FilePatterns
@@ -35,7 +36,7 @@ _SAMPLE_LENGTH = 16 * KIB
 _HASH_LENGTH = 32  # In hexadecimal digits.
 _BLOCK_SIZE = 4 * MIB  # It is part of the checksum's definition.
 _SKIPPED_KEY = "skipped_checkpoint_fingerprints"  # In a version's metadata, by name.
-_MAX_SKIPPED_PER_ENTRY = 32  # They fit in the metadata with any names. Later entries get the rest.
+_MAX_SKIPPED_BYTES = MAX_METADATA_BYTES // 2  # Later entries get the rest.
 
 
 class Checkpoint(NamedTuple):
@@ -67,7 +68,11 @@ class CheckpointQueue:
     """
 
     def __init__(
-        self, directory: Path, marker_name: str, patterns: FilePatterns | None = None
+        self,
+        directory: Path,
+        marker_name: str,
+        patterns: FilePatterns,
+        read_head_request_id: Callable[[], str],
     ) -> None:
         if not os.path.isdir(directory):
             raise ConfigurationError(f"cannot watch {directory}: it is not a directory")
@@ -76,6 +81,7 @@ class CheckpointQueue:
         self._directory = directory.resolve()
         self._marker_name = marker_name
         self._patterns = patterns
+        self._read_head_request_id = read_head_request_id
         self._request_prefix = f"watch-{blake3(os.fsencode(self._directory)).hexdigest(8)}-"
         self._weights: dict[Checkpoint, _Weights | None] = {}  # Of those in the directory.
         self._published: dict[str, list[_Published]] = {}  # By fingerprint.
@@ -145,19 +151,24 @@ class CheckpointQueue:
             if (other_weights := self._get_weights(other))
             and other_weights.fingerprint == weights.fingerprint
         ]
+        has_different_weights = False
         for other in reversed(similar):
-            if _has_equal_files(checkpoint, other, weights.file_names):
+            is_equal = _compare_files(checkpoint, other, weights.file_names)
+            has_different_weights |= is_equal is False
+            if is_equal:
                 if other.name != last_name or self._supersedes_other_weights(checkpoint, weights):
                     return other.name
                 return None
         if original_names:
             return original_names[0]
         # Only samples remain of the others. They prove nothing if different weights share them.
-        if similar or self._last_published in published or any(p.checksum for p in published):
+        has_different_weights |= any(item.checksum for item in published)
+        if has_different_weights or self._last_published in published:
             return None
         checksum = self._copy_checksums.setdefault(weights.fingerprint, weights.checksum)
-        names = self._names[weights.fingerprint] if checksum == weights.checksum else set()
-        return None if checkpoint.name in names else min(names, default=None)
+        names = self._names[weights.fingerprint] | {other.name for other in similar}
+        is_new = checksum != weights.checksum or checkpoint.name in names
+        return None if is_new else min(names, default=None)
 
     def create_metadata(self, checkpoint: Checkpoint) -> dict[str, Any]:
         for other in self._list_older(checkpoint):
@@ -165,7 +176,12 @@ class CheckpointQueue:
             if weights and other.name not in self._names[weights.fingerprint]:
                 self._names[weights.fingerprint].add(other.name)
                 self._unrecorded_fingerprints[other.name] = weights.fingerprint
-        skipped = dict(list(self._unrecorded_fingerprints.items())[-_MAX_SKIPPED_PER_ENTRY:])
+        skipped, byte_count = {}, 0
+        for name, fingerprint in reversed(self._unrecorded_fingerprints.items()):
+            byte_count += len(msgspec.json.encode({name: fingerprint}))
+            if byte_count > _MAX_SKIPPED_BYTES:
+                break
+            skipped[name] = fingerprint
         return {"checkpoint": checkpoint.name} | ({_SKIPPED_KEY: skipped} if skipped else {})
 
     def mark_published(
@@ -188,11 +204,14 @@ class CheckpointQueue:
             self._unrecorded_fingerprints.pop(name, None)
 
     def _supersedes_other_weights(self, checkpoint: Checkpoint, weights: _Weights) -> bool:
-        """Return whether a different checkpoint is between the last published one and this one."""
-        return self._min_sort_key is not None and any(
-            self._min_sort_key < _get_sort_key(other) < _get_sort_key(checkpoint)
-            and not _has_equal_files(checkpoint, other, weights.file_names)
-            for other in self._weights.keys() - self._superseded
+        """Return whether another checkpoint or version has followed the last published one."""
+        return self._min_sort_key is not None and (
+            any(
+                self._min_sort_key < _get_sort_key(other) < _get_sort_key(checkpoint)
+                and not _compare_files(checkpoint, other, weights.file_names)
+                for other in self._weights.keys() - self._superseded
+            )
+            or self._read_head_request_id() != self._last_published.request_id
         )
 
     def _record_request(self, request_id: str, name: str) -> None:
@@ -271,8 +290,12 @@ class CheckpointQueue:
             logger.warning("cannot read directory=%s error=%r", path, error.strerror)
 
 
-def _has_equal_files(first: Checkpoint, second: Checkpoint, names: list[str]) -> bool:
-    return filecmp.cmpfiles(first.directory, second.directory, names, shallow=False)[0] == names
+def _compare_files(first: Checkpoint, second: Checkpoint, names: list[str]) -> bool | None:
+    """Return whether the files are equal, or None if none differs and one is missing."""
+    _, different, missing = filecmp.cmpfiles(
+        first.directory, second.directory, names, shallow=False
+    )
+    return None if missing and not different else not different
 
 
 def _compute_checksum(files: list[SourceFile]) -> str:

@@ -145,6 +145,14 @@ def read_log_entries(config: ClusterConfig) -> list[LogEntry]:
             _wait_to_retry(error)
 
 
+def read_head_request_id(config: ClusterConfig) -> str:
+    async def read_head() -> LogEntry | None:
+        async with OriginConnections(config, Role.PUBLISH) as connections:
+            return await LogClient(connections).read_head()
+
+    return head.request_id if (head := uvloop.run(read_head())) else ""
+
+
 def _wait_to_retry(error: WeightcastError) -> None:
     if isinstance(error, _FATAL_ERRORS):
         raise error
