@@ -254,6 +254,25 @@ def test_rollback_beyond_max_staleness_fails_the_run(start_fleet, model_director
     assert "max_staleness" in str(raised.value.__cause__)
 
 
+def test_fleet_that_stays_beyond_max_staleness_fails_the_run(start_fleet, model_directory):
+    class UnloadablePublisher(weightcast.Publisher):
+        def wait_for_fleet(self, version, *arguments):
+            super().wait_for_fleet(version, timeout_seconds=200)
+
+        def publish_async(self, tensors, metadata, **options):
+            if metadata["global_step"]:
+                tensors, options["allow_schema_change"] = {"unused": torch.ones(1)}, True
+            return super().publish_async(tensors, metadata, **options)
+
+    start_fleet()
+    with UnloadablePublisher() as publisher:
+        config = {"max_staleness": 0, "vllm_server_timeout": 5}
+        trainer = create_trainer(model_directory, config=config, publisher=publisher)
+        with pytest.raises(RuntimeError) as raised:
+            trainer.train()
+    assert "max_staleness" in str(raised.value.__cause__)
+
+
 def test_completion_outside_the_session_of_its_group_fails_the_run(start_fleet, model_directory):
     start_fleet()
     with pytest.raises(RuntimeError) as raised:

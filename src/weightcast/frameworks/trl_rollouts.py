@@ -152,12 +152,12 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
             max_staleness = self.config.max_staleness
             if metadata.get("run_id") != self._run_id:
                 cause = f"which run_id={self._run_id} did not publish"
-            elif (
-                metadata["is_rollback"]
-                and metadata["model_version"] < self.model_version - max_staleness
-            ):
+            elif metadata["model_version"] < self.model_version - max_staleness:
                 # TRL would drop every sample, so no step and no publish would follow.
-                cause = f"a rollback by more than {max_staleness=} syncs: resume from a checkpoint"
+                cause = (
+                    f"which is more than {max_staleness=} syncs old: see `weightcast status`, or "
+                    "resume from a checkpoint after a rollback"
+                )
             else:
                 return _Session(session["session_id"], metadata["model_version"])
             await self._delete_session(session["session_id"])
@@ -182,8 +182,7 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
             entry = await self._log.read_entry(version, timeout_seconds=timeout_seconds)
             if len(cache) >= MAX_CACHED_VERSION_COUNT:
                 del cache[min(cache)]
-            metadata = entry.metadata | {"is_rollback": bool(entry.rollback_version)}
-            cache[version, digest] = metadata if entry.digest == digest else {}
+            cache[version, digest] = entry.metadata if entry.digest == digest else {}
         return cache[version, digest]
 
     async def _send_request(
