@@ -181,3 +181,14 @@ def test_string_type_is_found_behind_references_and_enumerations(schema, expecte
         text, [{"name": "run", "parameters": parameters}], is_whole=True
     )
     assert json.loads(call.arguments) == {"a": expected}
+
+
+@pytest.mark.parametrize("root", [{"$ref": "#/$defs/Node"}, {"allOf": [{"$ref": "#/$defs/Node"}]}])
+def test_argument_types_are_found_behind_a_top_level_reference(root):
+    properties = {"a": {"type": "integer"}, "b": {"type": "string"}, "c": root}
+    parameters = root | {"$defs": {"Node": {"properties": properties}}}
+    arguments = "<parameter=a>3</parameter><parameter=b>3</parameter><parameter=c>{}</parameter>"
+    text = f"<tool_call><function=run>{arguments}</function></tool_call>"
+    tools = [{"name": "run", "parameters": parameters}]
+    _, (call,) = extract_tool_calls(text, tools, is_whole=True)
+    assert json.loads(call.arguments) == {"a": 3, "b": "3", "c": {}}

@@ -2,7 +2,7 @@
 
 import contextlib
 import re
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any, Literal, NamedTuple
 
 import msgspec
@@ -37,15 +37,9 @@ class _JsonCall(msgspec.Struct, forbid_unknown_fields=True):  # Those may be its
     parameters: dict[str, Any] | None = None
 
 
-class _Schema(msgspec.Struct, frozen=True):
-    properties: dict[str, Any] = {}
-    definitions: Any = msgspec.field(default=None, name="$defs")
-    legacy_definitions: Any = msgspec.field(default=None, name="definitions")
-
-
 class _Function(msgspec.Struct, frozen=True):
     name: str = ""
-    parameters: _Schema | None = None
+    parameters: dict[str, Any] | None = None
 
 
 def has_callable_tools(parameters: Mapping[str, Any]) -> bool:
@@ -122,35 +116,47 @@ def _parse_call(body: str, functions: Mapping[str, _Function], *, is_closed: boo
     is_unterminated = any(opening_tag in value for _, value in pairs)
     if remainder.strip() or is_unterminated or len({name for name, _ in pairs}) != len(elements):
         raise ValueError(f"an argument of function={match[1]!r} is malformed")
-    root = functions.get(match[1], _Function()).parameters or _Schema()
-    arguments = {
-        name: _convert_value(value, root.properties.get(name), root) for name, value in pairs
-    }
+    root = functions.get(match[1], _Function()).parameters or {}
+    schemas: dict[str, list[Any]] = {}  # By argument.
+    for item in _iterate_schemas(root, root):
+        for name, schema in msgspec.convert(item.get("properties", {}), dict[str, Any]).items():
+            schemas.setdefault(name, []).append(schema)
+    arguments = {name: _convert_value(value, schemas.get(name), root) for name, value in pairs}
     return _create_call(match[1], arguments)
 
 
-def _convert_value(text: str, schema: Any, root: _Schema) -> Any:
+def _convert_value(text: str, schemas: list[Any] | None, root: dict[str, Any]) -> Any:
     """These formats do not quote strings, so only the tool's schema tells "7" from 7."""
-    if schema is None or _allows_string(text, schema, root):
+    if not schemas or any(_allows_string(text, item) for item in _iterate_schemas(schemas, root)):
         return text
     with contextlib.suppress(ValueError):
         return msgspec.json.decode(text)
     return _PYTHON_CONSTANTS.get(text, text)
 
 
-def _allows_string(text: str, schema: Any, root: _Schema) -> bool:
-    sections = {"#/$defs": root.definitions, "#/definitions": root.legacy_definitions}
+def _allows_string(text: str, schema: dict[str, Any]) -> bool:
+    if (values := _list_values(schema)) is not None:
+        return text in values
+    return schema.get("type") == "string"
+
+
+def _list_values(schema: dict[str, Any]) -> list[Any] | None:
+    values = [schema["const"]] if "const" in schema else schema.get("enum")
+    return values if isinstance(values, list) else None
+
+
+def _iterate_schemas(schema: Any, root: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    """Yield `schema`, and those that it references or combines unless it lists its values."""
+    sections = {"#/$defs": root.get("$defs"), "#/definitions": root.get("definitions")}
     pending, visited_references = [schema], set()
     while pending:
-        if (item := pending.pop()) == "string":
-            return True
-        if isinstance(item, list):
+        if isinstance(item := pending.pop(), list):
             pending += item
+        elif isinstance(item, str):
+            yield {"type": item}
         elif isinstance(item, dict):
-            values = [item["const"]] if "const" in item else item.get("enum")
-            if isinstance(values, list):
-                if text in values:
-                    return True
+            yield item
+            if _list_values(item) is not None:
                 continue
             pending += map(item.get, ("type", "allOf", "anyOf", "oneOf"))
             if (reference := str(item.get("$ref"))) not in visited_references:
@@ -158,4 +164,3 @@ def _allows_string(text: str, schema: Any, root: _Schema) -> bool:
                 section, _, name = reference.rpartition("/")
                 if isinstance(definitions := sections.get(section), dict):
                     pending.append(definitions.get(name))
-    return False
