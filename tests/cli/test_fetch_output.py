@@ -12,6 +12,7 @@ import pytest
 import safetensors.numpy
 
 from tests.support.cluster import wait_until
+from weightcast.archive import fetch
 from weightcast.archive.fetch import fetch_version
 from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND, ClusterSpec, LocalCluster
 from weightcast.errors import ConfigurationError
@@ -108,6 +109,20 @@ async def test_interrupted_overwrite_leaves_files_of_one_version(
 
     assert [path.read_bytes() for path in paths if path.exists()] == [(b"old", b"{}")[rename_count]]
     assert {*renamed_inodes, tmp_path.stat().st_ino} <= set(synced_inodes)
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+async def test_fetch_is_refused_while_another_installs(cluster, tmp_path, monkeypatch, overwrite):
+    results = []
+
+    def install_after_other_fetch(*arguments, install_files=fetch._install_files):
+        results.append(cluster.run_command("fetch", "1", tmp_path, *["--overwrite"] * overwrite))
+        install_files(*arguments)
+
+    monkeypatch.setattr(fetch, "_install_files", install_after_other_fetch)
+    await fetch_version(cluster.config, 1, tmp_path)
+
+    assert results[0].returncode and "another fetch" in results[0].stderr
 
 
 async def test_file_that_appears_during_the_download_is_kept(cluster, tmp_path):

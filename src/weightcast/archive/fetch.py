@@ -2,8 +2,10 @@
 
 import contextlib
 import errno
+import fcntl
 import os
 import stat
+from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
@@ -77,6 +79,22 @@ def _check_destinations(directory: Path, manifest: Manifest) -> None:
         raise ConfigurationError(
             f"{str(directory / name)!r} {cause}: remove it, or choose another output_directory"
         )
+
+
+@contextlib.contextmanager
+def _lock_output_directory(directory: Path) -> Iterator[None]:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        with contextlib.suppress(OSError):  # Some shared file systems have no flock.
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise ConfigurationError(
+                    f"output_directory={str(directory)!r} is locked, as by another fetch"
+                ) from None
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def _read_acl(path: Path) -> bytes | None:
@@ -153,13 +171,14 @@ async def fetch_version(
                     await reader.read_version(entry, data, on_progress)
                 finally:
                     close_files(data.files)
-                # Another program may have written to the directory during the download.
-                _check_output_directory(output_directory, overwrite)
-                _check_destinations(output_directory, manifest)
-                install_files = partial(
-                    _install_files, manifest, staging_directory, output_directory
-                )
-                await run_in_thread(get_thread_pool(), install_files)
+                with _lock_output_directory(output_directory):
+                    # Another program may have written to the directory during the download.
+                    _check_output_directory(output_directory, overwrite)
+                    _check_destinations(output_directory, manifest)
+                    install_files = partial(
+                        _install_files, manifest, staging_directory, output_directory
+                    )
+                    await run_in_thread(get_thread_pool(), install_files)
         except BaseException:
             if is_created:
                 with contextlib.suppress(OSError):
