@@ -240,3 +240,11 @@ def test_corrupt_file_is_removed_without_foreign_files(tmp_path):
     (tmp_path / SESSION_FILE_NAME).write_bytes(b"not a database" * 1000)
     assert read_session_ids(tmp_path) == set()
     assert list(tmp_path.iterdir()) == [backup_path]
+
+
+async def test_first_session_on_a_recreated_cluster_succeeds(origins, monkeypatch):
+    monkeypatch.setattr(LocalOrigin, "send", lambda *_: None, raising=False)
+    client = SessionClient(origins, 60)
+    client._cluster_id = "previous"
+    session_id = (await client.create_session(7)).session_id
+    assert (await client.get_session(session_id)).version == 7

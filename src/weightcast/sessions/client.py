@@ -49,6 +49,17 @@ class SessionClient:
         self, version: int, digest: str = "", *, is_evaluation: bool = False
     ) -> SessionRecord:
         """Pin `version` for `max_pin_seconds`. `digest` is stored for the caller, unchecked."""
+        cluster_id = await self._read_cluster_id()
+        try:
+            return await self._create_session(version, digest, is_evaluation)
+        except ConnectionFailedError:
+            if await self._read_cluster_id() == cluster_id:
+                raise
+        return await self._create_session(version, digest, is_evaluation)
+
+    async def _create_session(
+        self, version: int, digest: str, is_evaluation: bool
+    ) -> SessionRecord:
         session_id = (EVALUATION_ID_PREFIX if is_evaluation else "") + secrets.token_hex(16)
         record = SessionRecord(session_id, version, digest, age_seconds=0.0)
         cluster_id = await self._read_cluster_id()
