@@ -145,6 +145,25 @@ def test_retention_keeps_the_upload_of_a_rollback(start_cluster, archive_url, tm
         weightcast.roll_back_to(2)
 
 
+def test_version_that_only_a_minority_archives_is_refused(start_cluster):
+    cluster = start_cluster(agent_count=0, gateway_count=0, init_arguments=["--max-pin-seconds=1"])
+    for origin in cluster.origins[1:]:
+        origin.command.append("--archive-limit-bytes=2150000")
+        origin.restart()
+        wait_until(lambda origin=origin: cluster.is_healthy(origin))
+    directories = [origin.data_directory / "archive" for origin in cluster.origins]
+    with weightcast.Publisher() as publisher:
+        publish_step(publisher, 1)
+        wait_until(lambda: all(any(directory.glob("*.pack")) for directory in directories))
+        (pack,) = directories[0].glob("*.pack")
+        for step in range(2, 11):
+            publish_step(publisher, step)
+    wait_until(lambda: not any((directory / pack.name).exists() for directory in directories[1:]))
+    with pytest.raises(weightcast.VersionUnavailableError, match="majority"):
+        weightcast.roll_back_to(1)
+    assert pack.exists()
+
+
 def test_upload_that_another_origin_is_removing_is_refused(start_cluster, tmp_path):
     archive_url = (tmp_path / "storage").as_uri()
     start_cluster(agent_count=0, gateway_count=0, origin_count=1, archive_url=archive_url)

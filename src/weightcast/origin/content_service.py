@@ -238,6 +238,8 @@ class ContentService:
             await objects.hold_upload(message.update_id, message.version)
         else:  # Each origin keeps its own copy from `_can_accept` on.
             self._store.require_intact_chain(message.update_id)
+            version = self._retention.get_version(message.update_id) or 0
+            self._retention.horizon.record_pins([version], get_boot_seconds())
 
     def _open_source(self, update_id: str) -> PackSource | None:
         catalog = self._catalog

@@ -18,6 +18,7 @@ from weightcast.errors import (
 )
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
+from weightcast.log.rounds import get_majority_count
 from weightcast.publisher.log_writer import check_retry_digest
 from weightcast.publisher.object_storage import RETRY_DELAY_SECONDS, ObjectStorage
 from weightcast.publisher.request import PublishedVersion, PublishRequest
@@ -90,23 +91,31 @@ async def _prepare_rollback(
             f"version {target.version} has partition_count={target.partition_count}, but the fleet "
             f"serves version {head.version} with partition_count={head.partition_count}"
         )
-    await _hold_upload(ArchiveClient(origins), target, head.version + 1, request)
+    # An entry that only a minority can accept would stay undecided, and block the log.
+    settings = await log.read_settings(timeout_seconds=request.read_timeout_seconds)
+    archive, addresses = ArchiveClient(origins), list[str]()
+    for _ in range(1 if settings.archive_url else get_majority_count(settings.origin_count)):
+        addresses.append(await _hold_upload(archive, target, head.version + 1, request, addresses))
     return head
 
 
 async def _hold_upload(
-    archive: ArchiveClient, target: LogEntry, next_version: int, request: PublishRequest
-) -> None:
+    archive: ArchiveClient,
+    target: LogEntry,
+    next_version: int,
+    request: PublishRequest,
+    holder_addresses: Sequence[str],
+) -> str:
+    """Return the address of one more origin that holds the upload."""
     message = HoldUpload(target.update_id, next_version)
     while True:
         try:
-            await archive.call_any(
-                message, Empty, max(request.read_timeout_seconds, MIN_CALL_SECONDS)
-            )
-            return
+            timeout_seconds = max(request.read_timeout_seconds, MIN_CALL_SECONDS)
+            return (await archive.call_any(message, Empty, timeout_seconds, holder_addresses))[1]
         except VersionUnavailableError as error:
             raise VersionUnavailableError(
-                f"version {target.version} is no longer archived intact ({error})"
+                f"version {target.version} is no longer archived intact for a majority of the "
+                f"origins ({error})"
             ) from error
         except AuthenticationError:
             raise
