@@ -245,6 +245,14 @@ def test_head_that_no_engine_can_load_excludes_no_host():
     assert fleet.count_retainers() == {1: 1, 2: 1}
 
 
+def test_pin_on_a_host_without_workers_takes_no_other_hosts_slot():
+    fleet = Fleet({1: 0, 4: 0})
+    state = HostState(4, versions=(ResidentVersion(1, 1), ResidentVersion(4)), local_client_count=1)
+    fleet.planner.update_host(HostReport("own:1", "", state), is_follower=True, adopts_plan=True)
+    assert not fleet.converge([2]).unplaceable_versions
+    assert fleet.get_retained() == [(2,)]
+
+
 def test_deferred_reloads_move_to_other_hosts_and_are_never_given_up():
     fleet = Fleet(*[{5: 0}] * 3)
     for _ in range(3):

@@ -27,6 +27,8 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from weightcast.errors import ErrorCode
 from weightcast.fleet.engine_groups import EngineGroup, EngineVersion, group_hosts
 from weightcast.fleet.engine_planner import RESERVED_SLOT_COUNT, EnginePlanner
@@ -149,7 +151,7 @@ class RetentionPlanner:
         host = self._hosts.get(report.address)
         if host is None:
             host, adopts_plan = self._hosts.setdefault(report.address, _Host(report)), True
-        host.update(report, is_follower, adopts_plan)
+        host.update(_remove_local_pins(report), is_follower, adopts_plan)
         self._report_count += 1
         host.record_failures(self._report_count)
 
@@ -265,6 +267,15 @@ class RetentionPlanner:
             v for h in hosts for v in h.retained_versions if v < h.report.state.current_version
         }
         return bool(drained_versions)
+
+
+def _remove_local_pins(report: HostReport) -> HostReport:
+    """A host with only `LocalVersions` processes adds no slot, and its pins never move."""
+    state = report.state
+    if state.workers or not state.local_client_count:
+        return report
+    versions = tuple(replace(resident, pin_count=0) for resident in state.versions)
+    return replace(report, state=replace(state, versions=versions))
 
 
 def _find_failed_hosts(hosts: Collection[_Host]) -> set[_Host]:
