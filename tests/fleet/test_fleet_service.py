@@ -1,6 +1,7 @@
 """Real origin processes, with simulated hosts that run the real reporter and controller."""
 
 import asyncio
+from unittest.mock import MagicMock
 
 import pytest
 
@@ -14,10 +15,10 @@ from weightcast.fleet.messages import (
     Heartbeat,
     HostReport,
     ReadRoster,
-    RelayedHeartbeat,
     RosterUpdate,
 )
 from weightcast.fleet.view import FleetView
+from weightcast.origin import fleet_service
 from weightcast.sessions.client import SessionClient
 from weightcast.sessions.messages import SessionRecord, SessionRecords, WriteSession
 from weightcast.transport.persistent import OriginConnections
@@ -203,18 +204,22 @@ async def test_host_that_cannot_reach_the_first_origin_is_in_its_roster(fleet):
     await wait_until_async(lambda: get_reported_version() is None)
 
 
-async def test_relayed_report_replaces_that_of_a_link_that_has_gone_silent(fleet):
-    await fleet.wait_for_settled_roster(0)
-    address, origin = "127.0.0.1:99", fleet.origins[0]
-    origin.send(Heartbeat(HostReport(address, "", HostState(9))))
-    origin.send(RelayedHeartbeat(HostReport(address, "", HostState(10))))
-
-    async def read_changed_versions():
-        update = await origin.call(ReadRoster(), RosterUpdate, timeout_seconds=60)
-        versions = [r.state.current_version for r in update.reports if r.address == address]
-        return versions != [9] and (versions or [None])
-
-    assert await wait_until_async(read_changed_versions) == [10]
+async def test_relayed_report_replaces_that_of_a_link_that_has_gone_silent(tmp_path, monkeypatch):
+    monkeypatch.setattr(fleet_service, "SessionService", MagicMock())
+    service = fleet_service.FleetService(
+        None, "", MagicMock(), [], MagicMock(settings=None), tmp_path
+    )
+    for address in ("cut-off:1", "hung:1", "stopped:1"):
+        report = HostReport(address, "", HostState(9))
+        service._handle_heartbeat(connection := MagicMock(), Heartbeat(report))
+        service._record_relayed_report(report)  # As when a host has had no answer yet.
+    service._unlink_connection(connection)
+    assert "stopped:1" not in service.roster.reports
+    service._clock_seconds = 2.5
+    service._record_relayed_report(report := HostReport("cut-off:1", "", HostState(10)))
+    service._clock_seconds = 3.25
+    service._remove_silent_hosts()
+    assert service.roster.reports == {"cut-off:1": report}
 
 
 async def test_gateway_that_cannot_reach_the_planner_gets_a_version_reloaded(fleet):

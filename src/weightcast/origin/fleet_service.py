@@ -64,6 +64,7 @@ VERSION_REQUEST_LIFETIME_SECONDS = 2.0  # A waiting gateway repeats its request 
 EXPIRING_REQUEST_SECONDS = 0.75  # With less time left, a repeat is overdue: nothing waits any more.
 MAX_REQUESTED_VERSION_COUNT = 1024
 UNPLACEABLE_HEARTBEAT_COUNT = 2
+RELAYED_HEARTBEAT_COUNT = 2  # The intervals for which a relayed report shows that a host is alive.
 MAX_WAIT_SECONDS = 1.0
 SHARED_ADDRESS_ERROR = "several agents advertise this address: give each its own --advertise"
 
@@ -96,7 +97,8 @@ class FleetService:
         self._root_announcer = RootAnnouncer(router, self._topology.list_roots)
         self._planner = ReplicaPlanner()
         self._links: dict[str, _HostLink] = {}
-        self._relayed_reports: dict[str, HostReport] = {}  # Since the last on the host's own link.
+        # Of linked hosts, since the last report on their own link. Each with its arrival time.
+        self._relayed_reports: dict[str, tuple[HostReport, float]] = {}
         self._addresses: dict[Connection, str] = {}
         self._push_addresses: OrderedDict[str, None] = OrderedDict()  # A queue without repeats.
         self._shared_address_deadlines: dict[str, float] = {}
@@ -179,7 +181,7 @@ class FleetService:
         if is_other_cluster(report.cluster_id, self._cluster_id):
             return
         if report.address in self._links:
-            self._relayed_reports[report.address] = report
+            self._relayed_reports[report.address] = report, self._clock_seconds
         elif self.roster.record_report(report, self._clock_seconds):
             self._planner.update_host(report, is_follower=False, adopts_plan=True)
             self._is_planning_due.set()
@@ -237,10 +239,9 @@ class FleetService:
         if self._links.pop(address, None) is not None:
             self._topology.remove_host(address)
         self._shared_address_deadlines.pop(address, None)
+        self._relayed_reports.pop(address, None)
         self.roster.remove_host(address)
         self._planner.remove_host(address)
-        if (report := self._relayed_reports.pop(address, None)) is not None:
-            self._record_relayed_report(report)  # Only its link has failed, so no reader misses it.
         self._rebuild_trees()
         self._is_planning_due.set()
         self._roster_changed.set()
@@ -337,14 +338,22 @@ class FleetService:
         while True:
             await asyncio.sleep(SWEEP_INTERVAL_SECONDS)
             self._clock_seconds += SWEEP_INTERVAL_SECONDS
-            for address in self.roster.find_silent_hosts(self._clock_seconds):
-                self._remove_host(address, "silent")
+            self._remove_silent_hosts()
             self._expire_requests(self._request_deadlines)
             self._expire_requests(self._training_deadlines)
             self._expire_requests(self._engine_deadlines)
             self._expire_requests(self._unreachable_deadlines)
             self.sessions.expire_sessions()
             self._rebuild_trees()
+
+    def _remove_silent_hosts(self) -> None:
+        """A host that is still being relayed loses only its link, so no reader misses it."""
+        max_age_seconds = RELAYED_HEARTBEAT_COUNT * compute_heartbeat_interval(len(self._links))
+        for address in self.roster.find_silent_hosts(self._clock_seconds):
+            report, arrival_seconds = self._relayed_reports.get(address, (None, 0.0))
+            self._remove_host(address, "silent")
+            if report is not None and self._clock_seconds - arrival_seconds <= max_age_seconds:
+                self._record_relayed_report(report)
 
     def _expire_requests(self, deadlines: dict[KeyT, float]) -> None:
         for key, deadline_seconds in list(deadlines.items()):
