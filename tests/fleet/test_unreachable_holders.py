@@ -1,5 +1,7 @@
 """A version gets another holder while a gateway that needs it cannot reach the first."""
 
+import pytest
+
 from tests.fleet import test_engine_planner, test_planner
 from tests.fleet.test_engine_planner import HEAD_VERSION
 from tests.fleet.test_lagging_holders import report_lag_refusals  # noqa: F401
@@ -16,6 +18,23 @@ def test_one_host_reloads_an_awaited_version_whose_retainer_is_unreachable():
     fleet.hosts[2].pin_counts[1] = 1
     fleet.converge([1], **options)
     assert fleet.get_retained() == [(1,), (HEAD_VERSION,), (1,), (HEAD_VERSION,)]
+
+
+@pytest.mark.parametrize(("training_version", "evaluated_version"), [(1, 2), (2, 1)])
+@pytest.mark.parametrize("held_version", [1, 2])
+def test_training_gets_the_only_reachable_slot(training_version, evaluated_version, held_version):
+    fleet = test_planner.Fleet({1: 0, 2: 0, HEAD_VERSION: 0}, {held_version: 0, HEAD_VERSION: 0})
+    fleet.hosts[0].slot_count = 4
+    fleet.converge([1, 2])
+    fleet.converge([1, 2], unreachable_addresses={"h0:1"}, evaluation_versions={evaluated_version})
+    assert fleet.hosts[1].plan.retained_versions == (training_version,)
+
+
+@pytest.mark.parametrize("reachable_count", [1, 2])
+def test_evaluation_leaves_a_reachable_worker_for_new_requests(reachable_count):
+    fleet = test_engine_planner.Fleet((1, 0), *[(HEAD_VERSION, 0)] * (1 + reachable_count))
+    fleet.run(20.0, [1], unreachable_addresses=list(fleet.workers)[:2], evaluation_versions={1})
+    assert len(fleet.start_times) == reachable_count - 1
 
 
 def test_gateway_that_reaches_no_worker_causes_no_load():

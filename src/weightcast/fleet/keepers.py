@@ -13,6 +13,7 @@
    So does one whose keeper a gateway cannot reach.
 """
 
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
@@ -272,13 +273,18 @@ class KeeperSelection:
     def _can_keep(self, engine: PlannedEngine, version: int) -> bool:
         if len(self._keepers) >= len(self._engines) - 1:
             return False
-        if engine not in self._head_engines or len(self._head_engines) > 2:
+        is_training = version not in self._evaluation_versions
+        candidates = (
+            other
+            for other in self._head_engines
+            if other is not engine and (is_training or other.is_reachable >= engine.is_reachable)
+        )
+        others = list(itertools.islice(candidates, 2))
+        if engine not in self._head_engines or len(others) == 2:
             return True
         return any(
-            version not in self._evaluation_versions
-            or other.state.loaded_version >= self._newest_version
-            or other.state.engine_error
-            for other in self._head_engines - {engine}
+            is_training or e.state.loaded_version >= self._newest_version or e.state.engine_error
+            for e in others
         )
 
     def _is_costly_to_move(self, engine: PlannedEngine) -> bool:

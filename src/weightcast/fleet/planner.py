@@ -65,7 +65,7 @@ class _Host:
         # By version: the number of the last report that its reload has failed or was deferred.
         # Such reports expire, so two impaired hosts would otherwise alternate forever.
         self.failure_numbers: dict[int, int] = {}
-        self._is_reachable = True
+        self.is_reachable = True
 
     def record_failures(self, report_number: int) -> None:
         for version in self.report.failed_reload_versions + self.report.deferred_reload_versions:
@@ -123,10 +123,10 @@ class _Host:
     @property
     def availability(self) -> tuple[bool, bool]:
         """Higher if it can start more of the waiting requests."""
-        return self.admits_evaluations, self._is_reachable
+        return self.admits_evaluations, self.is_reachable
 
     def update_reachability(self, unreachable_addresses: Collection[str]) -> None:
-        self._is_reachable = any(a not in unreachable_addresses for a in self._worker_addresses)
+        self.is_reachable = any(a not in unreachable_addresses for a in self._worker_addresses)
         for engine in self.engines:
             engine.is_reachable = engine.state.address not in unreachable_addresses
 
@@ -374,6 +374,7 @@ class _PlanningRound:
         self._holders: defaultdict[int, list[_Host]] = defaultdict(list)
         self._retainer_counts: Counter[int] = Counter()
         self.confirmed_counts: Counter[int] = Counter()
+        self._reachable_counts: Counter[int] = Counter()  # Those that every gateway reaches.
         self._failure_counts: Counter[int] = Counter()
         demand = defaultdict(int, dict.fromkeys(awaited_versions, 1))
         for host in self._hosts:
@@ -457,10 +458,15 @@ class _PlanningRound:
             )
             if is_valid and len(host.retained_versions) <= host.slot_count:
                 self._retainer_counts[version] += 1
-                self.confirmed_counts[version] += version in host.confirmed_versions
+                self._count_confirmation(host, version, 1)
             else:
                 host.retained_versions.discard(version)
                 host.confirmed_versions.discard(version)
+
+    def _count_confirmation(self, host: _Host, version: int, increment: int) -> None:
+        if version in host.confirmed_versions:
+            self.confirmed_counts[version] += increment
+            self._reachable_counts[version] += increment * host.is_reachable
 
     def _compute_quotas(self) -> dict[int, int]:
         """Divide the slots by demand; what a version's holders cannot take goes to the others."""
@@ -534,7 +540,9 @@ class _PlanningRound:
         is_required |= is_first_copy
         for version in sorted(host.retained_versions, key=lambda v: host.pin_counts.get(v, 0)):
             is_confirmed = version in host.confirmed_versions
-            is_kept_elsewhere = self.confirmed_counts[version] > is_confirmed
+            must_stay_reachable = host.is_reachable and version not in self._evaluation_versions
+            counts = self._reachable_counts if must_stay_reachable else self.confirmed_counts
+            is_kept_elsewhere = counts[version] > is_confirmed
             is_surplus = self._retainer_counts[version] > self._quotas[version]
             # The newest version needs no retainer until the next activation.
             is_newest = version >= self._newest_version
@@ -593,7 +601,7 @@ class _PlanningRound:
 
     def _unassign(self, host: _Host, version: int) -> None:
         self._retainer_counts[version] -= 1
-        self.confirmed_counts[version] -= version in host.confirmed_versions
+        self._count_confirmation(host, version, -1)
         host.retained_versions.remove(version)
         host.confirmed_versions.discard(version)
 
