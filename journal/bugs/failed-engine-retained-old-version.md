@@ -7,5 +7,5 @@
   So a head that no engine loads excludes no host. The versions of its waiting requests count as awaited. Both of the tester's requests now take 0.2 s.
 - **Rejected:** treating it as a host without workers. It would evict its retained versions during a short restart of its server, and a full fleet would abort their requests.
 - **Cost:** a server that exits once can cause a reload that turns out to be unnecessary.
-- **Not covered,** by reading: an engine that keeps serving one version but can load no other. And a gateway still tries a failed holder, so it can give up during a slow reload.
+- **Not covered,** by reading: a gateway still tries a failed holder, so it can give up during a slow reload.
 - **Tests:** `test_version_is_reloaded_on_a_host_whose_engine_has_not_failed`, `test_no_request_is_handed_off_to_a_failed_engine`.

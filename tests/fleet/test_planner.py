@@ -20,6 +20,7 @@ class PlannedHost:
         self.failed_reload_versions = self.deferred_reload_versions = ()
         self.is_draining = False
         self.refusal_code = ""
+        self.failed_version = 0
         self.error_version = 0  # If set, the engine has no version.
         self.engine_fingerprint = b""
         self.is_single_version = False
@@ -42,6 +43,7 @@ class PlannedHost:
                     engine_fingerprint=self.engine_fingerprint,
                     loaded_version=0 if self.error_version else max(self.pin_counts),
                     error_version=self.error_version,
+                    failed_version=self.failed_version,
                     is_single_version=self.is_single_version,
                 ),
             ),
@@ -217,6 +219,18 @@ def test_version_is_reloaded_on_a_host_whose_engine_has_not_failed(pin_counts, a
     fleet.hosts[0].error_version = 5
     fleet.converge(awaited)
     assert [host.plan.reload_versions for host in fleet.hosts] == [(), (1,)]
+
+
+def test_version_that_an_engine_cannot_load_is_reloaded_on_another_host():
+    fleet = Fleet({1: 0, 5: 0}, {5: 0})
+    fleet.converge([1])
+    fleet.hosts[0].failed_version = 1
+    fleet.converge([1])
+    assert fleet.get_retained() == [(), (1,)]
+    fleet.hosts[0].failed_version, fleet.hosts[0].pin_counts = 0, {5: 0}
+    fleet.converge()
+    fleet.converge([1])  # The report has expired.
+    assert fleet.get_retained() == [(), (1,)]
 
 
 def test_no_request_is_handed_off_to_a_failed_engine():

@@ -223,6 +223,18 @@ async def test_failed_engine_admits_nothing_until_it_has_reloaded(tmp_path, host
         await serve_version(host, engine, executor, 1)
 
 
+async def test_repeated_failure_on_an_old_version_is_reported_until_it_loads(tmp_path, host):
+    await install_version(host, 2)
+    async with run_executor(tmp_path, create_ungated_engine()) as executor:
+        await wait_for_serving_version(executor, 2)
+        for can_run in (True, False):
+            executor._failures.record_failure(1, "the server exited", load_seconds=3600)
+            assert executor.get_state().can_run_version(1) == can_run
+        await wait_until_async(lambda: executor._failures.is_retry_due(1))
+        assert await start_request(executor, 1, version=1)[1].wait_for_outcome() == "length"
+        assert executor.get_state().can_run_version(1)
+
+
 async def test_load_that_hangs_times_out(tmp_path, host):
     engine = GatedEngine()
     engine.load_timeout_seconds = 0.05

@@ -68,7 +68,9 @@ class _Host:
         self.is_reachable = True
 
     def record_failures(self, report_number: int) -> None:
-        for version in self.report.failed_reload_versions + self.report.deferred_reload_versions:
+        versions = [*self.report.failed_reload_versions, *self.report.deferred_reload_versions]
+        versions += (w.failed_version for w in self.workers if not w.is_single_version)
+        for version in filter(None, versions):
             self.failure_numbers.pop(version, None)
             self.failure_numbers[version] = report_number
             if len(self.failure_numbers) > _MAX_REMEMBERED_FAILURE_COUNT:
@@ -99,7 +101,7 @@ class _Host:
             resident.version: resident.pin_count
             for resident in state.versions
             if not resident.is_evicting
-            and (can_retain or any(w.can_run_version(resident.version) for w in workers))
+            and any(w.can_run_version(resident.version) for w in workers)
         }
         if adopts_plan or not is_follower:
             self.plan = report.plan
@@ -135,6 +137,7 @@ class _Host:
             version < self.report.state.current_version
             and version not in self.report.failed_reload_versions
             and version not in self.report.deferred_reload_versions
+            and any(worker.can_run_version(version) for worker in self.workers)
             and all(resident.version != version for resident in self.report.state.versions)
         )
 

@@ -80,7 +80,7 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     # The rest is set only if `is_single_version`.
     unloading_version: int = 0  # Its requests are being handed off.
     kept_version: int = 0  # Older than the host's current one, and kept by the planner's choice.
-    failed_version: int = 0  # Assigned by the planner, and recently failed to load.
+    failed_version: int = 0  # Of any worker: an old version that it has recently failed to load.
     copies_weights: bool = False  # A loaded version needs no slot, and its requests no file pin.
     reload_seconds: float = 0.0  # Expected, for the hand-offs and the load.
     # Reloads in a row that fit before the worker's deadline; 0 unless it could reload now.
@@ -104,7 +104,9 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     def can_run_version(self, version: int) -> bool:
         """Return whether in-flight work on `version`, if that is resident, can continue here."""
         return not self.is_draining and (
-            not self.is_single_version or version == self.loaded_version
+            version == self.loaded_version
+            if self.is_single_version
+            else version != self.failed_version
         )
 
 

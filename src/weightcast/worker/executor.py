@@ -227,9 +227,15 @@ class Executor:
             error_version=self._failures.unresolved_version,
             loading_version=loading.version if loading else 0,
             loaded_version=serving.version if serving else 0,
+            failed_version=self._find_failed_version(serving.version if serving else 0),
             engine_fingerprint=self._engine_fingerprint,
         )
         return self._add_reload_state(state) if self._is_single_version else state
+
+    def _find_failed_version(self, serving_version: int) -> int:
+        """Return the oldest of the versions that another host should take over, or 0."""
+        versions = {v for v in self._failures.list_failing_versions() if v < serving_version}
+        return min(versions.difference(s.version for s in self._served if s.is_loaded), default=0)
 
     def _add_reload_state(self, state: WorkerState) -> WorkerState:
         versions = {}

@@ -7,6 +7,7 @@ from weightcast.system.runtime import get_boot_seconds
 MIN_RETRY_DELAY_SECONDS = 0.5
 MAX_RETRY_DELAY_SECONDS = 30.0
 MAX_FAILURE_COUNT = 64
+REPORT_MARGIN_SECONDS = 5.0  # After a retry could have ended: for a new plan and an idle eviction.
 
 
 class LoadFailure(NamedTuple):
@@ -29,6 +30,16 @@ class LoadFailures:
     def is_retry_due(self, version: int) -> bool:
         failure = self._failures.get(version)
         return failure is None or get_boot_seconds() >= failure.retry_boot_seconds
+
+    def list_failing_versions(self) -> list[int]:
+        """Return the versions whose retry has recently failed too."""
+        min_seconds = get_boot_seconds() - REPORT_MARGIN_SECONDS
+        return [
+            version
+            for version, failure in self._failures.items()
+            if failure.retry_delay_seconds > MIN_RETRY_DELAY_SECONDS
+            and failure.retry_boot_seconds + failure.load_seconds > min_seconds
+        ]
 
     def record_failure(self, version: int, message: str, load_seconds: float = 0.0) -> None:
         delay_seconds = MIN_RETRY_DELAY_SECONDS
