@@ -16,6 +16,7 @@ from weightcast.transport.persistent import OriginConnections
 logger = logging.getLogger(__name__)
 
 QUERY_INTERVAL_SECONDS = 1.0
+CAUSE_LIFETIME_SECONDS = 0.5  # A waiting request polls within this time.
 
 
 class PlacementQueries:
@@ -61,7 +62,9 @@ class PlacementQueries:
         async def run_query() -> None:
             try:
                 self._causes[key] = await query()
-                await asyncio.sleep(QUERY_INTERVAL_SECONDS)
+                await asyncio.sleep(CAUSE_LIFETIME_SECONDS)
+                self._causes[key] = ""  # A slot may have become free.
+                await asyncio.sleep(QUERY_INTERVAL_SECONDS - CAUSE_LIFETIME_SECONDS)
             finally:
                 del self._causes[key]
 
