@@ -122,6 +122,22 @@ def test_processed_parameter_is_named(process_model):
     assert load_model(create_tensors(1), process_model)[1].unverified_names == {"qk"}
 
 
+def test_persistent_buffer_that_the_checkpoint_lacks_is_named():
+    model = RankModel()
+    model.register_buffer("layer_scalar", torch.ones(1))
+    model.register_buffer("normalizer", torch.ones(1), persistent=False)
+    model.register_buffer("_q_scale", torch.ones(1))
+    model.register_buffer("position_ids", torch.arange(4))
+
+    def load_with_buffer(items):
+        model.load_weights(items)
+        model.layer_scalar.copy_(tensors["layer_scalar"])
+
+    tensors = create_tensors(1) | {"layer_scalar": torch.zeros(1)}
+    assert WeightMapping(model, model.load_weights, tensors).incomplete_names == {"layer_scalar"}
+    assert not WeightMapping(model, load_with_buffer, tensors).incomplete_names
+
+
 def test_names_may_differ_only_in_a_prefix():
     _, mapping = load_model(create_tensors(1) | {"v_head": torch.ones(1)})
     tensors = {name.removeprefix("model."): tensor for name, tensor in create_tensors(2).items()}

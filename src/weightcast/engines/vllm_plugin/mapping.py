@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -10,7 +11,7 @@ from pathlib import Path
 import torch
 
 from weightcast.engines.external.expected_weights import map_stored_tensors
-from weightcast.engines.external.tensor_names import remove_wrappers
+from weightcast.engines.external.tensor_names import is_inert, remove_wrappers
 from weightcast.engines.vllm_plugin.patches import RegionUpdate, compute_checksums
 from weightcast.engines.vllm_plugin.tracing import LoadTracer, RegionCopy, get_region
 from weightcast.errors import InvalidWeightsError
@@ -18,6 +19,9 @@ from weightcast.format.model_files import format_names
 
 Tensors = Mapping[str, torch.Tensor]
 ModelUpdate = list[Future[RegionUpdate]]
+
+# The persistent buffers that vLLM fills itself, as `PYTHON_MODULE:ATTRIBUTE`.
+_COMPUTED_BUFFER = re.compile(r":_|:zero_bias$|\.layers\.(activation|fusion\.mm_input_norm):")
 
 
 def map_torch_tensors(directory: str | Path) -> dict[str, torch.Tensor]:
@@ -28,6 +32,19 @@ def map_torch_tensors(directory: str | Path) -> dict[str, torch.Tensor]:
 def _list_parameters(model: torch.nn.Module) -> dict[str, torch.Tensor]:
     """Includes buffers, which a checkpoint may also fill."""
     return {**dict(model.named_buffers()), **dict(model.named_parameters())}
+
+
+def _count_required_buffer_elements(model: torch.nn.Module) -> dict[str, int]:
+    """By persistent buffer that a checkpoint must fill, such as `layer_scalar` in Gemma 4."""
+    element_counts = {}
+    for name, buffer in model.named_buffers():
+        path, _, attribute = name.rpartition(".")
+        module = model.get_submodule(path)
+        is_persistent = attribute not in module._non_persistent_buffers_set
+        is_computed = _COMPUTED_BUFFER.search(f"{type(module).__module__}:{attribute}")
+        if is_persistent and buffer.is_floating_point() and not (is_computed or is_inert(name)):
+            element_counts[name] = buffer.numel()
+    return element_counts
 
 
 def _get_layout(tensor: torch.Tensor | None) -> object:
@@ -56,11 +73,12 @@ class WeightMapping:
             name: getattr(parameter, "weight_loader_numel", parameter.numel())  # Without padding.
             for name, parameter in model.named_parameters()
         }
+        self.parameter_names = list(element_counts)
+        element_counts |= _count_required_buffer_elements(model)
         tracer = LoadTracer(tensors, _list_parameters(model))
         with tracer, torch.no_grad():
             load_weights((name, tensor) for name, tensor in tensors.items() if "/" not in name)
         regions = tracer.written_regions
-        self.parameter_names = list(element_counts)
         self.incomplete_names = {
             name
             for name, element_count in element_counts.items()
