@@ -101,3 +101,16 @@ def test_longrope_scores_equal_those_of_one_forward_pass(tmp_path):
         expected = model(torch.tensor([token_ids])).logits[0].log_softmax(-1)[:, 1].tolist()
         positions = scorer.compute_logprobs(token_ids, [{1}] * len(token_ids))
         assert [position[1] for position in positions] == pytest.approx(expected, abs=1e-3)
+
+
+def test_scores_of_a_recurrent_model_equal_those_of_one_forward_pass(tmp_path):
+    write_tiny_model(tmp_path, 1)  # For its tokenizer.
+    vocab_size = transformers.AutoConfig.from_pretrained(tmp_path).vocab_size
+    sizes = {"hidden_size": 16, "num_heads": 2, "head_dim": 16, "n_groups": 1, "state_size": 4}
+    config = transformers.Mamba2Config(vocab_size=vocab_size, num_hidden_layers=1, **sizes)
+    torch.manual_seed(0)
+    (model := transformers.Mamba2ForCausalLM(config).eval()).save_pretrained(tmp_path)
+    token_ids = PROMPT_IDS + OUTPUT_IDS
+    expected = model(torch.tensor([token_ids])).logits[0].log_softmax(-1)[:, 1].tolist()
+    positions = TokenScorer(tmp_path).compute_logprobs(token_ids, [{1}] * len(token_ids))
+    assert [position[1] for position in positions] == pytest.approx(expected, abs=1e-3)

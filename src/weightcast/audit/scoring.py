@@ -10,9 +10,11 @@ from torch.nn.utils.parametrize import register_parametrization
 from weightcast.engines.interface import GenerationRequest, TopLogprobs
 from weightcast.engines.transformers_loader import ModelLoader
 from weightcast.engines.transformers_text import tokenize_prompt
-from weightcast.errors import InvalidRequestError, InvalidWeightsError
+from weightcast.errors import InvalidRequestError
 
 STEP_TOKEN_COUNT = 512  # Bounds the memory for logits.
+_PROBE_TOKEN_COUNT = 16
+_PROBE_TOLERANCE = 1e-3
 
 
 class _CastToFloat32(torch.nn.Module):
@@ -47,19 +49,30 @@ class TokenScorer:
         config = self._network.config.get_text_config()
         if len(token_ids) > (max_length := getattr(config, "max_position_embeddings", 1 << 20)):
             raise InvalidRequestError(f"token_count={len(token_ids)} exceeds {max_length=}")
+        uses_cache = len(token_ids) > STEP_TOKEN_COUNT and self._can_use_cache(token_ids)
         logprobs, cache = [], None
         self._last_position = len(token_ids) - 1
         for start in range(0, len(token_ids), STEP_TOKEN_COUNT):
-            if start and cache is None:
-                raise InvalidWeightsError(f"{config.model_type=} returns no past_key_values")
-            step = slice(start, start + STEP_TOKEN_COUNT)
-            input_ids = torch.tensor([token_ids[step]])
-            output = self._network(input_ids, past_key_values=cache, use_cache=True)
-            cache = output.get("past_key_values")
-            for logits, ids in zip(output.logits[0], map(list, candidates[step]), strict=True):
+            end = min(start + STEP_TOKEN_COUNT, len(token_ids))
+            input_ids = torch.tensor([token_ids[0 if cache is None else start : end]])
+            output = self._network(
+                input_ids, past_key_values=cache, use_cache=uses_cache, logits_to_keep=end - start
+            )
+            cache = output.get("past_key_values") if uses_cache else None
+            step_logits = output.logits[0, start - end :]
+            for logits, ids in zip(step_logits, map(list, candidates[start:end]), strict=True):
                 values = logits.log_softmax(-1)[ids].tolist() if ids else []
                 logprobs.append(dict(zip(ids, values, strict=True)))
         return logprobs
+
+    def _can_use_cache(self, token_ids: Sequence[int]) -> bool:
+        """A recurrent model may lack `past_key_values`, or continue from it for one token only."""
+        input_ids = torch.tensor([token_ids[:_PROBE_TOKEN_COUNT]])
+        first_ids, second_ids = input_ids.chunk(2, dim=1)
+        cache = self._network(first_ids, use_cache=True).get("past_key_values")
+        logits = self._network(second_ids, past_key_values=cache, use_cache=True).logits
+        expected_logits = self._network(input_ids, use_cache=False).logits.chunk(2, dim=1)[1]
+        return torch.allclose(logits, expected_logits, atol=_PROBE_TOLERANCE)
 
     def _compute_rotary_embeddings(
         self, module: Any, arguments: Any, options: dict[str, Any], _output: Any
