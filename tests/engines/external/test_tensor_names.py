@@ -76,3 +76,9 @@ def test_vllm_adapter_needs_the_prefix_of_a_module_outside_layers(prefix, module
     check_adapter_modules([prefix + module], server_names, VllmApi, ())
     with pytest.raises(InvalidWeightsError, match=module):
         check_adapter_modules([module], server_names, VllmApi, ())
+
+
+def test_vllm_adapter_may_have_the_input_projections_of_latent_attention():
+    path = "model.layers.0.self_attn"
+    modules = [f"{path}.q_a_proj", f"{path}.kv_a_proj_with_mqa"]
+    check_adapter_modules(modules, [f"{path}.fused_qkv_a_proj.weight"], VllmApi, ())

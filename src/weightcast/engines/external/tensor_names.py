@@ -20,6 +20,7 @@ WRAPPER_MODULES = frozenset(
 )
 _MODULE_PARTS = {
     "qkv_proj": ("q_proj", "k_proj", "v_proj"),
+    "fused_qkv_a_proj": ("q_a_proj", "kv_a_proj_with_mqa"),
     "gate_up_proj": ("gate_proj", "up_proj"),
     "w13": ("gate_proj", "up_proj"),
     "w1": ("gate_proj",),
