@@ -1,5 +1,7 @@
 """The plugin's mapping, patches and verification, on a model that shards and fuses as vLLM does."""
 
+from types import SimpleNamespace
+
 import pytest
 import torch
 
@@ -136,6 +138,14 @@ def test_persistent_buffer_that_the_checkpoint_lacks_is_named():
     tensors = create_tensors(1) | {"layer_scalar": torch.zeros(1)}
     assert WeightMapping(model, model.load_weights, tensors).incomplete_names == {"layer_scalar"}
     assert not WeightMapping(model, load_with_buffer, tensors).incomplete_names
+
+
+@pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16])
+def test_sinks_that_the_first_forward_pass_copies_are_unverified(dtype):
+    model = RankModel().to(dtype)
+    model.impl = SimpleNamespace(sinks=model.scale)
+    mapping = WeightMapping(model, model.load_weights, create_tensors(1))
+    assert mapping.unverified_names == ({"scale"} if dtype == torch.float16 else set())
 
 
 def test_names_may_differ_only_in_a_prefix():

@@ -12,6 +12,7 @@ import torch
 
 from weightcast.engines.external.expected_weights import map_stored_tensors
 from weightcast.engines.external.tensor_names import is_inert, remove_wrappers
+from weightcast.engines.vllm_plugin.forward_copies import find_forward_copied_names
 from weightcast.engines.vllm_plugin.patches import RegionUpdate, compute_checksums
 from weightcast.engines.vllm_plugin.tracing import LoadTracer, RegionCopy, get_region
 from weightcast.errors import InvalidWeightsError
@@ -85,6 +86,7 @@ class WeightMapping:
             if sum(math.prod(region.shape) for region in regions.get(name, ())) < element_count
         }
         self.unverified_names = tracer.computed_names | (tracer.read_parameter_names & set(regions))
+        self.unverified_names |= find_forward_copied_names(model)
         self._shapes = {name: tensors[name].shape for name in sorted(tracer.read_tensor_names)}
         self.is_reload_checked = self._is_processing_traced = False
         self._copies = list(tracer.copies.values())
