@@ -179,3 +179,19 @@ async def test_takeover_that_stopped_after_the_owner_is_reported_again(bucket):
     ownership.write_owner_addresses(bucket, "cluster", "d,e,f")
     assert await CopyFence(ObjectCatalog(bucket), "cluster", "def").take_ownership()
     assert not await CopyFence(ObjectCatalog(bucket), "cluster", "def", "table").take_ownership()
+
+
+async def test_copy_is_refused_while_origins_of_an_earlier_release_run(bucket):
+    bucket.write_object("heartbeats/0", [b"first"])
+    copy_fence.asyncio.sleep.side_effect = lambda _: bucket.write_object("heartbeats/0", [b"next"])
+    fence = CopyFence(ObjectCatalog(bucket), "cluster", "def")
+    with pytest.raises(ConfigurationError, match="of an earlier release run a copy"):
+        await fence.take_ownership()
+    assert await fence.take_ownership()  # The heartbeat no longer changes.
+
+
+async def test_upgrade_on_a_full_storage_is_no_takeover(bucket, monkeypatch):
+    for index in range(3):
+        bucket.write_object(f"heartbeats/{index}", [b"%d" % index])
+    monkeypatch.setattr(bucket, "write_object", Mock(side_effect=InsufficientSpaceError("full")))
+    assert not await CopyFence(ObjectCatalog(bucket), "cluster", "abc").take_ownership()

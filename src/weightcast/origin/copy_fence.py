@@ -79,6 +79,8 @@ class CopyFence:
         self._owner_addresses, self._is_takeover_due = self.addresses, False
 
     def _record_predecessors(self, owner: str, heartbeats: set[ownership.Heartbeat]) -> None:
+        # Those of an earlier release name no origins, and after an upgrade are this cluster's own.
+        heartbeats = {heartbeat for heartbeat in heartbeats if heartbeat.addresses}
         lists = [owner] if owner else [heartbeat.addresses for heartbeat in heartbeats]
         self._predecessors = {frozenset(item.split(",")) for item in lists} - {self._origins}
         own_lists = {
@@ -103,8 +105,10 @@ class CopyFence:
             if new_heartbeats := await self._read_copy_heartbeats() - heartbeats:
                 self._has_seen_running_copy = self._has_copy_run = True
                 self._is_takeover_due = False
+                addresses = new_heartbeats.pop().addresses
+                names = f"{addresses!r:.300}" if addresses else "of an earlier release"
                 raise ConfigurationError(
-                    f"the origins {new_heartbeats.pop().addresses!r:.300} run a copy of this "
+                    f"the origins {names} run a copy of this "
                     f"cluster on the archive {self._bucket.url}: stop one of the two"
                 )
 
@@ -136,7 +140,8 @@ class CopyFence:
         return {
             heartbeat
             for heartbeat in heartbeats
-            if heartbeat.cluster_id == self._cluster_id and self._is_copy(heartbeat.addresses)
+            if (heartbeat.cluster_id == self._cluster_id and self._is_copy(heartbeat.addresses))
+            or (heartbeat.nonce and not heartbeat.cluster_id)  # Of an earlier release.
         }
 
     def _is_copy(self, addresses: str) -> bool:
