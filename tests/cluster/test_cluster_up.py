@@ -15,6 +15,8 @@ from typer.testing import CliRunner
 
 import weightcast
 from tests.support.cluster import find_marked_processes, list_cluster_directories, wait_until
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.ownership import read_previous_leases
 from weightcast.cli.main import create_app
 from weightcast.config import KIB, MIB
 from weightcast.devtools.bench.synthetic_model import SyntheticModel
@@ -181,3 +183,23 @@ def test_killed_launcher_leaves_no_lease_marker(request):
         request.addfinalizer(lambda: marker_path.unlink(missing_ok=True))
         cluster.reaper.close()  # The only cleanup that runs after SIGKILL.
     assert not marker_path.exists()
+
+
+def test_stopped_cluster_leaves_no_lease_in_its_archive(tmp_path, monkeypatch):
+    def has_lease():
+        return any(record.version > 0 for record in read_previous_leases(bucket))
+
+    bucket = Bucket((tmp_path / "storage").as_uri())
+    command = [*WEIGHTCAST_COMMAND, "cluster", "up", "--agent-count=1", "--origin-count=1"]
+    command += ["--json", f"--archive-url={bucket.url}"]
+    command += [f"--ip-address={LoopbackNetwork().local_host.ip_address}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as launcher:
+        try:
+            for name, value in json.loads(launcher.stdout.readline())["environment"].items():
+                monkeypatch.setenv(name, value)
+            with weightcast.Publisher() as publisher:
+                publisher.publish({"weight": np.arange(1000)})
+            wait_until(has_lease)
+        finally:
+            launcher.terminate()
+    assert launcher.returncode == 0 and not has_lease()

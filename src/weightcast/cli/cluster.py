@@ -1,5 +1,6 @@
 """`weightcast cluster up`."""
 
+import contextlib
 import os
 import shlex
 import shutil
@@ -8,13 +9,18 @@ import sys
 import tempfile
 import time
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from weightcast.cli.options import JsonOption, LogDirectoryOption, NewArchiveUrlOption
 from weightcast.config import load_config
 from weightcast.errors import ConfigurationError
+
+if TYPE_CHECKING:
+    from weightcast.devtools.cluster.process import ServerProcess
+
+STOP_TIMEOUT_SECONDS = 5.0
 
 run_cluster = typer.Typer(help="Run a cluster on this machine.", no_args_is_help=True)
 
@@ -106,7 +112,9 @@ def start_cluster(
     )
     for signal_number in get_stop_signals():
         signal.signal(signal_number, lambda *_: sys.exit(0))
-    with LocalCluster(spec) as cluster:
+    with LocalCluster(spec) as cluster, contextlib.ExitStack() as stack:
+        if archive_url:  # The next cluster waits for the leases in the last heartbeats.
+            stack.callback(_stop_servers, cluster.agents, cluster.origins)
         variables = cluster.variables | {"WEIGHTCAST_GATEWAY_URL": cluster.gateway_url}
         exports = "".join(
             f"export {name}={shlex.quote(text)}\n" for name, text in variables.items()
@@ -127,6 +135,15 @@ def start_cluster(
             for process in [process for process in running if not process.is_running]:
                 running.remove(process)
                 print(describe_exit(process), file=sys.stderr)
+
+
+def _stop_servers(*groups: "list[ServerProcess]") -> None:
+    for processes in groups:
+        deadline_seconds = time.monotonic() + STOP_TIMEOUT_SECONDS
+        for process in processes:
+            process.send_signal(signal.SIGTERM)
+        for process in processes:
+            process.wait_for_exit(max(0.0, deadline_seconds - time.monotonic()))
 
 
 USAGE = """
