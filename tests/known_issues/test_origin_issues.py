@@ -8,6 +8,7 @@ import tracemalloc
 import pytest
 
 from tests.archive.conftest import start_archive  # noqa: F401
+from tests.archive.test_retention import FakeLog, clock  # noqa: F401
 from tests.log.test_abandoned_log import (
     append_everywhere,
     replace_directory,
@@ -19,9 +20,12 @@ from tests.log.test_log_follower import run_host
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, LogOrigins, run_log_origins
 from tests.support.log_scenarios import create_log
+from tests.support.packs import open_store
+from weightcast.archive.retention_marks import MARKS_FILE_NAME
 from weightcast.errors import OperationTimeoutError, VersionUnavailableError, WeightcastError
 from weightcast.log.evicted_entries import EvictedEntries
 from weightcast.log.lease_file import consume_leases
+from weightcast.origin.archive_retention import ArchiveRetention
 
 
 def mark_open_bug(reason: str) -> pytest.MarkDecorator:
@@ -167,3 +171,16 @@ async def test_abandoned_disk_stays_inactive_while_a_peer_restarts(tmp_path):
         await origins.start_origin(0)
         await start_origins(origins, 1)
         assert origins.services[1].head.version == 1
+
+
+@mark_open_bug("an earlier release has not saved the ages of the versions")
+async def test_upgrade_keeps_the_ages_of_the_versions(tmp_path, clock):  # noqa: F811
+    log, store = FakeLog(), open_store(tmp_path)
+    for version in range(1, 11):
+        log.append_entry(f"update{version}")
+    marks_text = '{"cluster_id": "cluster", "first_protected_version": 1}'
+    (store.directory / MARKS_FILE_NAME).write_text(marks_text)
+    retention = ArchiveRetention(log, store, list)
+    for clock.seconds in (800.0, log.settings.max_pin_seconds):
+        await retention.run_periodic_work()
+    assert retention.horizon.first_protected_version > 1
