@@ -16,7 +16,11 @@ from tests.support.operations import send_request
 from tests.support.storage import call_origin
 from weightcast.archive.messages import ArchiveEntries
 from weightcast.archive.objects.log import ArchivedLog
-from weightcast.archive.objects.ownership import read_heartbeats, read_previous_leases
+from weightcast.archive.objects.ownership import (
+    read_heartbeats,
+    read_previous_leases,
+    register_cluster,
+)
 from weightcast.archive.objects.revocations import list_revoked_versions
 from weightcast.errors import (
     ConfigurationError,
@@ -350,3 +354,19 @@ def test_a_stopping_origin_records_that_the_leases_are_released(start_archive):
     for process in (*archive.cluster.agents, *archive.origins):
         process.terminate()
     assert not list_leases()
+
+
+def test_init_finishes_after_its_only_initialized_origin_has_restarted(start_archive):
+    old = start_archive(origin_count=1)
+    old.publish_dense()
+    old.origins[0].kill()
+    new = start_archive(should_initialize=False)
+    register_cluster(new.bucket, "new")
+    settings = ClusterSettings("new", 60.0, 900.0, 3, archive_url=new.url)
+    call_origin(new, 0, messages.InitializeReplica(settings), ClusterSettings)
+    new.origins[0].kill()
+    log_length = len(new.origins[0].read_log())
+    new.origins[0].start()
+    wait_until(lambda: "log is waiting" in new.origins[0].read_log()[log_length:])
+    result = new.cluster.run_command("init", "--archive-url", new.url)
+    assert result.returncode == 0, result.stderr

@@ -47,7 +47,7 @@ DEFECTS = {
         Recovery._has_active_quorum, ">= required_count", "+ 1 >= required_count"
     ),
     "recovery_proceeds_after_timeout": Defect(
-        Recovery._wait_for_peers,
+        Recovery.wait_for_peers,
         "            yield Backoff(self._replica.inactive_reason)",
         "            self._has_every_peer = lambda peers: True\n            return {}",
     ),

@@ -52,7 +52,7 @@ class Recovery:
         """Return when the replica may be stored and activated. No timeout overrides the rule."""
         replica = self._replica
         while True:
-            incarnations = yield from self._wait_for_peers()
+            incarnations = yield from self.wait_for_peers()
             states = yield from self._read_unchanged_states(incarnations)
             selection = self._select_peers(states)
             if selection is None:
@@ -92,7 +92,7 @@ class Recovery:
             for peer in peers
         )
 
-    def _wait_for_peers(self) -> Operation[dict[int, str]]:
+    def wait_for_peers(self) -> Operation[dict[int, str]]:
         """Return the incarnations of enough peers to recover from."""
         while True:
             states = yield from self._read_states(self._peer_indexes)

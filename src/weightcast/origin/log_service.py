@@ -48,6 +48,7 @@ CORRUPTION_ATTEMPT_SECONDS = 5.0  # It delays the next repair.
 # How long an entry stays undecided before an origin competes with its publisher to decide it.
 RESOLUTION_DELAY_SECONDS = 0.2
 PEER_RECOVERY_TIMEOUT_SECONDS = 5.0
+LEASE_HEARTBEAT_TIMEOUT_SECONDS = 1.5
 ARCHIVE_IMPORT_REASON = "the origin is reading the log and the revocations from the archive"
 
 _FLEET_REQUEST_TYPES = (
@@ -57,7 +58,6 @@ _FLEET_REQUEST_TYPES = (
     messages.FindRequest,
     messages.ReadEpochs,
     messages.ConfirmIncarnation,
-    messages.AcquireLease,
     messages.ReleaseLease,
     messages.ConfirmRevocations,
 )
@@ -85,7 +85,11 @@ class LogService:
         # With an archive URL: learns the archived entries and revocations, and calls
         # `set_archived_version`. The replica is inactive until that has succeeded.
         self.import_archive: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
-        self.has_lost_archive: Callable[[], bool] = lambda: False  # To a new cluster or a copy.
+        # To a new cluster or a copy. After a pause it is true until the origin has checked.
+        self.has_lost_archive: Callable[[], bool] = lambda: False
+        self.heartbeat_requested = asyncio.Event()
+        self.has_lease_heartbeat = asyncio.Event()  # A heartbeat without a lease clears it.
+        self.has_lease_heartbeat.set()
         self.archiving_requested = asyncio.Event()  # By a new chosen entry.
         self.write_error = ""  # Why the last write of the log failed.
         self._archived_version = 0
@@ -131,6 +135,7 @@ class LogService:
         for durable_type in DURABLE_REQUEST_TYPES:
             router.add(durable_type, self._handle_durable_request, Role.PUBLISH)
         router.add(messages.ReadReplicaState, self._handle_read_request, Role.PUBLISH)
+        router.add(messages.AcquireLease, self._handle_lease_request)
         router.add(messages.WatchLog, self._add_watcher)
 
     @property
@@ -272,12 +277,28 @@ class LogService:
             and isinstance(request, messages.ReadSettings | messages.ReadTail)
         ):
             raise PublisherFencedError(self.inactive_reason)
-        if isinstance(request, messages.AcquireLease) and self.has_lost_archive():
-            raise NotReadyError("the cluster has lost its archive, so its head may be outdated")
         try:
             return self._hide_unarchived_entry(self._replica.handle_request(request))
         except EvictedEntriesError:
             return self._handle_with_storage(request)
+
+    def _handle_lease_request(
+        self, _: Connection, request: messages.AcquireLease
+    ) -> Reply | Awaitable[Reply]:
+        if self.has_lost_archive():
+            raise NotReadyError("the cluster has lost its archive, or checks that after a pause")
+        vote = self._replica.handle_request(request)
+        assert isinstance(vote, messages.Vote), f"unexpected {vote=}"
+        if vote.outcome is messages.Outcome.GRANTED and not self.has_lease_heartbeat.is_set():
+            return self._reply_after_heartbeat(vote)
+        return vote
+
+    async def _reply_after_heartbeat(self, vote: messages.Vote) -> Reply:
+        """A cluster that continues the archive waits only for the hosts that heartbeats name."""
+        self.heartbeat_requested.set()
+        await wait_for_event(self.has_lease_heartbeat, LEASE_HEARTBEAT_TIMEOUT_SECONDS)
+        self.has_lease_heartbeat.set()  # An outage of the storage delays no later grant.
+        return vote
 
     async def _handle_with_storage(self, request: msgspec.Struct) -> Reply:
         """Return the replica's reply. It suspends only if that needs evicted entries."""
@@ -389,6 +410,8 @@ class LogService:
     async def _recover(self) -> ClusterSettings:
         replica = self._replica
         if self._has_archive_url and replica.head is None:
+            # After an interrupted `init`, imported entries would make the peers' logs seem lost.
+            await self._repeat_recovery_step(self._wait_for_peers)
             # Recovery takes an empty log to have no leases, which a restore would make false.
             await self._repeat_recovery_step(self._recover_from_archive)
         await self._repeat_recovery_step(self._recover_from_peers)
@@ -424,6 +447,13 @@ class LogService:
                 self._is_superseded = isinstance(error, PublisherFencedError)
                 self._log_wait(str(error))
                 await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
+
+    async def _wait_for_peers(self) -> None:
+        waiting = Recovery(self._replica, self._own_index).wait_for_peers()
+        await run_operation(
+            self._peers, waiting, "recover", RECOVERY_ATTEMPT_SECONDS, self._log_wait
+        )
+        self._replica.inactive_reason = ARCHIVE_IMPORT_REASON
 
     async def _recover_from_peers(self) -> None:
         await run_operation(

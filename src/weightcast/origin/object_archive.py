@@ -41,6 +41,7 @@ from weightcast.origin.majority_pins import read_pinned_versions
 from weightcast.origin.object_repair import ObjectRepair
 from weightcast.origin.object_retention import ObjectRetention
 from weightcast.origin.object_scrubber import ObjectScrubber
+from weightcast.origin.pause_fence import PauseFence
 from weightcast.origin.upload_announcer import UploadAnnouncer
 from weightcast.origin.upload_receiver import STALL_TIMEOUT_SECONDS
 from weightcast.system.runtime import wait_for_event
@@ -95,7 +96,10 @@ class ObjectArchive:
         self._connection: Connection | None = None  # Of the latest upload's publisher.
         self._base_check: tuple[str, asyncio.Task[bool]] | None = None  # With that upload's ID.
         log.add_head_callback(self._scan_requested.set)
-        log.has_lost_archive = lambda: self._archiver.is_superseded
+        self._pause_fence = PauseFence(self._check_ownership)
+        log.has_lost_archive = lambda: (
+            self._archiver.is_superseded or self._pause_fence.is_check_due
+        )
 
     async def run(self) -> None:
         steps = [self._write_heartbeat, self._archive_chosen_entry, self._scan_storage]
@@ -106,7 +110,7 @@ class ObjectArchive:
         ]
         steps += (partial(self._run_as_owner, step) for step in owner_steps)
         try:
-            await run_all(map(self._repeat, steps))
+            await run_all([self._pause_fence.run(), *map(self._repeat, steps)])
         finally:  # A cluster that continues the archive then waits for no released lease.
             if self._log.is_active and (
                 self._is_storage_reachable or not self.catalog.storage_error
@@ -271,6 +275,10 @@ class ObjectArchive:
         self.catalog.storage_error = str(error)
         self.catalog.is_space_error = isinstance(error, InsufficientSpaceError)
 
+    async def _check_ownership(self) -> None:
+        if self._log.is_active:  # Otherwise recovery does, after the watch for a running copy.
+            await self._archiver.import_log()
+
     async def _run_as_owner(self, step: Callable[[], Awaitable[None]]) -> None:
         self._archiver.raise_if_superseded()
         await step()
@@ -283,19 +291,25 @@ class ObjectArchive:
             raise
         self._is_storage_reachable = True
         self.catalog.last_chunks.clear()
-        await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+        await wait_for_event(self._log.heartbeat_requested, HEARTBEAT_INTERVAL_SECONDS)
 
     async def _store_heartbeat(self) -> None:
         await self._archiver.import_log()
+        self._log.heartbeat_requested.clear()
+        records = self._log.summarize_leases()
+        if not (has_lease := any(record.version > 0 for record in records)):
+            self._log.has_lease_heartbeat.clear()
         await self.catalog.call_storage(
             write_heartbeat,
             self.catalog.bucket,
             self._origin_index,
             self._cluster_id,
             self._fence.addresses,
-            self._log.summarize_leases(),
+            records,
             self._log.lease_table_id,
         )
+        if has_lease:
+            self._log.has_lease_heartbeat.set()
 
     async def _archive_chosen_entry(self) -> None:
         self._log.archiving_requested.clear()

@@ -1,0 +1,36 @@
+"""Keeps an origin from granting leases between a pause and its next read of the archive's owner."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+
+from weightcast.errors import WeightcastError
+from weightcast.system.runtime import get_boot_seconds
+from weightcast.system.tasks import create_logged_task
+
+TICK_INTERVAL_SECONDS = 0.5
+MAX_PAUSE_SECONDS = 3.5  # A takeover needs a heartbeat that is 4 s late.
+CHECK_TIMEOUT_SECONDS = 2.5  # Hosts must keep serving if the storage stalls.
+
+
+class PauseFence:
+    def __init__(self, check_ownership: Callable[[], Awaitable[None]]) -> None:
+        self._check_ownership = check_ownership
+        self._tick_seconds = get_boot_seconds()
+
+    @property
+    def is_check_due(self) -> bool:
+        return get_boot_seconds() - self._tick_seconds > MAX_PAUSE_SECONDS
+
+    async def run(self) -> None:
+        while True:
+            start_seconds = get_boot_seconds()
+            if self.is_check_due:  # A timeout must not cancel the check, which may write the log.
+                check = create_logged_task(self._try_checking_ownership())
+                await asyncio.wait([check], timeout=CHECK_TIMEOUT_SECONDS)
+            self._tick_seconds = start_seconds
+            await asyncio.sleep(TICK_INTERVAL_SECONDS)
+
+    async def _try_checking_ownership(self) -> None:
+        with contextlib.suppress(WeightcastError):
+            await self._check_ownership()
