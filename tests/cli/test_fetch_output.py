@@ -1,9 +1,11 @@
 """`fetch` changes only the files of the version, and leaves nothing else behind."""
 
+import asyncio
 import os
 import signal
 import struct
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -112,17 +114,21 @@ async def test_interrupted_overwrite_leaves_files_of_one_version(
 
 
 @pytest.mark.parametrize("overwrite", [False, True])
-async def test_fetch_is_refused_while_another_installs(cluster, tmp_path, monkeypatch, overwrite):
-    results = []
+async def test_concurrent_fetches_install_one_at_a_time(cluster, tmp_path, monkeypatch, overwrite):
+    events = []
 
-    def install_after_other_fetch(*arguments, install_files=fetch._install_files):
-        results.append(cluster.run_command("fetch", "1", tmp_path, *["--overwrite"] * overwrite))
+    def install_slowly(*arguments, install_files=fetch._install_files):
+        events.append("start")
+        time.sleep(1)
         install_files(*arguments)
+        events.append("end")
 
-    monkeypatch.setattr(fetch, "_install_files", install_after_other_fetch)
-    await fetch_version(cluster.config, 1, tmp_path)
+    monkeypatch.setattr(fetch, "_install_files", install_slowly)
+    calls = [fetch_version(cluster.config, 1, tmp_path, overwrite=overwrite) for _ in range(2)]
+    results = await asyncio.gather(*calls, return_exceptions=True)
 
-    assert results[0].returncode and "another fetch" in results[0].stderr
+    assert events == ["start", "end"] * (2 if overwrite else 1)
+    assert sum("is not empty" in str(result) for result in results) == (0 if overwrite else 1)
 
 
 async def test_file_that_appears_during_the_download_is_kept(cluster, tmp_path):

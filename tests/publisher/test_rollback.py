@@ -162,6 +162,9 @@ def test_version_that_only_a_minority_archives_is_refused(start_cluster):
     with pytest.raises(weightcast.VersionUnavailableError, match="majority"):
         weightcast.roll_back_to(1)
     assert pack.exists()
+    cluster.origins[2].kill()  # It might have the version.
+    with pytest.raises(weightcast.OperationTimeoutError, match=cluster.origins[2].address):
+        weightcast.roll_back_to(1, timeout_seconds=8)
 
 
 def test_upload_that_another_origin_is_removing_is_refused(start_cluster, tmp_path):

@@ -64,12 +64,15 @@ class ArchiveClient:
         reply_type: type[ReplyT],
         timeout_seconds: float,
         excluded_addresses: Collection[str] = (),
+        holder_addresses: Collection[str] = (),
     ) -> tuple[ReplyT, str]:
         """Return the first reply and its origin. The next origin is asked if one fails or is slow.
 
-        Raises VersionUnavailableError only if a majority of the origins lack the upload.
+        Raises VersionUnavailableError only if a majority of the origins lack the upload. It asks
+        neither `excluded_addresses`, which count as lacking it, nor `holder_addresses`.
         """
-        origins = [item for item in self._origins if item.address not in excluded_addresses]
+        skipped_addresses = {*excluded_addresses, *holder_addresses}
+        origins = [item for item in self._origins if item.address not in skipped_addresses]
         waiting = sorted(origins, key=lambda origin: origin.connection is None)
         calls: dict[asyncio.Task[ReplyT], PersistentConnection] = {}
         errors: dict[str, WeightcastError] = {}

@@ -1,11 +1,13 @@
 """Writes an archived version to a directory."""
 
+import asyncio
 import contextlib
 import errno
 import fcntl
 import os
 import stat
-from collections.abc import Iterator
+import time
+from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
 
@@ -13,7 +15,7 @@ from weightcast.archive.access import open_archive
 from weightcast.archive.interface import VersionReader
 from weightcast.archive.reader import ProgressCallback
 from weightcast.config import ClusterConfig
-from weightcast.errors import ConfigurationError, VersionUnavailableError
+from weightcast.errors import ConfigurationError, OperationTimeoutError, VersionUnavailableError
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
@@ -23,6 +25,8 @@ from weightcast.system.parallel import get_thread_pool
 from weightcast.system.reaper import create_temporary_directory
 from weightcast.system.tasks import run_in_thread
 
+LOCK_TIMEOUT_SECONDS = 600.0  # The holder writes a whole version to the disk.
+LOCK_RETRY_SECONDS = 0.05
 STAGING_PREFIX = ".weightcast-partial-"
 WEIGHT_FILE_PATTERNS = ("*.safetensors", "*.safetensors.index.json")
 _ACL_ATTRIBUTE = "system.posix_acl_access"
@@ -81,17 +85,27 @@ def _check_destinations(directory: Path, manifest: Manifest) -> None:
         )
 
 
-@contextlib.contextmanager
-def _lock_output_directory(directory: Path) -> Iterator[None]:
+def _is_locked_elsewhere(descriptor: int) -> bool:
+    """Take the lock if it is free. Some shared file systems have no flock."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
+
+
+@contextlib.asynccontextmanager
+async def _lock_output_directory(directory: Path) -> AsyncIterator[None]:
+    deadline_seconds = time.monotonic() + LOCK_TIMEOUT_SECONDS
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        with contextlib.suppress(OSError):  # Some shared file systems have no flock.
-            try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise ConfigurationError(
-                    f"output_directory={str(directory)!r} is locked, as by another fetch"
-                ) from None
+        while _is_locked_elsewhere(descriptor):
+            if time.monotonic() >= deadline_seconds:
+                raise OperationTimeoutError(
+                    f"another process has locked output_directory={str(directory)!r} for "
+                    f"{LOCK_TIMEOUT_SECONDS:g} s"
+                )
+            await asyncio.sleep(LOCK_RETRY_SECONDS)
         yield
     finally:
         os.close(descriptor)
@@ -171,7 +185,7 @@ async def fetch_version(
                     await reader.read_version(entry, data, on_progress)
                 finally:
                     close_files(data.files)
-                with _lock_output_directory(output_directory):
+                async with _lock_output_directory(output_directory):
                     # Another program may have written to the directory during the download.
                     _check_output_directory(output_directory, overwrite)
                     _check_destinations(output_directory, manifest)

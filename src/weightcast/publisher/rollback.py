@@ -93,9 +93,8 @@ async def _prepare_rollback(
         )
     # An entry that only a minority can accept would stay undecided, and block the log.
     settings = await log.read_settings(timeout_seconds=request.read_timeout_seconds)
-    archive, addresses = ArchiveClient(origins), list[str]()
-    for _ in range(1 if settings.archive_url else get_majority_count(settings.origin_count)):
-        addresses.append(await _hold_upload(archive, target, head.version + 1, request, addresses))
+    holder_count = 1 if settings.archive_url else get_majority_count(settings.origin_count)
+    await _hold_upload(ArchiveClient(origins), target, head.version + 1, request, holder_count)
     return head
 
 
@@ -104,14 +103,19 @@ async def _hold_upload(
     target: LogEntry,
     next_version: int,
     request: PublishRequest,
-    holder_addresses: Sequence[str],
-) -> str:
-    """Return the address of one more origin that holds the upload."""
+    holder_count: int,
+) -> None:
     message = HoldUpload(target.update_id, next_version)
     while True:
         try:
-            timeout_seconds = max(request.read_timeout_seconds, MIN_CALL_SECONDS)
-            return (await archive.call_any(message, Empty, timeout_seconds, holder_addresses))[1]
+            addresses: list[str] = []
+            while len(addresses) < holder_count:
+                timeout_seconds = max(request.read_timeout_seconds, MIN_CALL_SECONDS)
+                _, address = await archive.call_any(
+                    message, Empty, timeout_seconds, holder_addresses=addresses
+                )
+                addresses.append(address)
+            return
         except VersionUnavailableError as error:
             raise VersionUnavailableError(
                 f"version {target.version} is no longer archived intact for a majority of the "
