@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
@@ -19,6 +20,7 @@ from weightcast.log.messages import (
     Vote,
 )
 from weightcast.log.storage import LogStorage
+from weightcast.origin.health import get_health
 
 
 @pytest.mark.parametrize("is_snapshot", [False, True])
@@ -81,6 +83,8 @@ async def test_revocations_store_no_entry_before_its_weights(tmp_path):
         await appender.client.store_revocation(2, 60, awaits_hosts=False)
         await appender.client.resolve_rollbacks(60)
         await wait_until_async(lambda: origins.services[0].revoked_versions == (1, 2))
+        health = get_health(origins.services[0], Mock(describe_recovery=str), Mock())
+        assert "revocation of version 2" in str(health.recovery_cause)
 
     with contextlib.closing(LogStorage(origins.directories[0])) as storage:
         assert [entry.request_id for entry in storage.entries] == ["revoked", "stored"]

@@ -125,3 +125,17 @@ def test_restore_during_a_publish_does_not_revive_the_lost_head(
         published = publisher.publish(create_weights(3))
     versions = json.loads(cluster.run_command("versions", "--json").stdout)
     assert [entry["digest"] for entry in versions[1:]] == [published.digest]
+
+
+def test_new_publisher_with_an_earlier_clock_fences_a_survivor_without_a_commit(
+    cluster, restore_origins, monkeypatch
+):
+    (entry,) = json.loads(cluster.run_command("versions", "--json").stdout)
+    with Publisher() as survivor, Publisher() as new_publisher:
+        with monkeypatch.context() as patch:
+            patch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() + 3600))
+            assert survivor.publish(create_weights(1), request_id=entry["request_id"]).version == 1
+        restore_origins()
+        assert new_publisher.publish(create_weights(3)).version == 2
+        with pytest.raises(weightcast.PublisherFencedError):
+            survivor.publish(create_weights(4))

@@ -95,7 +95,9 @@ SIMULATED_DEFECTS = {
         ],
     ),
     "rollback_takes_an_epoch": SimulatedDefect(
-        "rollback", "liveness", [Defect(LogClient.append_rollback, "tail.epoch", "tail.epoch + 1")]
+        "rollback",
+        "liveness",
+        [Defect(LogClient.append_rollback, "current_epoch)", "current_epoch + 1)")],
     ),
     "revocation_awaits_no_host": SimulatedDefect(
         "revocation_with_silent_host",

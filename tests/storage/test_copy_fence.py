@@ -195,3 +195,10 @@ async def test_upgrade_on_a_full_storage_is_no_takeover(bucket, monkeypatch):
         bucket.write_object(f"heartbeats/{index}", [b"%d" % index])
     monkeypatch.setattr(bucket, "write_object", Mock(side_effect=InsufficientSpaceError("full")))
     assert not await CopyFence(ObjectCatalog(bucket), "cluster", "abc").take_ownership()
+
+
+async def test_starting_origin_restores_a_corrupt_last_claim_of_a_copy(bucket):
+    await create_archiver(bucket, "def", Mock(chosen_version=0)).append_claim()
+    bucket.write_object("log/000000000002", [b"corrupt"])
+    await create_archiver(bucket, "def", Mock(chosen_version=0)).import_log()
+    assert ArchivedLog(bucket).read_record(2) == LogRecord(2, "cluster", 0, None)

@@ -89,6 +89,10 @@ class LogClient:
         """The result may lack the head's publisher_epoch."""
         return await self._run(reads.read_epochs, _READ_DESCRIPTION, timeout_seconds)
 
+    async def read_current_epoch(self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> int:
+        tails = await self._run(reads.read_majority_tails, _READ_DESCRIPTION, timeout_seconds)
+        return max(tail.epoch for tail in tails)
+
     async def read_revoked_versions(
         self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     ) -> set[int]:
@@ -163,7 +167,7 @@ class LogClient:
         self, expected_head: LogEntry, target: LogEntry, request_id: str, *, timeout_seconds: float
     ) -> LogEntry:
         """Like `append`, for the upload of `target`. It competes within the current epoch."""
-        tails = await self._run(reads.read_majority_tails, _READ_DESCRIPTION, timeout_seconds)
+        current_epoch = await self.read_current_epoch(timeout_seconds=timeout_seconds)
         entry = replace(
             target,
             version=expected_head.version + 1,
@@ -173,7 +177,7 @@ class LogClient:
             published_unix_seconds=time.time(),
             rollback_version=target.version,
         )
-        epoch = max(expected_head.publisher_epoch, *(tail.epoch for tail in tails))
+        epoch = max(expected_head.publisher_epoch, current_epoch)
         return await self._append_entry(entry, epoch, expected_head, timeout_seconds)
 
     async def _append_entry(

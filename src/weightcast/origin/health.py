@@ -14,6 +14,8 @@ def get_health(log: LogService, content: ContentService, fleet: FleetService) ->
         recovery_cause = log.inactive_reason
     elif log.write_error:
         recovery_cause = log.write_error
+    elif revocation_cause := log.describe_unsaved_revocation():
+        recovery_cause = revocation_cause
     elif archive_cause := content.describe_recovery():
         recovery_cause = archive_cause
     else:

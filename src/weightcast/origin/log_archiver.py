@@ -128,6 +128,10 @@ class LogArchiver:
         call, read_record = self._catalog.call_storage, self._archived.read_record
         previous = await call(read_record, number - 1) if number > 1 else LogRecord(0, "", 0, None)
         if claimants := await call(list_claimants, self._bucket, number):
+            is_own_claim = set(claimants) == {previous.cluster_id}
+            if is_own_claim and number == max(await call(self._archived.list_numbers)):
+                # Had an entry taken this number, the copy's next claim would follow it.
+                return LogRecord(number, previous.cluster_id, previous.head_version, None)
             following = await call(self._archived.read_next_intact_record, number)
             # Each record between the two is a claim unless it has added a version.
             version_count = following.head_version - previous.head_version - bool(following.entry)

@@ -186,6 +186,13 @@ class LogService:
         is_pending = leases.requested_version > self._replica.head_version
         return leases.describe_wait(leases.requested_version) if is_pending else ""
 
+    def describe_unsaved_revocation(self) -> str:
+        """Name a revocation that a backup would lack; return an empty string if there is none."""
+        version = max(self.revoked_versions, default=-1)
+        if version < self._saved_version or version in self._saved_acceptor.revoked_versions:
+            return ""
+        return f"the origin stores the revocation of version {version} once it has later weights"
+
     def summarize_leases(self) -> list[messages.LeaseRecord]:
         """Return at most one lease and one host record, which cover all and their renewals."""
         replica, settings = self._replica, self.settings

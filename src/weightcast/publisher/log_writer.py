@@ -71,6 +71,11 @@ class LogWriter:
                 increment=random.randint(1, MAX_EPOCH_INCREMENT),
                 timeout_seconds=request.remaining_seconds,
             )
+            await self._read_previous_epochs(request)
+
+    async def _read_previous_epochs(self, request: PublishRequest) -> None:
+        epochs = await self._log.read_epochs(timeout_seconds=request.remaining_seconds)
+        self._previous_epochs |= epochs
 
     async def commit(
         self,
@@ -82,8 +87,8 @@ class LogWriter:
         """Append the entry of a durable upload, or return the one that has the request's ID."""
         while True:
             if head is not None and not self._has_committed:
-                epochs = await self._log.read_epochs(timeout_seconds=request.remaining_seconds)
-                self._previous_epochs |= {head.publisher_epoch, *epochs}
+                await self._read_previous_epochs(request)
+                self._previous_epochs.add(head.publisher_epoch)
             try:
                 entry = await self._log.append(
                     epoch=self._epoch,
@@ -113,14 +118,21 @@ class LogWriter:
             self._fenced_message = str(error)
             raise
 
-    def _is_newer_epoch(self, epoch: int) -> bool:
+    async def _is_newer_epoch(self, epoch: int, request: PublishRequest) -> bool:
         """After a restore, a publisher whose clock is behind takes a lower epoch than this one's.
 
-        So any epoch counts as newer that the log lacked at this publisher's first commit.
+        So any epoch counts as newer that the log lacked at this publisher's first commit. Until
+        that commit an older publisher's entry can still be chosen, so only a restore makes it so.
         """
-        if self._has_committed:
-            return epoch != self._epoch and epoch not in self._previous_epochs
-        return epoch > self._epoch > 0
+        if not self._epoch or epoch == self._epoch:
+            return False
+        if epoch > self._epoch:
+            return True
+        return epoch not in self._previous_epochs and (
+            self._has_committed
+            or await self._log.read_current_epoch(timeout_seconds=request.read_timeout_seconds)
+            < self._epoch
+        )
 
     async def _read_and_check(self, request: PublishRequest, snapshot: Snapshot) -> LogState:
         head = await self._log.read_head(timeout_seconds=request.read_timeout_seconds)
@@ -130,7 +142,7 @@ class LogWriter:
             )
             if existing_entry is not None:
                 return LogState(head, existing_entry, self._epoch, request.request_id)
-        if head is not None and self._is_newer_epoch(head.publisher_epoch):
+        if head is not None and await self._is_newer_epoch(head.publisher_epoch, request):
             raise PublisherFencedError(
                 f"a newer publisher (epoch={head.publisher_epoch}) has published version "
                 f"{head.version}; this one has epoch={self._epoch}"
