@@ -20,7 +20,7 @@ FINGERPRINTS = {
     2: "de015e5023091be7",
     3: "3a6633c5d96ebd89",
     4: "d4a1e53b15a199aa",
-    5: "e4b0e7235506c842",
+    5: "a90f9545716d0bd6",
 }
 OTHER_MODULES = (
     "format.chunk_table",

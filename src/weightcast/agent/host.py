@@ -16,7 +16,7 @@ from weightcast.agent.slot import Slot
 from weightcast.agent.slot_monitor import SlotMonitor
 from weightcast.agent.slot_pool import SlotPool
 from weightcast.broadcast.pacer import Pacer
-from weightcast.errors import ConfigurationError
+from weightcast.errors import ConfigurationError, ErrorCode
 from weightcast.format.manifest import Manifest
 from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.format.version_data import VersionData
@@ -284,8 +284,10 @@ class Host:
     def get_state(self) -> HostState:
         reports = self._get_reports()
         pin_counts: Counter[int] = Counter()
+        silent_pin_counts: Counter[int] = Counter()
         for report in reports:
-            pin_counts.update(report.pin_counts)
+            is_silent = report.state and report.state.refusal_code == ErrorCode.WORKER_LOST
+            (silent_pin_counts if is_silent else pin_counts).update(report.pin_counts)
         refusal_code = self._admission.record.get_refusal_code(get_boot_seconds())
         served_versions = {report.lease_version for report in reports}
         served_versions.update(report.waiting_version for report in reports)
@@ -302,6 +304,7 @@ class Host:
                     pin_counts[version],
                     bool(self._residents[version].eviction),
                     version in served_versions and version >= self._admission.record.lease_version,
+                    silent_pin_counts[version] > 0,
                 )
                 for version in self.get_versions()
             ),

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from weightcast.agent.fleet_reporter import ReportedHost
 from weightcast.errors import (
     ConnectionFailedError,
-    ErrorCode,
     InsufficientSpaceError,
     LimitExceededError,
     NotReadyError,
@@ -201,14 +200,12 @@ class RetentionController:
             resident.is_evicting and resident.pin_count for resident in state.versions
         )
         backup_versions = () if is_slot_needed else self._plan.released_versions
-        has_unknown_pins = any(w.refusal_code == ErrorCode.WORKER_LOST for w in state.workers)
         self._idle_start_times = {
             resident.version: self._idle_start_times.get(resident.version, now_seconds)
             for cost, resident in rank_eviction_candidates(state, self._plan)
             if cost is EvictionCost.NONE
-            and not (
-                has_unknown_pins or resident.is_evicting or resident.version in backup_versions
-            )
+            and not (resident.has_silent_pins or resident.is_evicting)
+            and resident.version not in backup_versions
         }
         retirement_seconds = (
             EARLY_RETIREMENT_SECONDS if self._host.needs_allocation else IDLE_RETIREMENT_SECONDS

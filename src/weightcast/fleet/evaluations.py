@@ -3,7 +3,13 @@
 from collections import Counter
 from collections.abc import Collection, Iterable
 
+from weightcast.errors import ErrorCode
 from weightcast.fleet.messages import HostReport
+from weightcast.versions.state import WorkerState
+
+
+def _list_responsive_workers(report: HostReport) -> list[WorkerState]:
+    return [w for w in report.state.workers if w.refusal_code != ErrorCode.WORKER_LOST]
 
 
 def find_evaluation_versions(
@@ -15,12 +21,12 @@ def find_evaluation_versions(
 
     The two arguments have the versions of the sessions and the waiting requests of each kind.
     """
-    workers = [worker for report in reports for worker in report.state.workers]
+    workers = [worker for report in reports for worker in _list_responsive_workers(report)]
     versions = {*requested_versions, *(v for worker in workers for v in worker.evaluation_counts)}
     versions.difference_update(training_versions)
     for report in reports if versions else ():
         training_counts = Counter({item.version: item.pin_count for item in report.state.versions})
-        for worker in report.state.workers:
+        for worker in _list_responsive_workers(report):
             counts = worker.evaluation_counts
             training_counts.subtract(counts)
             training_counts[worker.engine_version] -= worker.late_request_count

@@ -111,7 +111,9 @@ def rank_eviction_candidates(
     ]
     if is_urgent and any(cost >= EvictionCost.LOAD for cost, _ in candidates):
         candidates += _list_skippable_versions(state, plan)
-    return sorted(candidates, key=lambda c: (c[0], not c[1].is_evicting, c[1].pin_count))
+    return sorted(
+        candidates, key=lambda c: (c[0], c[1].has_silent_pins, not c[1].is_evicting, c[1].pin_count)
+    )
 
 
 def _count_spare_slots(state: HostState, plan: RetentionPlan) -> int:

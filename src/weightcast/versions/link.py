@@ -184,15 +184,9 @@ class LinkServer:
                 seconds = MAX_MISSED_KEEPALIVE_COUNT * _KEEPALIVE_SECONDS
                 cause = f"the worker has not reported for {seconds:g} s: it is paused or hangs"
                 state = replace(
-                    report.state,
-                    refusal_code=ErrorCode.WORKER_LOST,
-                    engine_error=cause,
-                    evaluation_counts={},
+                    report.state, refusal_code=ErrorCode.WORKER_LOST, engine_error=cause
                 )
-                # Gateways have moved its requests, and no report would tell of their end.
-                self.reports[connection] = replace(
-                    report, state=state, linked_leader_address="", pin_counts={}
-                )
+                self.reports[connection] = replace(report, state=state, linked_leader_address="")
                 self._on_report()
 
     def _receive_report(self, connection: socket.socket) -> None:

@@ -21,9 +21,11 @@ def truncate_cause(cause: str) -> str:
 
 class ResidentVersion(msgspec.Struct, frozen=True, array_like=True):
     version: int
-    pin_count: int = 0  # In-flight requests, summed over the host's workers.
+    pin_count: int = 0  # In-flight requests, summed over the host's responsive workers.
     is_evicting: bool = False
     is_in_service: bool = False  # A slow engine admits on it, or may return to it, under the lease.
+    # A worker that hangs had requests on it. Gateways move theirs, but direct ones may continue.
+    has_silent_pins: bool = False
 
 
 class EngineAction(StrEnum):
