@@ -15,12 +15,13 @@ from weightcast.broadcast import streams
 from weightcast.transport import framing
 from weightcast.transport.handshake import PROTOCOL_VERSION
 
-# By protocol version. Those up to 4 omit enumerations and named tuples.
+# By protocol version. Those up to 5 omit enumerations and named tuples.
 FINGERPRINTS = {
     2: "de015e5023091be7",
     3: "3a6633c5d96ebd89",
     4: "d4a1e53b15a199aa",
-    5: "a90f9545716d0bd6",
+    5: "122179afdf1bbf32",
+    6: "a90f9545716d0bd6",
 }
 OTHER_MODULES = (
     "format.chunk_table",
