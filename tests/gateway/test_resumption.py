@@ -15,9 +15,12 @@ import weightcast
 from tests.support.cluster import wait_until_async
 from tests.support.http_api import compute_tokens, get_token_ids, open_http_api, publish_version
 from weightcast.api import resume_token
+from weightcast.api.requests import parse_completion_request
 from weightcast.api.responses import assemble_stream
 from weightcast.api.server import SHUTDOWN_TIMEOUT_SECONDS
 from weightcast.api.token_format import decode_token
+from weightcast.api.trajectory import TokenBatch, Trajectory
+from weightcast.config import load_config
 
 # The `openai` client marks its completions method as deprecated.
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
@@ -201,15 +204,15 @@ async def test_pins_and_sessions_expire(start_api):
     assert (status, response["error"]["code"]) == (410, "session_expired")
 
 
+async def open_dated_stream(api, server):
+    stream = await api.open_stream(server, prompt="a", max_tokens=ENDLESS_TOKEN_COUNT)
+    token = (await stream.read(1))[0]["resume_token"]
+    return stream if decode_token(token)[0].origin_clocks else stream.response.close()
+
+
 async def test_pin_ages_between_gateways_on_different_machines(start_api, monkeypatch):
     api = await start_api(agent_count=1, init_arguments=["--max-pin-seconds", "4"])
-
-    async def open_dated_stream():
-        stream = await api.open_stream(prompt="a", max_tokens=ENDLESS_TOKEN_COUNT)
-        token = (await stream.read(1))[0]["resume_token"]
-        return stream if decode_token(token)[0].origin_clocks else stream.response.close()
-
-    stream = await wait_until_async(open_dated_stream)
+    stream = await wait_until_async(lambda: open_dated_stream(api, api.cluster.gateways[0]))
     token_ids = get_token_ids(stream.events[:1])
     resume = {"resume_token": stream.events[0]["resume_token"], "token_ids": token_ids}
     expiry_time = time.monotonic() + 4  # The gateway dates the pin later than the worker does.
@@ -220,6 +223,31 @@ async def test_pin_ages_between_gateways_on_different_machines(start_api, monkey
         with pytest.raises(weightcast.RequestAbortedError) as raised:
             await client.generate("a", max_tokens=len(token_ids) + 1, resume=resume)
     assert raised.value.code == "pin_timeout"
+
+
+async def test_pin_of_a_workers_stream_ages_on_another_machine(start_api, monkeypatch):
+    api = await start_api(agent_count=1, gateway_count=0, init_arguments=["--max-pin-seconds", "2"])
+    (worker,) = api.cluster.workers
+    stream = await wait_until_async(lambda: open_dated_stream(api, worker))
+    expiry_time = time.monotonic() + 3  # A clock's reading can be wrong by 1 s.
+    token_ids = get_token_ids(stream.events[:1])
+    resume = {"resume_token": stream.events[0]["resume_token"], "token_ids": token_ids}
+    body = {"prompt": "a", "max_tokens": len(token_ids) + 1, "resume": resume}
+    key, request = resume_token.derive_signing_key(load_config()), parse_completion_request(body)
+    trajectory = Trajectory(request, resume_token.verify_resume_token(key, request))
+    trajectory.clock_offsets = {resume_token._hash_boot_id(): 0.0}
+    monkeypatch.setattr(resume_token, "_hash_boot_id", lambda: b"12345678")
+    signer = resume_token.ResumeTokenSigner(key, trajectory)
+    remote_token = signer.sign_batch(TokenBatch(len(token_ids), [], "", None, None))
+    await stream.read()
+    await asyncio.sleep(max(0, expiry_time - time.monotonic()))
+    async with weightcast.Client() as client:
+        with pytest.raises(weightcast.RequestAbortedError) as raised:
+            await client.generate(**body)
+    assert raised.value.code == "pin_timeout"
+    resume["resume_token"] = remote_token
+    status, response = await api.complete(worker, **body)
+    assert (status, response["error"]["code"]) == (410, "pin_timeout")
 
 
 async def test_worker_waits_for_a_finished_response_after_sigterm(start_api):

@@ -5,34 +5,9 @@ import asyncio
 import openai
 import pytest
 
-import weightcast
 from tests.gateway.test_connections import API_KEY, MESSAGES, ScriptedServer
-from tests.support.http_api import get_token_ids, open_http_api
-from weightcast.api import connections, resume_token
+from weightcast.api import connections
 from weightcast.config import parse_address
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker reads no origin's clock")
-async def test_pin_of_a_workers_stream_ages_on_another_machine(start_cluster, monkeypatch):
-    cluster = await asyncio.to_thread(
-        start_cluster,
-        origin_count=1,
-        agent_count=1,
-        gateway_count=0,
-        init_arguments=["--max-pin-seconds", "4"],
-        worker_arguments=["--step-interval-seconds", "0.01"],
-    )
-    async with open_http_api(cluster) as api:
-        await api.publish(1)
-        stream = await api.open_stream(cluster.workers[0], prompt="a", max_tokens=1_000_000)
-        events = await stream.read()  # Until its pin has expired.
-    token_ids = get_token_ids(events[:1])
-    resume = {"resume_token": events[0]["resume_token"], "token_ids": token_ids}
-    monkeypatch.setattr(resume_token, "_hash_boot_id", lambda: b"12345678")
-    async with weightcast.Client() as client:
-        request = client.generate("a", max_tokens=len(token_ids) + 1, resume=resume)
-        (result,) = await asyncio.gather(request, return_exceptions=True)
-    assert getattr(result, "code", None) == "pin_timeout"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="TLS is off by default")

@@ -8,6 +8,7 @@ from concurrent.futures import Future
 from contextlib import ExitStack
 from functools import partial
 from typing import Any, NamedTuple
+from unittest.mock import patch
 
 from tests.faults.history import Completion, Publish, Restore, get_time
 from tests.simulation.campaign import (
@@ -21,6 +22,7 @@ from tests.simulation.cluster import ClusterShape, Server
 from tests.simulation.kernel import kernel
 from tests.simulation.processor import DETECTION_SECONDS, WINDOW_SECONDS, strict_machines
 from tests.simulation.world import World
+from weightcast.api.trajectory import Trajectory
 from weightcast.archive.pack import PackFile
 from weightcast.config import KIB, MIB
 from weightcast.log.client import LogClient
@@ -302,7 +304,8 @@ def revoke_past_paused_agent(world: World) -> None:
     )
     resume_token = world.run_coroutine(world.client.send_completion(first, None, 1)).result()
     world.start_request(worker, 4.8)
-    with world.injector.pause(*world.cluster.agents):
+    # The token does not age, as after a reboot of the origins. `pin_timeout` would come first.
+    with world.injector.pause(*world.cluster.agents), patch.object(Trajectory, "update_pin_age"):
         world.publish_versions()
         revocation = world.run_function(world.revoke_version, 1, 9.0)
         kernel.sleep(4.5)

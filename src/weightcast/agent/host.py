@@ -412,6 +412,9 @@ class Host:
     def set_leader_address(self, address: str) -> None:
         self._admission.update(leader_address=address)
 
+    def set_clock_offsets(self, clock_offsets: dict[bytes, float]) -> None:
+        self._admission.update(clock_offsets=clock_offsets)
+
     def set_settings(self, settings: ClusterSettings) -> None:
         self._admission.update(
             cluster_id=settings.cluster_id, max_pin_seconds=settings.max_pin_seconds

@@ -20,6 +20,7 @@ from weightcast.config import ClusterConfig
 from weightcast.fleet.messages import RetentionPlan
 from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.log.entry import LogEntry
+from weightcast.sessions.origin_clocks import OriginClocks
 from weightcast.system.parallel import start_pool_threads
 from weightcast.system.runtime import run_until_stopped
 from weightcast.system.tasks import lower_thread_priority, run_all
@@ -30,6 +31,7 @@ from weightcast.transport.server import Server
 logger = logging.getLogger(__name__)
 
 OPTIONAL_STEP_RETRY_SECONDS = 1.0
+CLOCK_READ_INTERVAL_SECONDS = 60.0  # At 10,000 hosts, one read for every nine heartbeats.
 
 
 async def run_optional_step(run: Callable[[], Awaitable[None]]) -> None:
@@ -118,7 +120,10 @@ async def serve_agent(
         server.http_routes["/metrics"] = lambda: report_metrics(
             origins, node, host, follower, updater
         )
-        await run_all([follower.run(), reporter.run(), run_updater(), updater.retention.run()])
+        clocks = OriginClocks(origins, CLOCK_READ_INTERVAL_SECONDS, host.set_clock_offsets)
+        await run_all(
+            [follower.run(), reporter.run(), run_updater(), updater.retention.run(), clocks.run()]
+        )
 
     async def follow_each_log(stored_versions: StoredVersions) -> None:
         """After a divergence, only the slots remain, and each is checked against the log again."""

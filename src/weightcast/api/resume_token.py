@@ -17,7 +17,6 @@ from weightcast.api.token_format import (
     FORMAT_VERSION,
     SIGNATURE_BYTES,
     TokenFields,
-    compute_clock_id,
     create_token_error,
     decode_token,
     encode_payload,
@@ -25,6 +24,7 @@ from weightcast.api.token_format import (
 )
 from weightcast.api.trajectory import TokenBatch, Trajectory, TrajectoryPin
 from weightcast.config import ClusterConfig
+from weightcast.sessions.origin_clocks import compute_clock_id
 from weightcast.system.runtime import get_boot_seconds, read_boot_id
 
 _MIN_SALTED_FORMAT_VERSION = 3
@@ -123,7 +123,7 @@ def verify_resume_token(key: bytes, request: CompletionRequest) -> TrajectoryPin
     if fields.is_stopped:
         raise create_token_error("belongs to an output that has already stopped")
     _check_output_end(fields, request.max_tokens)
-    # For a token of another machine, a gateway adds the time since signing from an origin's clock.
+    # For a token of another machine, `Trajectory.update_pin_age` adds the time since signing.
     signed_seconds, origin_clocks = get_boot_seconds(), fields.origin_clocks
     if fields.boot_id == _hash_boot_id():
         signed_seconds, origin_clocks = min(fields.signed_boot_seconds, signed_seconds), ()

@@ -1,7 +1,6 @@
 """The bytes of a resume token. `resume_token.py` signs and verifies them."""
 
 import base64
-import hashlib
 import struct
 from typing import NamedTuple
 
@@ -37,10 +36,6 @@ class TokenFields(NamedTuple):
     has_reached_max_tokens: bool | None = None
     prompt_digest: bytes = NO_PROMPT_DIGEST
     origin_clocks: tuple[tuple[bytes, float], ...] = ()  # ID and reading, at the time of signing.
-
-
-def compute_clock_id(boot_id: str) -> bytes:
-    return hashlib.sha256(boot_id.encode()).digest()[:8]
 
 
 def encode_payload(fields: TokenFields) -> bytes:

@@ -149,6 +149,18 @@ class Trajectory:
         is_external = self.engine_parameters.get("engine") == "external"
         return is_external and self.request.is_chat and self._rendered_prompt is None
 
+    def update_pin_age(self, clock_offsets: Mapping[bytes, float]) -> None:
+        """Add the time since another machine signed the resume token, by the origins' clocks."""
+        if (pin := self.pin) is None:
+            return
+        if creation_seconds := [
+            seconds - clock_offsets[clock_id]
+            for clock_id, seconds in pin.origin_creation_seconds.items()
+            if clock_id in clock_offsets
+        ]:
+            created_seconds = min(pin.created_boot_seconds, max(creation_seconds))
+            self.pin = msgspec.structs.replace(pin, created_boot_seconds=created_seconds)
+
     def create_generation_request(self, *, can_hand_off: bool) -> GenerationRequest:
         """Return the request that continues this output."""
         request, pin = self.request, self.pin

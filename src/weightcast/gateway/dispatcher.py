@@ -33,7 +33,6 @@ from weightcast.errors import (
 from weightcast.fleet.view import FleetView
 from weightcast.gateway.affinity import AffinityRouter, compute_affinity_keys
 from weightcast.gateway.limits import RoutingLimits
-from weightcast.gateway.origin_clocks import OriginClocks
 from weightcast.gateway.placement import PlacementQueries
 from weightcast.gateway.reload_progress import ReloadProgress
 from weightcast.gateway.shared_state import SharedState
@@ -42,6 +41,7 @@ from weightcast.gateway.worker_link import LinkLostError, LinkPool
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 from weightcast.sessions.client import SessionClient
 from weightcast.sessions.messages import EVALUATION_ID_PREFIX, SessionRecord
+from weightcast.sessions.origin_clocks import OriginClocks
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.persistent import OriginConnections
@@ -54,6 +54,7 @@ MAX_ATTEMPTS_PER_ROUND = 8
 MAX_FAILURES_WITHOUT_PROGRESS = 8
 MIN_RETRY_DELAY_SECONDS = 0.005
 MAX_RETRY_DELAY_SECONDS = 0.5
+CLOCK_READ_INTERVAL_SECONDS = 10.0
 LOG_CHECK_DELAY_SECONDS = 1.0  # An ordinary hand-off finds its holder sooner.
 # Tokens are batched more as load grows, so the cost follows this rate and not the token rate.
 TARGET_BATCHES_PER_SECOND = 5000
@@ -100,7 +101,7 @@ class Dispatcher:
         self._tasks: dict[asyncio.Task[None], Trajectory] = {}
         self._placement = PlacementQueries(origins, self.view, self.table)
         self._resolver = VersionResolver(origins, self.view)
-        self._clocks = OriginClocks(origins)
+        self._clocks = OriginClocks(origins, CLOCK_READ_INTERVAL_SECONDS)
         self._reloads = ReloadProgress()
         self.view.add_host_callback(self.table.update_host)
         self.view.add_host_callback(self._reloads.update_host)
@@ -121,7 +122,9 @@ class Dispatcher:
 
     async def start(self, trajectory: Trajectory, session_id: str | None) -> Callable[[], object]:
         """Produce `trajectory` in the background; return the function that cancels it."""
-        await self._clocks.date_trajectory(trajectory)
+        trajectory.clock_offsets = self._clocks.token_offsets
+        if trajectory.pin is not None and trajectory.pin.origin_creation_seconds:
+            trajectory.update_pin_age(await self._clocks.wait_for_offsets())
         self._check_group_size(trajectory.request)
         if session_id is not None:
             await self._join_session(trajectory, session_id)

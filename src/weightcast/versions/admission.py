@@ -47,6 +47,7 @@ class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
     head_version: int = 0  # Set only for a replica's leader.
     revoked_versions: tuple[int, ...] = ()  # They outlast a restart of the agent.
     progress_boot_seconds: int = 0  # When an update last progressed. Set only for a member.
+    clock_offsets: dict[bytes, float] = {}  # A majority of origins' clocks minus this host's.
 
     def get_refusal_code(self, now_boot_seconds: float) -> str:
         """Return why the host refuses new requests, or an empty string if it admits them."""

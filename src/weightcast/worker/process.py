@@ -124,6 +124,8 @@ class _WorkerRoutes:
             # No digest from the log confirms the version, so the host must be under its lease.
             if trajectory.is_evaluation and (refusal := self._executor.get_refusal()):
                 raise refusal
+        trajectory.clock_offsets = self._executor.versions.read_admission_record().clock_offsets
+        trajectory.update_pin_age(trajectory.clock_offsets)
         generation = None
         try:
             request = trajectory.create_generation_request(can_hand_off=False)

@@ -1,28 +1,38 @@
-"""The origins' boot clocks, through which gateways on different machines agree on a pin's age."""
+"""The origins' boot clocks, through which different machines agree on a pin's age."""
 
 import asyncio
 import contextlib
+import hashlib
+from collections.abc import Callable
 
-from msgspec.structs import replace
-
-from weightcast.api.token_format import compute_clock_id
-from weightcast.api.trajectory import Trajectory
 from weightcast.errors import WeightcastError
 from weightcast.sessions.messages import ReadSessionClock, SessionClock
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 
-READ_INTERVAL_SECONDS = 10.0
-RETRY_DELAY_SECONDS = 0.5
 READ_TIMEOUT_SECONDS = 2.0
+_RETRY_INTERVAL_SHARE = 0.05
+
+
+def compute_clock_id(boot_id: str) -> bytes:
+    return hashlib.sha256(boot_id.encode()).digest()[:8]
 
 
 class OriginClocks:
-    def __init__(self, origins: OriginConnections) -> None:
+    """Calls `on_change` with a copy of `token_offsets` after each read."""
+
+    def __init__(
+        self,
+        origins: OriginConnections,
+        interval_seconds: float,
+        on_change: Callable[[dict[bytes, float]], None] = lambda _: None,
+    ) -> None:
+        self._interval_seconds = interval_seconds
+        self._on_change = on_change
         self._origins = origins
         self._readings: dict[PersistentConnection, tuple[bytes, float]] = {}
         # A majority's clocks minus this machine's, by clock ID. Any other majority shares one.
-        self._token_offsets: dict[bytes, float] = {}
+        self.token_offsets: dict[bytes, float] = {}
         self._has_read_majority = asyncio.Event()
 
     async def run(self) -> None:
@@ -30,20 +40,10 @@ class OriginClocks:
             for origin in self._origins:
                 tasks.create_task(self._read_forever(origin))
 
-    async def date_trajectory(self, trajectory: Trajectory) -> None:
-        """Add the time since another machine signed its resume token to the age of its pin."""
-        trajectory.clock_offsets = self._token_offsets
-        if (pin := trajectory.pin) is None or not pin.origin_creation_seconds:
-            return
+    async def wait_for_offsets(self) -> dict[bytes, float]:
+        """Return every known offset, once a majority's are known or after READ_TIMEOUT_SECONDS."""
         await wait_for_event(self._has_read_majority, READ_TIMEOUT_SECONDS)
-        creation_seconds = [
-            pin.origin_creation_seconds[clock_id] - offset_seconds
-            for clock_id, offset_seconds in self._readings.values()
-            if clock_id in pin.origin_creation_seconds
-        ]
-        if creation_seconds:
-            created_seconds = min(pin.created_boot_seconds, max(creation_seconds))
-            trajectory.pin = replace(pin, created_boot_seconds=created_seconds)
+        return dict(self._readings.values())
 
     async def _read_forever(self, origin: PersistentConnection) -> None:
         majority_count = self._origins.config.majority_count
@@ -52,11 +52,12 @@ class OriginClocks:
             self._readings.pop(origin, None)
             if reading is not None:
                 self._readings[origin] = reading
-            self._token_offsets.clear()
-            self._token_offsets.update(list(self._readings.values())[-majority_count:])
+            self.token_offsets.clear()
+            self.token_offsets.update(list(self._readings.values())[-majority_count:])
+            self._on_change(dict(self.token_offsets))
             if len(self._readings) >= majority_count:
                 self._has_read_majority.set()
-            await asyncio.sleep(READ_INTERVAL_SECONDS if reading else RETRY_DELAY_SECONDS)
+            await asyncio.sleep(self._interval_seconds * (1 if reading else _RETRY_INTERVAL_SHARE))
 
 
 async def _read_clock_offset(origin: PersistentConnection) -> tuple[bytes, float] | None:
