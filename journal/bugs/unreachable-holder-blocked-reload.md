@@ -8,6 +8,6 @@
   without that, the simulation released the second keeper and loaded it again. The 5 s keep a reset link from causing a load. Reachability
   ranks below admission, so a gateway that reaches no worker changes no plan.
 - **Cost.** One more field in `RequestVersion`. The request waits for the worker timeout, up to 5 s more, and the reload.
-- **Left.** The unreachable holder keeps its slot, so a fleet without a spare one still aborts. The planner merges the reports of all gateways
-  that request a version, up to 1,024 workers, and needs a host that none of them has reported.
+- **Left.** The unreachable holder keeps its slot, so a fleet without a spare one still aborts. Merging all gateways' reports was
+  [another bug](gateways-cancelled-substitute.md).
 - **Tests.** The simulations `keeper_unreachable_from_gateway` and `shared_keeper_unreachable`; `tests/fleet/test_unreachable_holders.py`.

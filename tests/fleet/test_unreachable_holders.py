@@ -5,12 +5,34 @@ import pytest
 from tests.fleet import test_engine_planner, test_planner
 from tests.fleet.test_engine_planner import HEAD_VERSION
 from tests.fleet.test_lagging_holders import report_lag_refusals  # noqa: F401
+from weightcast.fleet.keepers import LinkOutage
 from weightcast.gateway import worker_table
+
+
+def create_outages(worker_addresses, *versions):
+    return [LinkOutage(version, frozenset(worker_addresses)) for version in versions]
+
+
+@pytest.mark.parametrize("other_version", [1, 2])
+def test_gateways_that_lose_each_others_hosts_both_get_a_holder(other_version):
+    fleet = test_planner.Fleet({1: 1, 2: 1, HEAD_VERSION: 0}, {2: 1, HEAD_VERSION: 0}, slot_count=4)
+    outages = create_outages({"h1:1"}, other_version) + create_outages({"h0:1"}, 1)
+    fleet.converge([1, other_version], outages=outages)
+    assert fleet.get_retained() == [(1, 2), (1, 2)]
+
+
+@pytest.mark.parametrize("other_indexes", [(1, 2, 3), (0, 3)])
+def test_two_gateways_with_different_outages_cause_one_load(other_indexes):
+    fleet = test_engine_planner.Fleet((1, 1), *[(HEAD_VERSION, 0)] * 3)
+    addresses = list(fleet.workers)
+    outages = create_outages([addresses[index] for index in other_indexes], 1)
+    fleet.run(20.0, [1], outages=outages + create_outages(addresses[:1], 1))
+    assert (len(fleet.list_keepers(1)), len(fleet.start_times)) == (2, 1)
 
 
 def test_one_host_reloads_an_awaited_version_whose_retainer_is_unreachable():
     fleet = test_planner.Fleet({1: 1, HEAD_VERSION: 0}, *[{HEAD_VERSION: 1}] * 3)
-    options = {"unreachable_addresses": {"h0:1", "h1:1"}}
+    options = {"outages": create_outages({"h0:1", "h1:1"}, 1)}
     fleet.converge(**options)
     assert not any(host.plan.reload_versions for host in fleet.hosts)
     fleet.converge([1], **options)
@@ -26,26 +48,30 @@ def test_training_gets_the_only_reachable_slot(training_version, evaluated_versi
     fleet = test_planner.Fleet({1: 0, 2: 0, HEAD_VERSION: 0}, {held_version: 0, HEAD_VERSION: 0})
     fleet.hosts[0].slot_count = 4
     fleet.converge([1, 2])
-    fleet.converge([1, 2], unreachable_addresses={"h0:1"}, evaluation_versions={evaluated_version})
+    fleet.converge(
+        [1, 2], outages=create_outages({"h0:1"}, 1, 2), evaluation_versions={evaluated_version}
+    )
     assert fleet.hosts[1].plan.retained_versions == (training_version,)
 
 
 @pytest.mark.parametrize("reachable_count", [1, 2])
 def test_evaluation_leaves_a_reachable_worker_for_new_requests(reachable_count):
     fleet = test_engine_planner.Fleet((1, 0), *[(HEAD_VERSION, 0)] * (1 + reachable_count))
-    fleet.run(20.0, [1], unreachable_addresses=list(fleet.workers)[:2], evaluation_versions={1})
+    fleet.run(
+        20.0, [1], outages=create_outages(list(fleet.workers)[:2], 1), evaluation_versions={1}
+    )
     assert len(fleet.start_times) == reachable_count - 1
 
 
 def test_gateway_that_reaches_no_worker_causes_no_load():
     fleet = test_engine_planner.Fleet((1, 1), *[(HEAD_VERSION, 0)] * 3)
-    fleet.run(20.0, [1], unreachable_addresses=fleet.workers)
+    fleet.run(20.0, [1], outages=create_outages(fleet.workers, 1))
     assert not fleet.start_times
 
 
 def test_gateway_that_reaches_no_worker_does_not_prevent_the_replacement_of_a_lagging_holder():
     fleet = test_planner.Fleet({1: 0}, {HEAD_VERSION: 1})
-    fleet.converge([1], unreachable_addresses={"h0:1", "h1:1"})
+    fleet.converge([1], outages=create_outages({"h0:1", "h1:1"}, 1))
     assert fleet.hosts[1].plan.reload_versions == (1,)
 
 

@@ -41,6 +41,13 @@ MAX_FAILED_RELOAD_COUNT = 3  # Hosts that may fail on a version before it is giv
 _WAIT = EngineAssignment()
 
 
+class LinkOutage(NamedTuple):
+    """A gateway that needs `version` cannot reach these workers."""
+
+    version: int
+    worker_addresses: frozenset[str]
+
+
 @dataclass(eq=False, slots=True)
 class PlannedEngine:
     """A worker whose engine holds one version. Only a follower's `assignment` is changed."""
@@ -51,12 +58,11 @@ class PlannedEngine:
     assignment: EngineAssignment
     # By version; higher if its host's reload failed later.
     failure_numbers: Mapping[int, int] = field(default_factory=dict)
-    is_reachable: bool = True  # From every gateway that has requested a version.
+    outages: tuple[LinkOutage, ...] = ()  # Those that name this worker.
 
-    @property
-    def availability(self) -> tuple[bool, bool]:
-        """Higher if it can start more of the waiting requests."""
-        return self.host.state.is_admitting, self.is_reachable
+    def get_availability(self, outage: LinkOutage | None) -> tuple[bool, bool]:
+        """Higher if it can start more of the waiting requests of the gateway with `outage`."""
+        return self.host.state.is_admitting, outage not in self.outages
 
     @property
     def is_waiting(self) -> bool:
@@ -218,12 +224,10 @@ class KeeperSelection:
             if is_overloaded and version not in unloadable_versions:
                 self._load_version(version, fingerprint)
         for version, fingerprint, _, holders in demands:
-            if version in awaited_versions and holders and not all(holders[0].availability):
-                if substitutes := _list_substitutes(holders[0], holders):
-                    self._add_keeper(substitutes[0], version)
-                elif version not in unloadable_versions:
-                    spare = [e for e in self._engines if not e.assignment.kept_version]
-                    self._assign_loader(version, fingerprint, _list_substitutes(holders[0], spare))
+            if version in awaited_versions and holders:
+                self._add_substitutes(
+                    version, fingerprint, holders, version not in unloadable_versions
+                )
         for version, holders in self._holders.items():
             for engine in holders:
                 if engine.assignment.kept_version and self._is_costly_to_move(engine):
@@ -243,6 +247,23 @@ class KeeperSelection:
         if len(admitting) == 1 and self._head_engines - set(admitting):
             return admitting[0]
         return None
+
+    def _add_substitutes(
+        self, version: int, fingerprint: bytes, holders: list[PlannedEngine], can_load: bool
+    ) -> None:
+        """Add a keeper for each gateway that cannot use the first. A round starts one load."""
+        keeper = holders[0]
+        outages: list[LinkOutage | None] = [o for o in keeper.outages if o.version == version]
+        for outage in outages or [None]:
+            if all(keeper.get_availability(outage)):
+                continue
+            if substitutes := _list_substitutes(keeper, holders, outage):
+                self._add_keeper(substitutes[0], version)
+            elif can_load:
+                spare = [e for e in self._engines if not e.assignment.kept_version]
+                keeper_count = len(self._keepers)
+                self._assign_loader(version, fingerprint, _list_substitutes(keeper, spare, outage))
+                can_load = len(self._keepers) == keeper_count
 
     def _list_demands(self, version: int) -> list[_Demand]:
         counts = {key[1]: count for key, count in self._engine_counts.items() if key[0] == version}
@@ -277,7 +298,7 @@ class KeeperSelection:
         candidates = (
             other
             for other in self._head_engines
-            if other is not engine and (is_training or other.is_reachable >= engine.is_reachable)
+            if other is not engine and (is_training or set(other.outages) <= set(engine.outages))
         )
         others = list(itertools.islice(candidates, 2))
         if engine not in self._head_engines or len(others) == 2:
@@ -365,10 +386,15 @@ class KeeperSelection:
                 engine.assignment = _WAIT
 
 
-def _list_substitutes(keeper: PlannedEngine, engines: list[PlannedEngine]) -> list[PlannedEngine]:
-    """Return the `engines` on admitting hosts that have a higher `availability` than `keeper`."""
+def _list_substitutes(
+    keeper: PlannedEngine, engines: list[PlannedEngine], outage: LinkOutage | None
+) -> list[PlannedEngine]:
+    """Return the `engines` on admitting hosts that have a higher availability than `keeper`."""
+    availability = keeper.get_availability(outage)
     return [
-        e for e in engines if e.host.state.is_admitting and e.availability > keeper.availability
+        e
+        for e in engines
+        if e.host.state.is_admitting and e.get_availability(outage) > availability
     ]
 
 

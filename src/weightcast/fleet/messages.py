@@ -6,7 +6,7 @@ from weightcast.format.partition import Partition
 from weightcast.log.entry import ClusterSettings
 from weightcast.versions.state import EngineAssignment, HostState
 
-MAX_UNREACHABLE_WORKER_COUNT = 1024  # In a RequestVersion, and in an origin's memory.
+MAX_UNREACHABLE_WORKER_COUNT = 1024  # In one RequestVersion.
 
 
 class RetentionPlan(msgspec.Struct, frozen=True, array_like=True):

@@ -35,6 +35,7 @@ from weightcast.fleet.engine_planner import RESERVED_SLOT_COUNT, EnginePlanner
 from weightcast.fleet.evaluations import find_evaluation_versions
 from weightcast.fleet.keepers import (
     MAX_FAILED_RELOAD_COUNT,
+    LinkOutage,
     PlannedEngine,
     find_newest_loaded_version,
 )
@@ -65,7 +66,7 @@ class _Host:
         # By version: the number of the last report that its reload has failed or was deferred.
         # Such reports expire, so two impaired hosts would otherwise alternate forever.
         self.failure_numbers: dict[int, int] = {}
-        self.is_reachable = True
+        self.outages: list[LinkOutage] = []  # Those that name all of `_worker_addresses`.
 
     def record_failures(self, report_number: int) -> None:
         versions = [*self.report.failed_reload_versions, *self.report.deferred_reload_versions]
@@ -122,15 +123,14 @@ class _Host:
             if worker.is_single_version
         ]
 
-    @property
-    def availability(self) -> tuple[bool, bool]:
-        """Higher if it can start more of the waiting requests."""
-        return self.admits_evaluations, self.is_reachable
+    def get_availability(self, outage: LinkOutage | None) -> tuple[bool, bool]:
+        """Higher if it can start more of the waiting requests of the gateway with `outage`."""
+        return self.admits_evaluations, outage not in self.outages
 
-    def update_reachability(self, unreachable_addresses: Collection[str]) -> None:
-        self.is_reachable = any(a not in unreachable_addresses for a in self._worker_addresses)
+    def update_outages(self, outages: Collection[LinkOutage]) -> None:
+        self.outages = [o for o in outages if o.worker_addresses.issuperset(self._worker_addresses)]
         for engine in self.engines:
-            engine.is_reachable = engine.state.address not in unreachable_addresses
+            engine.outages = tuple(o for o in outages if engine.state.address in o.worker_addresses)
 
     def can_reload(self, version: int) -> bool:
         return (
@@ -169,7 +169,7 @@ class RetentionPlanner:
         awaited_versions: Collection[int],
         *,
         awaited_engines: Collection[EngineVersion] = (),
-        unreachable_addresses: Collection[str] = (),
+        outages: Collection[LinkOutage] = (),
         session_counts: Mapping[int, int] | None = None,
         evaluation_versions: Collection[int] = (),
         is_roster_complete: bool = True,
@@ -180,10 +180,9 @@ class RetentionPlanner:
         While the roster is incomplete, a version may be pinned or held on a host that is not in it
         yet: nothing is then dropped for lack of demand, reloaded or declared unplaceable.
         Only evaluations wait for the `evaluation_versions`, or have sessions on them.
-        Some gateway cannot reach each of the workers with the `unreachable_addresses`.
         """
         for host in self._hosts.values():
-            host.update_reachability(unreachable_addresses)
+            host.update_outages(outages)
         session_counts = session_counts or {}
         evaluation_versions = find_evaluation_versions(
             [host.report for host in self._hosts.values()],
@@ -377,7 +376,8 @@ class _PlanningRound:
         self._holders: defaultdict[int, list[_Host]] = defaultdict(list)
         self._retainer_counts: Counter[int] = Counter()
         self.confirmed_counts: Counter[int] = Counter()
-        self._reachable_counts: Counter[int] = Counter()  # Those that every gateway reaches.
+        self._outages = dict.fromkeys(outage for host in self._hosts for outage in host.outages)
+        self._unreachable_counts: Counter[tuple[int, LinkOutage]] = Counter()  # Of those confirmed.
         self._failure_counts: Counter[int] = Counter()
         demand = defaultdict(int, dict.fromkeys(awaited_versions, 1))
         for host in self._hosts:
@@ -424,7 +424,11 @@ class _PlanningRound:
             self._fill_quota(version, self._holders[version], self._quotas[version])
         for version in held_versions:
             if version in self._awaited_versions and self._is_roster_complete:
-                self._add_admitting_retainer(version)
+                outages: list[LinkOutage | None] = [
+                    o for o in self._outages if o.version == version
+                ]
+                for outage in outages or [None]:
+                    self._add_admitting_retainer(version, outage)
         for host in self._hosts:
             if host.is_follower and len(host.retained_versions) < host.slot_count:
                 self._fill_spare_slots(host)
@@ -469,7 +473,8 @@ class _PlanningRound:
     def _count_confirmation(self, host: _Host, version: int, increment: int) -> None:
         if version in host.confirmed_versions:
             self.confirmed_counts[version] += increment
-            self._reachable_counts[version] += increment * host.is_reachable
+            for outage in host.outages:
+                self._unreachable_counts[version, outage] += increment
 
     def _compute_quotas(self) -> dict[int, int]:
         """Divide the slots by demand; what a version's holders cannot take goes to the others."""
@@ -511,22 +516,23 @@ class _PlanningRound:
                 if self._retainer_counts[version] >= quota:
                     return
 
-    def _add_admitting_retainer(self, version: int) -> None:
-        """Add a host with a spare slot and a higher `availability` than every retainer."""
-        retainers = [host for host in self._holders[version] if version in host.retained_versions]
-        availability = max((host.availability for host in retainers), default=())
+    def _add_admitting_retainer(self, version: int, outage: LinkOutage | None) -> None:
+        """Add a host with a spare slot and a higher availability than every retainer."""
+        retainers = [host for host in self._hosts if version in host.retained_versions]
+        availability = max((host.get_availability(outage) for host in retainers), default=())
         if all(availability) or version >= self._newest_version:
             return
         candidates = [
             host
             for host in self._hosts
-            if host.is_follower and host.admits_evaluations and host.availability > availability
+            if host.is_follower and host.admits_evaluations
+            if host.get_availability(outage) > availability
             if version in host.pin_counts or host.can_reload(version)
         ]
         # Each round drops the reload of a held version, so this one repeats the last choice.
         candidates.sort(
             key=lambda h: (
-                not all(h.availability),
+                not all(h.get_availability(outage)),
                 version not in h.pin_counts,
                 version not in h.plan.retained_versions,
             )
@@ -542,10 +548,7 @@ class _PlanningRound:
         is_first_copy = not self._retainer_counts[claimant_version]
         is_required |= is_first_copy
         for version in sorted(host.retained_versions, key=lambda v: host.pin_counts.get(v, 0)):
-            is_confirmed = version in host.confirmed_versions
-            must_stay_reachable = host.is_reachable and version not in self._evaluation_versions
-            counts = self._reachable_counts if must_stay_reachable else self.confirmed_counts
-            is_kept_elsewhere = counts[version] > is_confirmed
+            is_kept_elsewhere = self._is_kept_elsewhere(host, version)
             is_surplus = self._retainer_counts[version] > self._quotas[version]
             # The newest version needs no retainer until the next activation.
             is_newest = version >= self._newest_version
@@ -562,6 +565,14 @@ class _PlanningRound:
                 self._unassign(host, version)
                 return True
         return False
+
+    def _is_kept_elsewhere(self, host: _Host, version: int) -> bool:
+        """For training, each gateway that reaches `host` must reach another confirmed retainer."""
+        other_count = self.confirmed_counts[version] - (version in host.confirmed_versions)
+        return other_count > 0 and all(
+            outage in host.outages or other_count > self._unreachable_counts[version, outage]
+            for outage in (() if version in self._evaluation_versions else self._outages)
+        )
 
     def _displace_retained_version(self, version: int, hosts: Iterable[_Host]) -> None:
         """If requests need `version` and no slot is left, take the last copy of another version.

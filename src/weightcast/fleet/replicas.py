@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from weightcast.errors import ErrorCode
 from weightcast.fleet.engine_groups import EngineVersion
+from weightcast.fleet.keepers import LinkOutage
 from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.planner import PlanningResult, RetentionPlanner
 from weightcast.format.partition import Partition
@@ -167,7 +168,7 @@ class ReplicaPlanner:
         awaited_versions: Collection[int],
         *,
         awaited_engines: Collection[EngineVersion] = (),
-        unreachable_addresses: Collection[str] = (),
+        outages: Collection[LinkOutage] = (),
         session_counts: Mapping[int, int] | None = None,
         evaluation_versions: Collection[int] = (),
         is_roster_complete: bool = True,
@@ -178,7 +179,7 @@ class ReplicaPlanner:
         result = self._planner.update_plans(
             awaited_versions,
             awaited_engines=awaited_engines,
-            unreachable_addresses=unreachable_addresses,
+            outages=outages,
             session_counts=session_counts,
             evaluation_versions=evaluation_versions,
             is_roster_complete=is_roster_complete,

@@ -19,8 +19,8 @@ from weightcast.broadcast.state.topology import Topology
 from weightcast.config import ClusterConfig, parse_address
 from weightcast.errors import LimitExceededError, WeightcastError
 from weightcast.fleet.engine_groups import EngineVersion
+from weightcast.fleet.keepers import LinkOutage
 from weightcast.fleet.messages import (
-    MAX_UNREACHABLE_WORKER_COUNT,
     Heartbeat,
     HostAssignment,
     HostReport,
@@ -63,6 +63,7 @@ PUSH_BATCH_COUNT = 256
 VERSION_REQUEST_LIFETIME_SECONDS = 2.0  # A waiting gateway repeats its request every second.
 EXPIRING_REQUEST_SECONDS = 0.75  # With less time left, a repeat is overdue: nothing waits any more.
 MAX_REQUESTED_VERSION_COUNT = 1024
+MAX_OUTAGE_COUNT = 128
 UNPLACEABLE_HEARTBEAT_COUNT = 2
 RELAYED_HEARTBEAT_COUNT = 2  # The intervals for which a relayed report shows that a host is alive.
 MAX_WAIT_SECONDS = 1.0
@@ -105,7 +106,7 @@ class FleetService:
         self._request_deadlines: dict[int, float] = {}
         self._training_deadlines: dict[int, float] = {}  # The same without evaluations.
         self._engine_deadlines: dict[EngineVersion, float] = {}  # Those that need one engine.
-        self._unreachable_deadlines: dict[str, float] = {}  # By worker that a gateway has reported.
+        self._outage_deadlines: dict[LinkOutage, float] = {}
         self._unplaceable_start_times: dict[int, float] = {}
         self._unplaceable_causes: dict[int, str] = {}
         # Counts sweeps, so that hosts do not appear silent after this process was paused.
@@ -305,11 +306,11 @@ class FleetService:
             key = version, message.engine_fingerprint
             is_new |= key not in self._engine_deadlines
             self._engine_deadlines[key] = self._request_deadlines[version]
-        deadlines = self._unreachable_deadlines
-        for address in message.unreachable_worker_addresses:
-            if address in deadlines or len(deadlines) < MAX_UNREACHABLE_WORKER_COUNT:
-                is_new |= address not in deadlines
-                deadlines[address] = self._request_deadlines[version]
+        if message.unreachable_worker_addresses:
+            outage = LinkOutage(version, frozenset(message.unreachable_worker_addresses))
+            if outage in self._outage_deadlines or len(self._outage_deadlines) < MAX_OUTAGE_COUNT:
+                is_new |= outage not in self._outage_deadlines
+                self._outage_deadlines[outage] = self._request_deadlines[version]
         if is_new:
             self._is_planning_due.set()
         return VersionPlacement()
@@ -342,7 +343,7 @@ class FleetService:
             self._expire_requests(self._request_deadlines)
             self._expire_requests(self._training_deadlines)
             self._expire_requests(self._engine_deadlines)
-            self._expire_requests(self._unreachable_deadlines)
+            self._expire_requests(self._outage_deadlines)
             self.sessions.expire_sessions()
             self._rebuild_trees()
 
@@ -389,7 +390,7 @@ class FleetService:
                 result = self._planner.update_plans(
                     self._request_deadlines,
                     awaited_engines=self._engine_deadlines,
-                    unreachable_addresses=self._unreachable_deadlines,
+                    outages=self._outage_deadlines,
                     session_counts=self._get_session_counts(),
                     evaluation_versions=self._find_evaluation_versions(),
                     is_roster_complete=self._has_roster_settled,
