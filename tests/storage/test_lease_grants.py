@@ -31,6 +31,7 @@ def read_object(*arguments, function=Bucket.read_object):
     return function(*arguments)
 Bucket.read_object = read_object
 pause_fence.MAX_PAUSE_SECONDS, pause_fence.CHECK_TIMEOUT_SECONDS = 1, {timeout_seconds}
+pause_fence.MAX_READ_AGE_SECONDS = {read_age_seconds}
 """
 
 
@@ -50,12 +51,21 @@ def test_first_lease_is_in_a_heartbeat_before_its_grant(start_archive):
     assert [record.version for record in read_previous_leases(archive.bucket)] == [1, -1]
 
 
-@pytest.mark.parametrize("is_superseded", [False, True])
-def test_resumed_origin_checks_the_owner_before_it_grants_a_lease(start_archive, is_superseded):
+@pytest.mark.parametrize(
+    ("is_superseded", "timeout_seconds", "read_age_seconds"),
+    [(True, 600, 600), (False, 0.1, 600), (False, 600, -600)],
+    ids=["superseded", "outage_since_the_pause", "earlier_outage"],
+)
+def test_resumed_origin_checks_the_owner_before_it_grants_a_lease(
+    start_archive, is_superseded, timeout_seconds, read_age_seconds
+):
     archive = start_archive(origin_count=1)
     (origin,), marker_path = archive.origins, archive.directory / "stall"
-    timeout_seconds = 600 if is_superseded else 0.1
-    program = STALL_PROGRAM.format(marker_path=str(marker_path), timeout_seconds=timeout_seconds)
+    program = STALL_PROGRAM.format(
+        marker_path=str(marker_path),
+        timeout_seconds=timeout_seconds,
+        read_age_seconds=read_age_seconds,
+    )
     archive.restart_with_program(origin, program)
     request = AcquireLease(read_cluster_id(archive), "host", 1, 1, 1.0)
     marker_path.touch()

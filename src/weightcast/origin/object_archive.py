@@ -295,6 +295,7 @@ class ObjectArchive:
 
     async def _store_heartbeat(self) -> None:
         await self._archiver.import_log()
+        self._pause_fence.record_read()
         self._log.heartbeat_requested.clear()
         records = self._log.summarize_leases()
         if not (has_lease := any(record.version > 0 for record in records)):

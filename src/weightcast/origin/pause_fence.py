@@ -11,16 +11,22 @@ from weightcast.system.tasks import create_logged_task
 TICK_INTERVAL_SECONDS = 0.5
 MAX_PAUSE_SECONDS = 3.5  # A takeover needs a heartbeat that is 4 s late.
 CHECK_TIMEOUT_SECONDS = 2.5  # Hosts must keep serving if the storage stalls.
+MAX_READ_AGE_SECONDS = 5.0  # Each heartbeat reads the owner, so an older read shows an outage.
 
 
 class PauseFence:
     def __init__(self, check_ownership: Callable[[], Awaitable[None]]) -> None:
         self._check_ownership = check_ownership
-        self._tick_seconds = get_boot_seconds()
+        self._tick_seconds = self._read_seconds = get_boot_seconds()
 
     @property
     def is_check_due(self) -> bool:
-        return get_boot_seconds() - self._tick_seconds > MAX_PAUSE_SECONDS
+        """False if the storage was already failing: the check would only delay renewals."""
+        had_storage = self._tick_seconds - self._read_seconds <= MAX_READ_AGE_SECONDS
+        return had_storage and get_boot_seconds() - self._tick_seconds > MAX_PAUSE_SECONDS
+
+    def record_read(self) -> None:
+        self._read_seconds = get_boot_seconds()
 
     async def run(self) -> None:
         while True:
