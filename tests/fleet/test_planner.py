@@ -226,11 +226,27 @@ def test_version_that_an_engine_cannot_load_is_reloaded_on_another_host():
     fleet.converge([1])
     fleet.hosts[0].failed_version = 1
     fleet.converge([1])
+    assert fleet.get_retained() == [(1,), (1,)]
+    fleet.hosts[0].failed_version = 0  # The report expires during a slow reload.
+    fleet.converge([1])
+    assert fleet.get_retained() == [(1,), (1,)]
+    fleet.hosts[0].failed_version, fleet.hosts[1].pin_counts[1] = 1, 0
+    for _ in range(2):  # The second report confirms the new copy.
+        fleet.converge([1])
     assert fleet.get_retained() == [(), (1,)]
     fleet.hosts[0].failed_version, fleet.hosts[0].pin_counts = 0, {5: 0}
     fleet.converge()
     fleet.converge([1])  # The report has expired.
     assert fleet.get_retained() == [(), (1,)]
+
+
+def test_last_copy_stays_while_its_engine_fails_on_it():
+    fleet = Fleet({1: 0, 5: 1}, {5: 1})
+    fleet.converge([1])
+    fleet.hosts[0].failed_version, fleet.hosts[1].failed_reload_versions = 1, (1,)
+    assert not fleet.converge([1]).unplaceable_versions
+    assert fleet.hosts[0].plan.retained_versions == (1,)
+    assert not fleet.hosts[0].plan.reload_versions
 
 
 def test_no_request_is_handed_off_to_a_failed_engine():

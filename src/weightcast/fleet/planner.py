@@ -110,6 +110,11 @@ class _Host:
         if report.plan.sequence == self.plan.sequence:
             self.confirmed_versions = set(self.retained_versions)
         self.confirmed_versions.intersection_update(self.pin_counts)
+        # Retained versions on which its engines fail. No round assigns their slots.
+        self.failing_versions = self.retained_versions.intersection(
+            item.version for item in state.versions if can_retain and not item.is_evicting
+        ).difference(self.pin_counts)
+        self.slot_count = max(self.slot_count - len(self.failing_versions), 0)
         assignments, default = self.plan.engine_assignments, EngineAssignment()
         self.engines = [
             PlannedEngine(
@@ -227,6 +232,8 @@ class RetentionPlanner:
         loadable_version = find_newest_loaded_version(engines)
         engine_hosts = [host for host in self._hosts.values() if host.engines]
         standby_versions = _assign_standby_versions(engine_hosts, session_counts)
+        for version in _retain_last_copies(hosts):
+            unplaceable_versions.pop(version, None)
         changed_addresses = []
         for address, host in self._hosts.items():
             if not host.is_follower:
@@ -235,7 +242,9 @@ class RetentionPlanner:
             retained = tuple(sorted(host.retained_versions))
             releasable = releasable_versions[host]
             released = tuple([v for v in host.pin_counts if v in releasable and v not in retained])
-            reloads = tuple([v for v in retained if v not in host.pin_counts])
+            reloads = tuple(
+                [v for v in retained if v not in host.pin_counts and v not in host.failing_versions]
+            )
             sequence = plan.sequence + (retained != plan.retained_versions)
             standby = tuple(standby_versions.get(host, ()))
             assignments = {engine.state.address: engine.assignment for engine in host.engines}
@@ -289,6 +298,16 @@ def _find_failed_hosts(hosts: Collection[_Host]) -> set[_Host]:
         if host.workers
         and all(0 == w.loaded_version < w.error_version <= loaded_version for w in host.workers)
     }
+
+
+def _retain_last_copies(hosts: list[_Host]) -> set[int]:
+    """Keep and return the failing versions that no host has confirmed: their reload may fail."""
+    versions = {version for host in hosts for version in host.failing_versions}
+    for host in hosts if versions else ():
+        versions -= host.confirmed_versions
+    for host in hosts if versions else ():
+        host.retained_versions |= host.failing_versions & versions
+    return versions
 
 
 def _assign_retainers(
@@ -461,7 +480,10 @@ class _PlanningRound:
         for version in tuple(host.retained_versions):
             is_valid = version in self._demand and (
                 version in host.pin_counts
-                or (host.can_reload(version) and not self._holders[version])
+                or (
+                    host.can_reload(version)
+                    and all(version in holder.failure_numbers for holder in self._holders[version])
+                )
             )
             if is_valid and len(host.retained_versions) <= host.slot_count:
                 self._retainer_counts[version] += 1
