@@ -164,6 +164,8 @@ def test_stock_client_gets_tool_calls_that_the_audit_verifies(start_cluster, tmp
     [
         ({"$ref": "#/$defs/Release"}, "3.10"),
         ({"allOf": [{"$ref": "#/definitions/Release"}]}, "3.10"),
+        ({"$ref": "#/properties/b~1c/anyOf/0"}, "3.10"),
+        ({"$ref": "#/properties/b~1c/anyOf/x"}, 3.1),
         ({"enum": ["3.10"]}, "3.10"),
         ({"const": "3.10"}, "3.10"),
         ({"type": ["null", "string"]}, "3.10"),
@@ -176,6 +178,7 @@ def test_stock_client_gets_tool_calls_that_the_audit_verifies(start_cluster, tmp
 def test_string_type_is_found_behind_references_and_enumerations(schema, expected):
     definitions = {"Release": {"type": "string"}, "Cycle": {"anyOf": [{"$ref": "#/$defs/Cycle"}]}}
     parameters = {"properties": {"a": schema}, "$defs": definitions, "definitions": definitions}
+    parameters["properties"]["b/c"] = {"anyOf": [{"type": "string"}]}
     text = "<tool_call><function=run><parameter=a>3.10</parameter></function></tool_call>"
     _, (call,) = extract_tool_calls(
         text, [{"name": "run", "parameters": parameters}], is_whole=True

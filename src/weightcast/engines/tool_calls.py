@@ -4,6 +4,7 @@ import contextlib
 import re
 from collections.abc import Iterator, Mapping
 from typing import Any, Literal, NamedTuple
+from urllib.parse import unquote
 
 import msgspec
 
@@ -147,7 +148,6 @@ def _list_values(schema: dict[str, Any]) -> list[Any] | None:
 
 def _iterate_schemas(schema: Any, root: dict[str, Any]) -> Iterator[dict[str, Any]]:
     """Yield `schema`, and those that it references or combines unless it lists its values."""
-    sections = {"#/$defs": root.get("$defs"), "#/definitions": root.get("definitions")}
     pending, visited_references = [schema], set()
     while pending:
         if isinstance(item := pending.pop(), list):
@@ -161,6 +161,17 @@ def _iterate_schemas(schema: Any, root: dict[str, Any]) -> Iterator[dict[str, An
             pending += map(item.get, ("type", "allOf", "anyOf", "oneOf"))
             if (reference := str(item.get("$ref"))) not in visited_references:
                 visited_references.add(reference)
-                section, _, name = reference.rpartition("/")
-                if isinstance(definitions := sections.get(section), dict):
-                    pending.append(definitions.get(name))
+                pending.append(_resolve_reference(reference, root))
+
+
+def _resolve_reference(reference: str, root: dict[str, Any]) -> Any:
+    """Return the target of a local JSON pointer, or None."""
+    document, *keys = unquote(reference).split("/")
+    target: Any = root if document == "#" else None
+    try:
+        for key in keys:
+            name = key.replace("~1", "/").replace("~0", "~")
+            target = target[int(name) if isinstance(target, list) else name]
+    except (LookupError, TypeError, ValueError):
+        return None
+    return target
