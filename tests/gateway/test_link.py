@@ -8,13 +8,19 @@ from openai.types import Completion
 from openai.types.chat import ChatCompletion
 
 from tests.support.cluster import wait_until_async
-from tests.support.host import install_version, open_host, wait_for_serving_version
+from tests.support.host import (
+    RecordingSink,
+    install_version,
+    open_host,
+    run_executor,
+    wait_for_serving_version,
+)
 from weightcast.api.requests import parse_completion_request
 from weightcast.api.responses import ResponseFormatter
 from weightcast.api.trajectory import Trajectory
 from weightcast.config import ClusterConfig, parse_address
 from weightcast.devtools.cluster.network import LoopbackNetwork
-from weightcast.engines.interface import Engine, Model
+from weightcast.engines.interface import Engine, GenerationRequest, Model
 from weightcast.errors import (
     InvalidRequestError,
     ProtocolError,
@@ -263,3 +269,32 @@ async def test_engine_error_at_the_start_of_a_request_closes_no_link(fleet, monk
     second = await fleet.start_request(prompt="b", max_tokens=3)
     assert (await second.read_all()).token_ids == [0, 1, 2]
     assert [request.prompt for request in fleet.engine.requests] == ["a", "b"]
+
+
+async def test_failed_loads_do_not_count_against_a_request(fleet):
+    trajectory = await fleet.start_request(prompt="a", abort_code="version_unavailable")
+    await wait_until_async(
+        lambda: trajectory.is_done or len(fleet.engine.requests) > MAX_FAILURES_WITHOUT_PROGRESS
+    )
+    assert not trajectory.is_done
+
+
+@pytest.mark.parametrize("can_hand_off", [True, False])
+async def test_gateway_learns_that_a_load_failed_before_its_request_ran(tmp_path, can_hand_off):
+    has_failed = asyncio.Event()
+
+    class FailingEngine(CountingEngine):
+        has_slow_load = True
+
+        async def load(self):
+            await has_failed.wait()
+            raise ProtocolError("scripted")
+
+    async with open_host(tmp_path) as host, run_executor(tmp_path, FailingEngine()) as executor:
+        await install_version(host, 1)
+        await wait_until_async(lambda: executor.get_state().loading_version)
+        request = GenerationRequest("a", 1, version=1, can_hand_off=can_hand_off)
+        executor.start(request, sink := RecordingSink())
+        has_failed.set()
+        expected_code = "version_unavailable" if can_hand_off else "worker_lost"
+        assert await sink.wait_for_outcome() == expected_code

@@ -69,6 +69,7 @@ class _Search:
     start_seconds: float
     last_error: GenerationError | None = None
     failures: list[RequestAbortedError] = field(default_factory=list)
+    failed_load_count: int = 0
     first_failure_seconds: float = math.inf
     delay_seconds: float = MIN_RETRY_DELAY_SECONDS
     first_wait_seconds: float = math.inf  # When a round first ended without a worker.
@@ -313,8 +314,10 @@ class Dispatcher:
                     continue
             elif isinstance(error, RequestAbortedError):
                 self.resume_counts[error.code] += 1
-                search.start_seconds = get_boot_seconds()
-                if error.code != ErrorCode.VERSION_EVICTED:
+                search.failed_load_count += error.code == ErrorCode.VERSION_UNAVAILABLE
+                if search.failed_load_count <= MAX_FAILURES_WITHOUT_PROGRESS:
+                    search.start_seconds = get_boot_seconds()
+                if error.code not in (ErrorCode.VERSION_EVICTED, ErrorCode.VERSION_UNAVAILABLE):
                     await self._record_failure(search, error)
             search.last_error = error
             excluded.add(worker)

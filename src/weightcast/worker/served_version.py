@@ -182,6 +182,9 @@ class ServedVersion:
             if self.pin.is_valid():  # Otherwise the number can return with other files.
                 self._failures.record_failure(self.version, message, self.load_seconds)
             self._on_change()
+            for generation in [] if self.is_loaded else list(self.generations):
+                if generation.request.can_hand_off:  # Its gateway must not take it for the cause.
+                    generation.hand_off(ErrorCode.VERSION_UNAVAILABLE, message)
             is_expected = isinstance(error, WeightcastError) or not self.pin.is_valid()
             logger.error(
                 "engine failed: version=%d error=%r", self.version, cause, exc_info=not is_expected
