@@ -321,3 +321,19 @@ def test_standby_replaces_a_hung_leader_and_remains_the_leader(replica_cluster, 
             assert member.get_pin(pin.pin_id).version == 1
         finally:
             process.kill()
+
+
+def test_revocation_during_a_check_is_reported_as_one(replica_cluster, open_versions):
+    leader, _ = map(open_versions, replica_cluster.agents)
+    pin = wait_until(lambda: try_pin_current_version(leader))
+    check_known_state = pin._check_known_state
+
+    def check_and_revoke():
+        check_known_state()
+        pin._is_revoked = True  # As the event loop's thread does when a member is lost.
+
+    with (
+        mock.patch.object(pin, "_check_known_state", check_and_revoke),
+        pytest.raises(weightcast.PinRevokedError),
+    ):
+        pin.check()

@@ -45,8 +45,9 @@ class ReplicaPin(GroupPin):
 
     def check(self) -> None:
         """Raise PinRevokedError unless all that any host has read was intact. One round trip."""
+        is_complete = self.is_complete  # First, because a concurrent revocation also clears it.
         super().check()
-        if not self.is_complete:
+        if not is_complete:
             raise RequestRefusedError(f"not every host has pinned version={self.version} yet")
         self._run(self.call_members(dict.fromkeys(range(1, self.partition.count), b"")))
 
