@@ -28,6 +28,7 @@ from weightcast.system.tasks import run_in_thread
 LOCK_TIMEOUT_SECONDS = 600.0  # The holder writes a whole version to the disk.
 LOCK_RETRY_SECONDS = 0.05
 STAGING_PREFIX = ".weightcast-partial-"
+LOCK_FILE_NAME = f"{STAGING_PREFIX}lock"
 WEIGHT_FILE_PATTERNS = ("*.safetensors", "*.safetensors.index.json")
 _ACL_ATTRIBUTE = "system.posix_acl_access"
 
@@ -94,21 +95,34 @@ def _is_locked_elsewhere(descriptor: int) -> bool:
     return False
 
 
+def _is_current_file(descriptor: int, path: Path) -> bool:
+    """The lock's previous holder may have removed the file since it was opened."""
+    with contextlib.suppress(FileNotFoundError):
+        return os.path.samestat(os.fstat(descriptor), path.stat())
+    return False
+
+
 @contextlib.asynccontextmanager
 async def _lock_output_directory(directory: Path) -> AsyncIterator[None]:
-    deadline_seconds = time.monotonic() + LOCK_TIMEOUT_SECONDS
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        while _is_locked_elsewhere(descriptor):
-            if time.monotonic() >= deadline_seconds:
-                raise OperationTimeoutError(
-                    f"another process has locked output_directory={str(directory)!r} for "
-                    f"{LOCK_TIMEOUT_SECONDS:g} s"
-                )
-            await asyncio.sleep(LOCK_RETRY_SECONDS)
-        yield
-    finally:
-        os.close(descriptor)
+    """Lock a temporary file, because the caller may hold a lock on `directory` itself."""
+    deadline_seconds, path = time.monotonic() + LOCK_TIMEOUT_SECONDS, directory / LOCK_FILE_NAME
+    while True:
+        descriptor = os.open(path, os.O_RDONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666)
+        try:
+            if not _is_locked_elsewhere(descriptor) and _is_current_file(descriptor, path):
+                try:
+                    yield
+                finally:
+                    path.unlink(missing_ok=True)
+                return
+        finally:
+            os.close(descriptor)
+        if time.monotonic() >= deadline_seconds:
+            raise OperationTimeoutError(
+                f"another process has locked output_directory={str(directory)!r} for "
+                f"{LOCK_TIMEOUT_SECONDS:g} s"
+            )
+        await asyncio.sleep(LOCK_RETRY_SECONDS)
 
 
 def _read_acl(path: Path) -> bytes | None:
