@@ -121,7 +121,8 @@ def _parse_call(body: str, functions: Mapping[str, _Function], *, is_closed: boo
     schemas: dict[str, list[Any]] = {}  # By argument.
     for item in _iterate_schemas(root, root):
         for name, schema in msgspec.convert(item.get("properties", {}), dict[str, Any]).items():
-            schemas.setdefault(name, []).append(schema)
+            if item is root or name not in root.get("properties", ()):  # Those narrow the others.
+                schemas.setdefault(name, []).append(schema)
     arguments = {name: _convert_value(value, schemas.get(name), root) for name, value in pairs}
     return _create_call(match[1], arguments)
 
