@@ -249,6 +249,14 @@ def test_last_copy_stays_while_its_engine_fails_on_it():
     assert not fleet.hosts[0].plan.reload_versions
 
 
+def test_evaluation_of_an_unloadable_version_keeps_no_slot_from_training():
+    fleet = Fleet({1: 0, 5: 0})
+    fleet.converge([1], evaluation_versions={1})
+    fleet.hosts[0].failed_version = 1
+    assert not fleet.converge([1, 2], evaluation_versions={1}).unplaceable_versions
+    assert fleet.get_retained() == [(2,)]
+
+
 def test_no_request_is_handed_off_to_a_failed_engine():
     fleet = Fleet({1: 9, 5: 0}, {1: 1, 4: 1, 5: 0})
     fleet.converge()

@@ -232,7 +232,7 @@ class RetentionPlanner:
         loadable_version = find_newest_loaded_version(engines)
         engine_hosts = [host for host in self._hosts.values() if host.engines]
         standby_versions = _assign_standby_versions(engine_hosts, session_counts)
-        for version in _retain_last_copies(hosts):
+        for version in _retain_last_copies(hosts, evaluation_versions):
             unplaceable_versions.pop(version, None)
         changed_addresses = []
         for address, host in self._hosts.items():
@@ -300,9 +300,11 @@ def _find_failed_hosts(hosts: Collection[_Host]) -> set[_Host]:
     }
 
 
-def _retain_last_copies(hosts: list[_Host]) -> set[int]:
+def _retain_last_copies(hosts: list[_Host], evaluation_versions: set[int]) -> set[int]:
     """Keep and return the failing versions that no host has confirmed: their reload may fail."""
-    versions = {version for host in hosts for version in host.failing_versions}
+    versions = {
+        version for host in hosts for version in host.failing_versions
+    } - evaluation_versions
     for host in hosts if versions else ():
         versions -= host.confirmed_versions
     for host in hosts if versions else ():
