@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from tests.publisher import test_restored_origins as restores
+from tests.publisher.conftest import cluster  # noqa: F401
 from tests.publisher.test_restored_origins import restore_origins  # noqa: F401
 from weightcast.publisher import log_writer
 
