@@ -257,6 +257,22 @@ def test_evaluation_of_an_unloadable_version_keeps_no_slot_from_training():
     assert fleet.get_retained() == [(2,)]
 
 
+def test_unloadable_version_without_demand_keeps_no_slot():
+    fleet = Fleet({1: 0, 5: 0})
+    fleet.converge([1])
+    fleet.hosts[0].failed_version = 1
+    assert not fleet.converge([2]).unplaceable_versions
+    assert fleet.get_retained() == [(2,)]
+
+
+def test_last_copy_of_a_failing_evaluation_stays_in_a_free_slot():
+    fleet = Fleet({1: 0, 5: 0})
+    fleet.converge([1], evaluation_versions={1})
+    fleet.hosts[0].failed_version = 1
+    assert not fleet.converge([1], evaluation_versions={1}).unplaceable_versions
+    assert fleet.get_retained() == [(1,)]
+
+
 def test_no_request_is_handed_off_to_a_failed_engine():
     fleet = Fleet({1: 9, 5: 0}, {1: 1, 4: 1, 5: 0})
     fleet.converge()

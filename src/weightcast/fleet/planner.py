@@ -97,6 +97,7 @@ class _Host:
             if not worker.is_single_version
         )
         self.slot_count = max(state.max_resident_versions - RESERVED_SLOT_COUNT, 0) * can_retain
+        self.total_slot_count = self.slot_count  # With those of training's `failing_versions`.
         # Of the versions on which a request can resume here.
         self.pin_counts = {
             resident.version: resident.pin_count
@@ -110,11 +111,10 @@ class _Host:
         if report.plan.sequence == self.plan.sequence:
             self.confirmed_versions = set(self.retained_versions)
         self.confirmed_versions.intersection_update(self.pin_counts)
-        # Retained versions on which its engines fail. No round assigns their slots.
+        # Retained versions on which its engines fail.
         self.failing_versions = self.retained_versions.intersection(
             item.version for item in state.versions if can_retain and not item.is_evicting
         ).difference(self.pin_counts)
-        self.slot_count = max(self.slot_count - len(self.failing_versions), 0)
         assignments, default = self.plan.engine_assignments, EngineAssignment()
         self.engines = [
             PlannedEngine(
@@ -199,6 +199,12 @@ class RetentionPlanner:
         awaited_versions = set(awaited_versions).union(  # Those requests wait for a load.
             v for host in failed_hosts for v, count in host.pin_counts.items() if count
         )
+        needed_versions = {*awaited_versions, *session_counts}
+        for host in hosts:
+            reserved_count = len(
+                host.failing_versions.intersection(needed_versions) - evaluation_versions
+            )
+            host.slot_count = max(host.total_slot_count - reserved_count, 0)
         groups = group_hosts(hosts, awaited_versions, awaited_engines, session_counts)
         unplaceable_versions, releasable_versions = _assign_retainers(
             groups, evaluation_versions, is_roster_complete
@@ -232,7 +238,7 @@ class RetentionPlanner:
         loadable_version = find_newest_loaded_version(engines)
         engine_hosts = [host for host in self._hosts.values() if host.engines]
         standby_versions = _assign_standby_versions(engine_hosts, session_counts)
-        for version in _retain_last_copies(hosts, evaluation_versions):
+        for version in _retain_last_copies(hosts, needed_versions, evaluation_versions):
             unplaceable_versions.pop(version, None)
         changed_addresses = []
         for address, host in self._hosts.items():
@@ -300,16 +306,25 @@ def _find_failed_hosts(hosts: Collection[_Host]) -> set[_Host]:
     }
 
 
-def _retain_last_copies(hosts: list[_Host], evaluation_versions: set[int]) -> set[int]:
-    """Keep and return the failing versions that no host has confirmed: their reload may fail."""
-    versions = {
-        version for host in hosts for version in host.failing_versions
-    } - evaluation_versions
+def _retain_last_copies(
+    hosts: list[_Host], needed_versions: set[int], evaluation_versions: set[int]
+) -> set[int]:
+    """Keep and return the failing versions that no host has confirmed: their reload may fail.
+
+    Those of evaluations get only the slots that the round has left free.
+    """
+    versions = {version for host in hosts for version in host.failing_versions} & needed_versions
     for host in hosts if versions else ():
         versions -= host.confirmed_versions
+    kept_versions = set()
     for host in hosts if versions else ():
-        host.retained_versions |= host.failing_versions & versions
-    return versions
+        for version in sorted(
+            host.failing_versions & versions, key=evaluation_versions.__contains__
+        ):
+            if len(host.retained_versions) < host.total_slot_count:
+                host.retained_versions.add(version)
+                kept_versions.add(version)
+    return kept_versions
 
 
 def _assign_retainers(
