@@ -30,6 +30,8 @@ from weightcast.errors import (
 from weightcast.fleet.messages import HostReport
 from weightcast.gateway.dispatcher import MAX_FAILURES_WITHOUT_PROGRESS, Dispatcher
 from weightcast.gateway.limits import RoutingLimits
+from weightcast.gateway.placement import PlacementQueries
+from weightcast.gateway.worker_table import WorkerTable
 from weightcast.versions.state import HostState, ResidentVersion, WorkerState
 from weightcast.worker.executor import Executor
 from weightcast.worker.link_server import _LinkSession
@@ -277,6 +279,15 @@ async def test_failed_loads_do_not_count_against_a_request(fleet):
         lambda: trajectory.is_done or len(fleet.engine.requests) > MAX_FAILURES_WITHOUT_PROGRESS
     )
     assert not trajectory.is_done
+
+
+async def test_abort_names_a_load_error_of_an_earlier_round(fleet, monkeypatch):
+    trajectory = await fleet.start_request(prompt="a", abort_code="version_unavailable")
+    await wait_until_async(lambda: len(fleet.engine.requests) > 1)
+    monkeypatch.setattr(WorkerTable, "choose_worker", lambda *_, **__: None)
+    monkeypatch.setattr(PlacementQueries, "request_holder", lambda *_: "no slot")
+    with pytest.raises(RequestAbortedError, match="no slot; last error: "):
+        await trajectory.read_all()
 
 
 @pytest.mark.parametrize("can_hand_off", [True, False])

@@ -70,6 +70,7 @@ class _Search:
     last_error: GenerationError | None = None
     failures: list[RequestAbortedError] = field(default_factory=list)
     failed_load_count: int = 0
+    earlier_error: GenerationError | None = None  # The last one of any round that has ended.
     first_failure_seconds: float = math.inf
     delay_seconds: float = MIN_RETRY_DELAY_SECONDS
     first_wait_seconds: float = math.inf  # When a round first ended without a worker.
@@ -341,6 +342,7 @@ class Dispatcher:
     async def _wait_for_next_round(self, trajectory: Trajectory, search: _Search) -> None:
         """Called when no worker is left to try. Raises if the request must end instead."""
         last_error, search.last_error = search.last_error, None
+        search.earlier_error = last_error or search.earlier_error
         is_overloaded = last_error is not None and last_error.code == ErrorCode.OVERLOADED
         elapsed_seconds = get_boot_seconds() - search.start_seconds
         pin = trajectory.pin
@@ -360,7 +362,7 @@ class Dispatcher:
                 code=ErrorCode.PIN_TIMEOUT,
             )
         else:
-            self._require_placement(trajectory, elapsed_seconds, last_error)
+            self._require_placement(trajectory, elapsed_seconds, last_error, search.earlier_error)
         search.first_wait_seconds = min(search.first_wait_seconds, get_boot_seconds())
         self.waiting_count += 1
         try:
@@ -379,7 +381,11 @@ class Dispatcher:
         )
 
     def _require_placement(
-        self, trajectory: Trajectory, elapsed_seconds: float, last_error: GenerationError | None
+        self,
+        trajectory: Trajectory,
+        elapsed_seconds: float,
+        last_error: GenerationError | None,
+        earlier_error: GenerationError | None,
     ) -> None:
         """Ask the planner for a holder of the pinned version, or raise if none will come."""
         timeout_seconds = self._limits.resume_timeout_seconds
@@ -399,7 +405,7 @@ class Dispatcher:
                 cause += "; a weight_version gets only the slots that training does not need"
         if not cause:
             return
-        detail = f"; last error: {last_error}" if last_error else ""
+        detail = f"; last error: {earlier_error}" if earlier_error else ""
         if not last_error and (reported_cause := self.table.get_reported_cause()):
             detail = f"; {reported_cause}"
         raise RequestAbortedError(
