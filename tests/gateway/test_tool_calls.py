@@ -186,13 +186,14 @@ def test_string_type_is_found_behind_references_and_enumerations(schema, expecte
     assert json.loads(call.arguments) == {"a": expected}
 
 
-def test_top_level_property_narrows_that_of_a_base_schema():
+@pytest.mark.parametrize(("schema", "expected"), [({"type": "integer"}, 7), ({"title": "A"}, "7")])
+def test_top_level_property_narrows_that_of_a_base_schema(schema, expected):
     base = {"properties": {"a": {"type": ["string", "integer"]}}}
-    parameters = {"properties": {"a": {"type": "integer"}}, "allOf": [base]}
+    parameters = {"properties": {"a": schema}, "allOf": [base]}
     text = "<tool_call><function=run><parameter=a>7</parameter></function></tool_call>"
     tools = [{"name": "run", "parameters": parameters}]
     _, (call,) = extract_tool_calls(text, tools, is_whole=True)
-    assert json.loads(call.arguments) == {"a": 7}
+    assert json.loads(call.arguments) == {"a": expected}
 
 
 @pytest.mark.parametrize("root", [{"$ref": "#/$defs/Node"}, {"allOf": [{"$ref": "#/$defs/Node"}]}])

@@ -121,7 +121,8 @@ def _parse_call(body: str, functions: Mapping[str, _Function], *, is_closed: boo
     schemas: dict[str, list[Any]] = {}  # By argument.
     for item in _iterate_schemas(root, root):
         for name, schema in msgspec.convert(item.get("properties", {}), dict[str, Any]).items():
-            if item is root or name not in root.get("properties", ()):  # Those narrow the others.
+            # A top-level type narrows the others.
+            if item is root or not _has_type(root.get("properties", {}).get(name), root):
                 schemas.setdefault(name, []).append(schema)
     arguments = {name: _convert_value(value, schemas.get(name), root) for name, value in pairs}
     return _create_call(match[1], arguments)
@@ -134,6 +135,10 @@ def _convert_value(text: str, schemas: list[Any] | None, root: dict[str, Any]) -
     with contextlib.suppress(ValueError):
         return msgspec.json.decode(text)
     return _PYTHON_CONSTANTS.get(text, text)
+
+
+def _has_type(schema: Any, root: dict[str, Any]) -> bool:
+    return any(item.keys() & {"type", "enum", "const"} for item in _iterate_schemas(schema, root))
 
 
 def _allows_string(text: str, schema: dict[str, Any]) -> bool:
