@@ -156,3 +156,19 @@ After the peaks were addressed, a run at `5d99648` was disturbed in its last 11 
 | Incompressible | 10 | 17.9, 20.0 s | 99, 75.7% | 11.7% | 79% |
 
 Three undisturbed runs at `4bf50f7` followed, and [missed none](../docs/performance.md#inference-that-saturates-every-core).
+
+## Before and after the smaller allocation steps
+
+Three runs of `benchmarks/consecutive_updates.py` with steps of 4 MiB and a deadline margin of 2 s:
+
+| Update | Count | Time | Throughput | Steal time at the minimum | Control at the minimum |
+|---|---|---|---|---|---|
+| Sparse | 90 | 4.3, 18.2 s | 96, 90.2% | 0.0% | 91% |
+| Uneven | 30 | 6.8, 10.6 s | 96, 92.2% | 0.0% | 97% |
+| Dense bf16 | 30 | 17.6, 18.7 s | 94, 88.0% | 0.0% | 96% |
+| Incompressible | 30 | 17.6, 18.8 s | 93, 88.0% | 0.0% | 95% |
+
+All 180 kept the 85% of P7: the three minima were 89.9, 88.0 and 88.7%, and steal time was at most 0.3%.
+
+With 2 MiB and 1 s, which lower the simulated peaks, the [measured minima](../docs/performance.md#inference-that-saturates-every-core) are about 3 points lower, and the medians 1 to 2.
+The two sets did not alternate on one machine, and other code differs too, so the cause is not established.
