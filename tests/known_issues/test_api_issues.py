@@ -6,6 +6,7 @@ import openai
 import pytest
 
 from tests.gateway.test_connections import API_KEY, MESSAGES, ScriptedServer
+from tests.gateway.test_origin_clocks import apply_readings
 from weightcast.api import connections
 from weightcast.config import parse_address
 
@@ -34,3 +35,9 @@ async def test_openai_client_does_not_repeat_a_request_behind_a_proxy(monkeypatc
         with pytest.raises(openai.APIError):
             await client.chat.completions.create(model="m", messages=MESSAGES)
     assert server.trajectories.qsize() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reboot starts another clock")
+async def test_tokens_clock_is_known_after_the_origins_reboot(monkeypatch):
+    clocks = await apply_readings(monkeypatch, [(b"first", 5.0), (b"second", -9.0)])
+    assert b"first" in await clocks.wait_for_offsets()

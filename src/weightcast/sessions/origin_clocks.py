@@ -49,8 +49,8 @@ class OriginClocks:
         majority_count = self._origins.config.majority_count
         while True:
             reading = await _read_clock_offset(origin)
-            self._readings.pop(origin, None)
-            if reading is not None:
+            if reading is not None:  # The previous offset stays valid during an outage.
+                self._readings.pop(origin, None)
                 self._readings[origin] = reading
             self.token_offsets.clear()
             self.token_offsets.update(list(self._readings.values())[-majority_count:])
