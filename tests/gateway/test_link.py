@@ -281,6 +281,20 @@ async def test_failed_loads_do_not_count_against_a_request(fleet):
     assert not trajectory.is_done
 
 
+async def test_only_the_first_failed_load_restarts_the_resume_timeout(fleet, monkeypatch):
+    start_times, wait_for_next_round = [], Dispatcher._wait_for_next_round
+
+    async def record_start_time(self, trajectory, search):
+        if search.failed_load_count:
+            start_times.append(search.start_seconds)
+        await wait_for_next_round(self, trajectory, search)
+
+    monkeypatch.setattr(Dispatcher, "_wait_for_next_round", record_start_time)
+    await fleet.start_request(prompt="a", abort_code="version_unavailable")
+    await wait_until_async(lambda: len(fleet.engine.requests) > 3)
+    assert len(set(start_times)) == 1
+
+
 async def test_abort_names_a_load_error_of_an_earlier_round(fleet, monkeypatch):
     trajectory = await fleet.start_request(prompt="a", abort_code="version_unavailable")
     await wait_until_async(lambda: len(fleet.engine.requests) > 1)

@@ -316,7 +316,7 @@ class Dispatcher:
             elif isinstance(error, RequestAbortedError):
                 self.resume_counts[error.code] += 1
                 search.failed_load_count += error.code == ErrorCode.VERSION_UNAVAILABLE
-                if search.failed_load_count <= MAX_FAILURES_WITHOUT_PROGRESS:
+                if error.code != ErrorCode.VERSION_UNAVAILABLE or search.failed_load_count == 1:
                     search.start_seconds = get_boot_seconds()
                 if error.code not in (ErrorCode.VERSION_EVICTED, ErrorCode.VERSION_UNAVAILABLE):
                     await self._record_failure(search, error)
