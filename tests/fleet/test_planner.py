@@ -273,6 +273,16 @@ def test_last_copy_of_a_failing_evaluation_stays_in_a_free_slot():
     assert fleet.get_retained() == [(1,)]
 
 
+@pytest.mark.parametrize("head_pin_count", [0, 3])
+def test_failing_last_copy_stays_until_another_old_version_needs_its_slot(head_pin_count):
+    fleet = Fleet({1: 0, 5: head_pin_count})
+    fleet.converge([1])
+    fleet.hosts[0].failed_version = 1
+    for _ in range(2):  # Its requests waited in the worker, so no gateway has requested it yet.
+        fleet.converge()
+        assert fleet.get_retained() == [(1,)]
+
+
 def test_no_request_is_handed_off_to_a_failed_engine():
     fleet = Fleet({1: 9, 5: 0}, {1: 1, 4: 1, 5: 0})
     fleet.converge()

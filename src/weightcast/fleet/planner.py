@@ -311,16 +311,24 @@ def _retain_last_copies(
 ) -> set[int]:
     """Keep and return the failing versions that no host has confirmed: their reload may fail.
 
-    Those of evaluations get only the slots that the round has left free.
+    Unless training needs one, it gets only a slot that no other old version has.
     """
-    versions = {version for host in hosts for version in host.failing_versions} & needed_versions
-    for host in hosts if versions else ():
+    versions = {version for host in hosts for version in host.failing_versions}
+    if not versions:
+        return versions
+    for host in hosts:
         versions -= host.confirmed_versions
+    newest_version = max(host.report.state.current_version for host in hosts)
     kept_versions = set()
-    for host in hosts if versions else ():
+    for host in hosts:
         for version in sorted(
-            host.failing_versions & versions, key=evaluation_versions.__contains__
+            host.failing_versions & versions,
+            key=lambda v: (v not in needed_versions, v in evaluation_versions),
         ):
+            if len(host.retained_versions) >= host.total_slot_count:
+                # The newest version needs no retainer until the next activation.
+                host.retained_versions.discard(newest_version)
+                host.confirmed_versions.discard(newest_version)
             if len(host.retained_versions) < host.total_slot_count:
                 host.retained_versions.add(version)
                 kept_versions.add(version)
