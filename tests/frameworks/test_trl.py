@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+import threading
 from collections import defaultdict
 from concurrent.futures import Future
 
@@ -280,17 +281,22 @@ def test_completion_outside_the_session_of_its_group_fails_the_run(start_fleet, 
     assert "could mix versions" in str(raised.value.__cause__)
 
 
-def test_failed_sync_ends_a_run_whose_samples_are_all_stale(start_fleet, model_directory):
+@pytest.mark.parametrize("delay_seconds", [0, 10])
+def test_failed_sync_ends_a_run_whose_samples_are_all_stale(
+    start_fleet, model_directory, delay_seconds
+):
     class FailingPublisher(weightcast.Publisher):
         def publish_async(self, tensors, metadata, **options):
             if not metadata["global_step"]:
                 return super().publish_async(tensors, metadata, **options)
-            (future := Future()).set_exception(weightcast.OperationTimeoutError("the sync failed"))
+            future, error = Future(), weightcast.OperationTimeoutError("the sync failed")
+            threading.Timer(delay_seconds, future.set_exception, [error]).start()
             return future
 
     start_fleet()
     with FailingPublisher() as publisher:
-        trainer = create_trainer(model_directory, config={"max_staleness": 0}, publisher=publisher)
+        config = {"max_staleness": 0, "vllm_server_timeout": 3600}
+        trainer = create_trainer(model_directory, config=config, publisher=publisher)
         with pytest.raises(weightcast.OperationTimeoutError, match="the sync failed"):
             trainer.train()
 

@@ -84,7 +84,13 @@ class WeightcastGRPOTrainer(async_grpo_trainer.AsyncGRPOTrainer):  # type: ignor
         dataloader = super().get_train_dataloader()
         if self._rollout_dataset is not None:
             self._rollout_dataset.model_version_fn = self._get_published_model_version
+            self._rollout_dataset.check_health_fn = self._check_sync_and_worker
         return dataloader
+
+    def _check_sync_and_worker(self, timeout_seconds: float) -> None:
+        """TRL calls it while no sample arrives."""
+        self._transfer.raise_if_failed()
+        self.rollout_worker.check_health(timeout_seconds)
 
     def _get_published_model_version(self) -> int:
         """TRL calls it for each sample. After a failed sync, no other may follow."""
