@@ -1,11 +1,12 @@
 """Samples the resources of every process in a fault harness from /proc, and detects growth."""
 
 import json
+import math
 import os
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from itertools import pairwise
 from pathlib import Path
@@ -97,11 +98,25 @@ def sample_resources(harness: Harness, path: Path, interval_seconds: float) -> I
         sampler.join()
 
 
-def compute_window_levels(values: list[float], metric: str) -> list[float]:
-    """Return each window's median. Freed memory stays private until a trim, so take its minimum."""
-    bounds = [len(values) * index // WINDOW_COUNT for index in range(WINDOW_COUNT + 1)]
-    compute_level = min if metric == "private_mib" else median
-    return [round(compute_level(values[start:end]), 1) for start, end in pairwise(bounds)]
+def compute_window_levels(
+    series: Iterable[list[float]], compute_level: Callable[[list[float]], float]
+) -> list[float]:
+    """Return each window's highest level in any series."""
+    rows = []
+    for values in (values for values in series if len(values) >= WINDOW_COUNT):
+        bounds = [len(values) * index // WINDOW_COUNT for index in range(WINDOW_COUNT + 1)]
+        rows.append([round(compute_level(values[start:end]), 1) for start, end in pairwise(bounds)])
+    return [max(column) for column in zip(*rows, strict=True)]
+
+
+def compute_p90(values: list[float]) -> float:
+    return sorted(values)[math.ceil(0.9 * len(values)) - 1]
+
+
+def has_grown(metric: str, levels: list[float], baseline_levels: list[float]) -> bool:
+    absolute_tolerance, relative_tolerance = GROWTH_TOLERANCES[metric]
+    baseline = max(baseline_levels[1 : WINDOW_COUNT // 2 + 1])
+    return levels[-1] > baseline * (1 + relative_tolerance) + absolute_tolerance
 
 
 def summarize_samples(path: Path, archive_limit_mib: int) -> tuple[dict[str, Any], list[str]]:
@@ -120,23 +135,22 @@ def summarize_samples(path: Path, archive_limit_mib: int) -> tuple[dict[str, Any
     summary: dict[str, Any] = defaultdict(dict)
     messages = []
     for (role, metric), values_by_name in sorted(series.items()):
-        rows = [
-            compute_window_levels(v, metric)
-            for v in values_by_name.values()
-            if len(v) >= WINDOW_COUNT
-        ]
-        levels = [max(column) for column in zip(*rows, strict=True)]
+        levels = compute_window_levels(values_by_name.values(), median)
         peak = max(max(values) for values in values_by_name.values())
         summary[role][metric] = {"window_levels": levels, "peak": round(peak, 1)}
-        baseline = max(levels[1 : WINDOW_COUNT // 2 + 1])
-        absolute_tolerance, relative_tolerance = GROWTH_TOLERANCES[metric]
         if role == "origin" and metric in ("directory_mib", "file_count"):
             if metric == "directory_mib" and peak > archive_limit_mib + DATABASE_ALLOWANCE_MIB:
                 messages.append(f"an origin's directory has {peak=:.1f} MiB, {archive_limit_mib=}")
         elif (role, metric) == ("encoder", "shared_mib"):
             limit_mib = max(series["publisher", metric]["publisher"])
-            if peak > limit_mib + absolute_tolerance:
+            if peak > limit_mib + GROWTH_TOLERANCES[metric][0]:
                 messages.append(f"an encoder maps {peak=:.1f} MiB, its publisher {limit_mib=:.1f}")
-        elif levels[-1] > baseline * (1 + relative_tolerance) + absolute_tolerance:
+        elif (role, metric) == ("origin", "private_mib"):
+            # About half of the samples include freed buffers before a trim, so the median jumps.
+            minima = compute_window_levels(values_by_name.values(), min)
+            p90_levels = compute_window_levels(values_by_name.values(), compute_p90)
+            if has_grown(metric, minima, minima) or has_grown(metric, levels, p90_levels):
+                messages.append(f"{metric} of {role=} grew: window_levels={levels} {minima=}")
+        elif has_grown(metric, levels, levels):
             messages.append(f"{metric} of {role=} grew: window_levels={levels}")
     return summary, messages

@@ -5,4 +5,4 @@
 - **Cause:** after one failed allocation, the host neither started the next reload nor reported it, so the planner kept the assignment.
 - **Fix:** unless an eviction is freeing a slot, it reports the reload as deferred, and the planner assigns another host.
 - **Cost:** that host tries the version up to 5 s after it has space again.
-- **Test:** `test_host_without_space_defers_a_reload_that_it_cannot_start`.
+- **Test:** `test_reload_that_fails_for_lack_of_space_is_reported_as_deferred`.

@@ -238,10 +238,11 @@ def test_unloadable_head_displaces_no_retained_version_and_blocks_no_reload():
     assert select_reload(state, RetentionPlan(1, (1,), (), (1,))) == 1
 
 
-async def test_host_without_space_defers_a_reload_that_it_cannot_start(start_controller):
+async def test_reload_that_fails_for_lack_of_space_is_reported_as_deferred(start_controller):
     reload_version = AsyncMock(side_effect=InsufficientSpaceError("no space"))
     host, controller = start_controller({5: 0}, RetentionPlan(1, (1,), (), (1,)), reload_version)
     host.is_space_limited = True
     await wait_until_async(controller.get_deferred_reload_versions, 5)
+    reload_version.assert_awaited()
     assert controller.get_deferred_reload_versions() == (1,)
     assert controller.get_failed_reload_versions() == ()

@@ -38,6 +38,16 @@ def test_freed_buffers_that_await_a_trim_are_not_growth(tmp_path, leaked_mib, is
     assert len(messages) == is_growth
 
 
+@pytest.mark.parametrize("name", ["origin0", "agent0", "publisher"])
+def test_growth_is_reported_although_one_sample_is_low(tmp_path, name):
+    samples = [{"processes": {name: {"private_mib": value}}} for value in [37] * 41 + [42] * 9]
+    (path := tmp_path / "samples.jsonl").write_text("\n".join(map(json.dumps, samples)))
+
+    _, messages = summarize_samples(path, archive_limit_mib=128)
+
+    assert len(messages) == 1
+
+
 @pytest.mark.parametrize(("last_mib", "is_growth"), [(128, False), (160, True)])
 def test_encoder_may_map_no_more_than_its_publisher(tmp_path, last_mib, is_growth):
     path = tmp_path / "samples.jsonl"

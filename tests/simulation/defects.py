@@ -105,7 +105,7 @@ SIMULATED_DEFECTS = {
         [Defect(Replica._revoke_version, "if awaits_hosts", "if False")],
     ),
     "silent_host_generates_indefinitely": SimulatedDefect(
-        "revocation_with_silent_host",
+        "revocation_with_unknown_pin_age",
         "revocation",
         [Defect(RevocationCheck.find_error, "> self._generation_deadline_seconds", "< 0")],
     ),

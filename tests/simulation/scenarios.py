@@ -304,8 +304,7 @@ def revoke_past_paused_agent(world: World) -> None:
     )
     resume_token = world.run_coroutine(world.client.send_completion(first, None, 1)).result()
     world.start_request(worker, 4.8)
-    # The token does not age, as after a reboot of the origins. `pin_timeout` would come first.
-    with world.injector.pause(*world.cluster.agents), patch.object(Trajectory, "update_pin_age"):
+    with world.injector.pause(*world.cluster.agents):
         world.publish_versions()
         revocation = world.run_function(world.revoke_version, 1, 9.0)
         kernel.sleep(4.5)
@@ -323,6 +322,15 @@ def revoke_past_paused_agent(world: World) -> None:
         revocation.result()
     if not resumption.token_ids:
         kernel.fail("coverage", f"the worker has refused {resumption}")
+
+
+@add_schedule(
+    "revocation_with_unknown_pin_age", gateway_count=1, lease_seconds=1.0, max_pin_seconds=5.0
+)
+def revoke_without_pin_timeout(world: World) -> None:
+    """The token does not age, as after a reboot of the origins, so only the host stops its pin."""
+    with patch.object(Trajectory, "update_pin_age"):
+        revoke_past_paused_agent(world)
 
 
 @add_schedule("revocation_and_restarts", origin_count=3, gateway_count=1)

@@ -1,6 +1,10 @@
 """What a stopping origin records about its leases, on its disk and on the storage."""
 
+import signal
 import sys
+import time
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -55,6 +59,23 @@ def test_origin_writes_a_last_heartbeat_after_a_failed_scan(start_archive):
     assert read_heartbeat(archive.bucket, 0) != heartbeat
 
 
+def is_idle(process_id):
+    """Return whether no thread is running, or waiting for a core or for the disk."""
+    with suppress(OSError):
+        paths = Path(f"/proc/{process_id}/task").glob("*/stat")
+        return all(path.read_text().rpartition(")")[2].split()[0] == "S" for path in paths)
+    return False
+
+
+def wait_for_exit(process, max_idle_seconds):
+    """Only idle time counts, which a loaded machine does not extend."""
+    idle_seconds, deadline_seconds = 0.0, time.monotonic() + 30
+    while process.is_running:
+        assert idle_seconds < max_idle_seconds and time.monotonic() < deadline_seconds
+        idle_seconds += 0.05 * is_idle(process.pid)
+        time.sleep(0.05)
+
+
 def test_origin_stops_while_its_storage_stalls(start_archive):
     archive = start_archive(origin_count=1)
     (origin,), marker_path = archive.origins, archive.directory / "stall"
@@ -65,9 +86,10 @@ def test_origin_stops_while_its_storage_stalls(start_archive):
         "def write_heartbeat(*arguments):\n"
         f"    while os.path.exists({str(marker_path)!r}): time.sleep(0.05)\n"
         "object_archive.write_heartbeat = write_heartbeat\n"
-        "object_archive.LAST_HEARTBEAT_TIMEOUT_SECONDS = 0.1\n",
+        "object_archive.LAST_HEARTBEAT_TIMEOUT_SECONDS = 2\n",
     )
     marker_path.touch()
-    exit_status = origin.terminate()  # The stall outlasts any timeout.
+    origin.send_signal(signal.SIGTERM)
+    wait_for_exit(origin, max_idle_seconds=4)
     marker_path.unlink()
-    assert exit_status == 0
+    assert origin.exit_status == 0

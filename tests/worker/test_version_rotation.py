@@ -74,6 +74,17 @@ async def test_evaluation_displaces_no_training_and_a_direct_request_is_not_abor
 
 
 async def test_long_direct_request_does_not_starve_another_old_version(executor):
+    """The limit of 3 s counts sleeps of the executor's own event loop, so load extends it."""
+    executor.engine.handoff_window_seconds = 0.0
+    try_request(executor, 2, can_hand_off=False)
+    for _ in range(60):
+        if attempt := try_request(executor, 1):
+            break
+        await asyncio.sleep(0.05)
+    assert attempt
+
+
+async def test_direct_request_that_blocks_another_old_version_gets_the_drain_time(executor):
     executor.engine.handoff_window_seconds, start_seconds = 0.3, time.monotonic()
     _, sink = try_request(executor, 2, can_hand_off=False)
     await wait_until_async(lambda: try_request(executor, 1))
