@@ -3,9 +3,9 @@
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import uvloop
 
@@ -29,6 +29,8 @@ from weightcast.transport.router import Role
 from weightcast.watcher.checkpoint_queue import Checkpoint, CheckpointQueue
 
 logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
 
 POLL_INTERVAL_SECONDS = 0.05
 RETRY_DELAY_SECONDS = 1.0
@@ -131,26 +133,25 @@ class CheckpointWatcher:
         return published
 
 
+async def _query_log(
+    config: ClusterConfig, query: Callable[[LogClient], Awaitable[ResultT]]
+) -> ResultT:
+    async with OriginConnections(config, Role.PUBLISH) as connections:
+        return await query(LogClient(connections))
+
+
 def read_log_entries(config: ClusterConfig) -> list[LogEntry]:
     """An outage is waited out."""
-
-    async def read_entries() -> list[LogEntry]:
-        async with OriginConnections(config, Role.PUBLISH) as connections:
-            return await LogClient(connections).read_entries()
-
     while True:
         try:
-            return uvloop.run(read_entries())
+            return uvloop.run(_query_log(config, LogClient.read_entries))
         except WeightcastError as error:
             _wait_to_retry(error)
 
 
 def read_head_request_id(config: ClusterConfig) -> str:
-    async def read_head() -> LogEntry | None:
-        async with OriginConnections(config, Role.PUBLISH) as connections:
-            return await LogClient(connections).read_head()
-
-    return head.request_id if (head := uvloop.run(read_head())) else ""
+    head = uvloop.run(_query_log(config, LogClient.read_head))
+    return head.request_id if head else ""
 
 
 def _wait_to_retry(error: WeightcastError) -> None:
