@@ -17,6 +17,7 @@ from torch import distributed
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, Replicate, Shard, distribute_tensor
+from torch.distributed.tensor.placement_types import _StridedShard
 
 import weightcast
 from weightcast.publisher.file_pool import FilePool
@@ -226,6 +227,15 @@ with weightcast.DistributedPublisher() as publisher:
         value = DTensor.from_local(tensor, descending_mesh, [Shard(1), Replicate()])
         assert torch.equal(value.full_tensor(), tensor)
         publish(publisher, {"value": value}, allow_schema_change=True)
+    elif scenario == "strided_rows":
+        rows = torch.arange(64.0).reshape(2, 2, 2, 8)[:, rank // 2].reshape(4, 8)
+        placements = [_StridedShard(0, split_factor=2), Replicate()]
+        square_mesh = init_device_mesh("cpu", (2, 2))
+        value = DTensor.from_local(rows, square_mesh, placements, shape=(8, 8), stride=(8, 1))
+        publish(publisher, {"value": value}, allow_schema_change=True)
+        # torch 2.6 asserts that a strided shard is even.
+        with mock.patch.object(DTensor, "redistribute", side_effect=AssertionError("uneven")):
+            publish(publisher, {"value": value})
     elif scenario == "omitted_tensor":
         omitted_names = {"columns"} if rank == 1 else set()
         remaining = {name: value for name, value in weights.items() if name not in omitted_names}

@@ -16,16 +16,16 @@ from tests.publisher.test_model_inputs import ADAPTER, create_model, list_values
 RANK_COUNT = 3
 
 
-def run_ranks(scenario, work_directory):
+def run_ranks(scenario, work_directory, rank_count=RANK_COUNT):
     """Return the results of each rank that reports any."""
     program = Path(__file__).with_name("rank_program.py")
     processes = [
         subprocess.Popen(
-            [sys.executable, program, scenario, str(rank), str(RANK_COUNT), work_directory],
+            [sys.executable, program, scenario, str(rank), str(rank_count), work_directory],
             stdout=subprocess.PIPE,
             env=os.environ | {"GLOO_SOCKET_IFNAME": "lo", "OMP_NUM_THREADS": "1"},
         )
-        for rank in range(RANK_COUNT)
+        for rank in range(rank_count)
     ]
     try:
         outputs = [process.communicate(timeout=200)[0] for process in processes]
@@ -139,6 +139,13 @@ def test_different_orders_on_the_ranks_never_mix_tensors(fetch_version, tmp_path
 def test_rows_keep_their_order_on_a_mesh_with_descending_ranks(fetch_version, tmp_path):
     run_ranks("descending_mesh", tmp_path)
     assert torch.equal(load_tensors(fetch_version(2))["value"], torch.arange(36.0).reshape(6, 6))
+
+
+def test_strided_rows_on_an_outer_mesh_dimension_are_published(fetch_version, tmp_path):
+    results = run_ranks("strided_rows", tmp_path, rank_count=4)
+    expected = [1, 2, "RankFailedError: cannot redistribute a DTensor: uneven"]
+    assert [[item["outcome"] for item in items] for items in results] == [expected] * 4
+    assert torch.equal(load_tensors(fetch_version(2))["value"], torch.arange(64.0).reshape(8, 8))
 
 
 def test_mapping_that_would_skip_a_redistribution_is_refused(cluster, tmp_path):

@@ -174,12 +174,17 @@ def _choose_placements(value: Any, needs_all_rows: bool) -> list[Any] | None:
     """Return None unless this rank must redistribute `value`."""
     if not isinstance(value, DTensor) or value.device_mesh.get_coordinate() is None:
         return None
-    kinds = [(type(item), item) for item in value.placements if not item.is_replicate()]
+    placements: list[Any] = [item for item in value.placements if not item.is_replicate()]
+    kinds = [(type(item), item) for item in placements]
     if not kinds or (kinds == [(Shard, Shard(0))] and not needs_all_rows):
         return None
     # torch selects a new shard by mesh coordinate, but orders shards by their global ranks.
     has_ascending_ranks = bool((value.device_mesh.mesh.diff() > 0).all())
-    can_shard = value.ndim and has_ascending_ranks and not needs_all_rows
+    # It reshards a strided shard only together with a plain shard of the same dimension.
+    has_plain_shards = all(
+        (Shard, Shard(item.dim)) in kinds for item in placements if not item.is_partial()
+    )
+    can_shard = value.ndim and has_ascending_ranks and has_plain_shards and not needs_all_rows
     last_placement = Shard(0) if can_shard else Replicate()
     return [Replicate()] * (value.device_mesh.ndim - 1) + [last_placement]
 
@@ -192,7 +197,7 @@ def _get_row_shard(value: Any, placements: list[Any] | None) -> _RowShard:
         if placements:
             try:
                 value = value.redistribute(placements=placements)
-            except RuntimeError as error:
+            except (RuntimeError, AssertionError) as error:
                 raise RankFailedError(f"cannot redistribute a DTensor: {error}") from error
         local_value = value.to_local()
     local_value = local_value.wait() if hasattr(local_value, "wait") else local_value
