@@ -40,16 +40,10 @@ def split_history(history: History) -> list[History]:
         earlier.add_record(Fault(kind="restore", targets=setup.origins, start=restore.time))
         end = restore.end + setup.lease_seconds
         later.add_record(Fault(kind="restore", targets=setup.origins, start=-math.inf, end=end))
-    for record_type in (Fault, LostSession):
+    for record_type in (Fault, LostSession, SessionDeletion):
         for record in history.get_records(record_type):
             for branch in branches:
                 branch.add_record(record)
-    for deletion in history.get_records(SessionDeletion):
-        branches[0].add_record(deletion)
-        for restore, later in zip(restores, branches[1:], strict=True):
-            if restore.backup_start < deletion.end < restore.time:
-                break  # The backup may have the session, which then pins its version again.
-            later.add_record(deletion)
     _assign_log_records(history, branches)
     _assign_requests(history, branches)
     return branches

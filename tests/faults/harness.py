@@ -6,6 +6,7 @@ import re
 import tempfile
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -94,7 +95,8 @@ class Harness:
         self.history = recorder.history
         self.injector = injector
         self.peak_resident_bytes = 0
-        self.peak_archive_bytes = 0
+        # By origin: one item for each time that its archive grew to a size above the limit.
+        self.archive_excess_bytes: dict[ServerProcess, list[int]] = {}
         self._backup = (0, 0.0)  # Its head version and start time.
 
     def get_other_workers(self, *processes: ServerProcess) -> list[str]:
@@ -218,9 +220,6 @@ class Harness:
         self.recorder.finish_recording()
         return check_history(self.history)
 
-    def count_origin_messages(self, message: str) -> int:
-        return sum(origin.read_log().count(message) for origin in self.cluster.origins)
-
     def find_process_defects(self) -> list[str]:
         """Return what no client sees: exits, tracebacks, and files beyond their limits."""
         defects = [
@@ -238,11 +237,11 @@ class Harness:
         limit_bytes = setup.max_resident_versions * (setup.model_bytes + HEADER_ALLOWANCE_BYTES)
         if self.peak_resident_bytes > limit_bytes:
             defects.append(f"a host held {self.peak_resident_bytes} bytes, over {limit_bytes=}")
-        limit_bytes = setup.archive_limit_bytes or 0
-        if self.count_origin_messages("compacted the archive"):  # It may add one version.
-            limit_bytes += setup.model_bytes + HEADER_ALLOWANCE_BYTES
-        if self.peak_archive_bytes > limit_bytes:
-            defects.append(f"an archive held {self.peak_archive_bytes} bytes, over {limit_bytes=}")
+        for origin, excess_bytes in list(self.archive_excess_bytes.items()):
+            compaction_count = origin.read_log().count("compacted the archive")
+            is_one_version = max(excess_bytes) <= setup.model_bytes + HEADER_ALLOWANCE_BYTES
+            if len(excess_bytes) > compaction_count or not is_one_version:
+                defects.append(f"{origin.name} stored {excess_bytes=} with {compaction_count=}")
         return defects
 
     def assert_promises_kept(self) -> Report:
@@ -268,14 +267,18 @@ class Harness:
         assert len(violations) == len(relabeled) > 0
 
     def sample_memory(self, stop: threading.Event) -> None:
+        limit_bytes, previous_bytes = self.history.setup.archive_limit_bytes, Counter()
         while not stop.wait(0.1):
             for agent in list(self.cluster.agents):
                 byte_count = _measure_file_bytes(agent.data_directory, ".safetensors")
                 self.peak_resident_bytes = max(self.peak_resident_bytes, byte_count)
-            for origin in self.cluster.origins if self.history.setup.archive_limit_bytes else ():
+            for origin in self.cluster.origins if limit_bytes else ():
                 directory = origin.data_directory / "archive"
                 byte_count = _measure_file_bytes(directory, ".pack", ".deltas")
-                self.peak_archive_bytes = max(self.peak_archive_bytes, byte_count)
+                if byte_count > max(limit_bytes, previous_bytes[origin]):
+                    earlier_items = self.archive_excess_bytes.get(origin, [])
+                    self.archive_excess_bytes[origin] = [*earlier_items, byte_count - limit_bytes]
+                previous_bytes[origin] = byte_count
 
 
 StartScenario = Callable[..., Harness]

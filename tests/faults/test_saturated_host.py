@@ -46,4 +46,5 @@ def test_update_takes_less_of_a_saturated_core_than_p7_permits(start_scenario: S
         finally:
             busy_process.kill()
     print(f"{cpu_seconds=:.2f} {elapsed_seconds=:.2f}")
-    assert cpu_seconds / elapsed_seconds < 1 - MIN_THROUGHPUT_RATIO
+    # `elapsed_seconds` includes the publish, so even an unpaced agent can stay below 15%.
+    assert cpu_seconds / elapsed_seconds < (1 - MIN_THROUGHPUT_RATIO) / 2

@@ -1,6 +1,7 @@
 """Faults while ranks seed two replicas of two hosts, under load. The archive is a directory."""
 
 import random
+import subprocess
 
 import pytest
 
@@ -59,6 +60,22 @@ def test_hosts_finish_a_version_whose_rank_dies_and_discard_an_uncommitted_one(
     with injector.record_fault("kill"):
         assert learner.publish_content(*update, crash_step=2, crash_rank=1).version is None
     assert harness.advance_fleet() == version + 1
+    harness.assert_promises_kept()
+
+
+def test_publisher_finishes_seeding_before_it_closes(start_seeded_scenario):
+    harness = start_seeded_scenario(seed=144)
+    injector, recorder = harness.injector, harness.recorder
+    initial_bytes, process = count_origin_bytes(harness), recorder.training.learner.process
+    with injector.slow_link(injector.learner_host, 5):
+        version = commit_before_seeding_ends(harness)
+        process.stdin.close()  # The learner then closes its publisher.
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(2)
+    assert process.wait(60) == 0
+    recorder.wait_until_served(version)
+    assert count_origin_bytes(harness) - initial_bytes < MODEL_BYTES / 2
+    recorder.training.replace_learner()
     harness.assert_promises_kept()
 
 

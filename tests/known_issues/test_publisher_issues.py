@@ -55,3 +55,59 @@ def test_publish_keeps_its_timeout_if_a_generator_skips_a_redistribution(tmp_pat
         for process in ranks:
             process.kill()
             process.communicate()
+
+
+INTERRUPTED_RANK_PROGRAM = """
+import os, signal, sys, torch, weightcast
+from torch import distributed
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.tensor import DTensor, Shard
+from weightcast.publisher.ranks import gloo_group
+
+rank = int(sys.argv[1])
+signal.signal(signal.SIGINT, signal.default_int_handler)
+distributed.init_process_group("gloo", init_method=sys.argv[2], rank=rank, world_size=2)
+mesh = init_device_mesh("cpu", (2,))
+gloo_group.TIMEOUT_MARGIN_SECONDS = 100
+
+def generate_until_interrupt(weights):
+    yield from weights.items()
+    signal.raise_signal(signal.SIGINT)
+
+for dimension in (0, 1):  # Only the second needs a redistribution.
+    weights = {"value": DTensor.from_local(torch.ones(2, 2), mesh, [Shard(dimension)])}
+    publisher = weightcast.DistributedPublisher()
+    try:
+        publisher.publish(generate_until_interrupt(weights))
+    except KeyboardInterrupt:
+        try:
+            print(publisher.publish(weights, allow_schema_change=True).version, flush=True)
+        except weightcast.RankFailedError:
+            print("closed", flush=True)
+    distributed.barrier()
+os._exit(0)
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the mesh's process group may be out of step"
+)
+def test_publisher_is_usable_after_sigint_between_redistributions(start_cluster, tmp_path):
+    cluster = start_cluster(origin_count=1, agent_count=0, gateway_count=0)
+    ranks = [
+        subprocess.Popen(
+            [sys.executable, "-c", INTERRUPTED_RANK_PROGRAM, str(rank), f"file://{tmp_path}/store"],
+            stdout=subprocess.PIPE,
+            env=cluster.environment | {"GLOO_SOCKET_IFNAME": "lo"},
+            text=True,
+        )
+        for rank in range(2)
+    ]
+    try:
+        outcomes = [process.communicate(timeout=200)[0].split() for process in ranks]
+    finally:
+        for process in ranks:
+            process.kill()
+    if any(len(outcome) != 2 or outcome[0] != "1" for outcome in outcomes):
+        raise RuntimeError(f"the publish without a redistribution has failed: {outcomes=}")
+    assert outcomes == [["1", "2"]] * 2

@@ -2,7 +2,9 @@
 
 import random
 from dataclasses import replace
+from unittest.mock import patch
 
+from tests.faults.check_progress import MIN_THROUGHPUT_RATIO
 from tests.faults.history import get_time
 from tests.simulation.campaign import Campaign, draw_shape
 from tests.simulation.cluster import ClusterShape
@@ -17,7 +19,7 @@ from tests.simulation.scenarios import (
     restore_first_version,
 )
 from tests.simulation.world import World
-from weightcast.config import KIB
+from weightcast.config import KIB, MIB
 
 
 def draw_replica_shape(seed: int) -> ClusterShape:
@@ -155,3 +157,37 @@ def publish_faster_than_hosts_download(world: World) -> None:
     network.download_rates.clear()
     if len(admitted_versions) < 10:
         kernel.fail("P4", f"of 24 versions, the replica served only {sorted(admitted_versions)}")
+
+
+SLOW_LINK_SHAPE = {
+    "host_count": 2,
+    "partition_count": 2,
+    "model_bytes": 8 * MIB,
+    "step_interval_seconds": 0.05,
+}
+
+
+@add_schedule("replica_behind_fair_queue", **SLOW_LINK_SHAPE)
+def update_replica_on_slow_links(world: World) -> None:
+    """The replica's steps share each host's link with a dense update."""
+    for agent in world.cluster.agents:
+        network.download_rates[agent.machine] = 1e6
+    requests = [world.start_request(world.cluster.leaders[0], 8.0) for _ in range(4)]
+
+    def count_tokens_in_one_second() -> int:
+        initial_count = sum(len(request.token_ids) for request in requests)
+        kernel.sleep(1.0)
+        return sum(len(request.token_ids) for request in requests) - initial_count
+
+    steady_count = count_tokens_in_one_second()
+    world.run_function(world.publish_versions)
+    counts = [count_tokens_in_one_second() for _ in range(6)]
+    if min(counts) < MIN_THROUGHPUT_RATIO * steady_count:
+        kernel.fail("P7", f"{counts=} during the update, with {steady_count=}")
+    network.download_rates.clear()
+
+
+@add_schedule("replica_behind_fifo_queue", **SLOW_LINK_SHAPE)
+def update_replica_without_fair_queuing(world: World) -> None:
+    with patch("tests.simulation.network.MAX_PACKET_BYTES", 0):
+        update_replica_on_slow_links(world)
