@@ -60,7 +60,6 @@ class SimulatedCampaign(ConvergenceCampaign):
     def _add_busy_process(self, machine: Machine) -> Iterator[None]:
         """The times apply to an agent that gets its half of one core."""
         slow_machines.append(machine)
-        planning.SPARSE_CHUNK_SIZE = MIN_CHUNK_SIZE  # One read of 1 MiB would look like a stall.
         timing, half_core_bytes = self.timing, 2 * self._cluster.shape.model_bytes
         machine.cpu_time_multiplier = min(
             timing.full_copy_seconds / (half_core_bytes * RECEIVE_COST),
