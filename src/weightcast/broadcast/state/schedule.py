@@ -47,6 +47,10 @@ MAX_ORIGIN_TIMEOUT_SECONDS = 5.0
 ORIGIN_LEAD_CHUNK_COUNT = 6
 # A seeder divides its link among many hosts, and pauses with its encoders and the archive.
 SEEDER_TIMEOUT_SECONDS = 5.0
+# After this long, the origins also send a seeder's remaining chunks, once the storage has them.
+# They may be slower than the seeder, so each gets only a few at a time.
+EXCLUSIVE_SEEDING_SECONDS = 10.0
+MAX_OVERDUE_SEEDING_WINDOW = 2
 # A duplicate on a seeder's link delays the commit and other hosts. So a seeder replaces a
 # relay only if it lacks this many more chunks per seeder than this host: they arrive in bursts.
 LEAD_COUNT_PER_SEEDER = 2
@@ -124,6 +128,7 @@ class Schedule(Generic[SourceT]):
         self._raw_required = 0
         self._ever_moved_mask = 0
         self._seeded_mask = 0  # The chunks that working seeders can send.
+        self._overdue_seeding_mask = 0  # The seeders' assignments after EXCLUSIVE_SEEDING_SECONDS.
         self._slow_mask = 0  # The chunks whose parents have them, but send too slowly.
         self._start_seconds = now_seconds
         self._depth_seconds = 0.0
@@ -232,6 +237,8 @@ class Schedule(Generic[SourceT]):
         unmoved = self._missing & ~self._update_moved_chunks(
             late_start_seconds, origin_start_seconds
         )
+        is_overdue = now_seconds - self._start_seconds > EXCLUSIVE_SEEDING_SECONDS and not is_paced
+        self._overdue_seeding_mask = self._compute_seeder_assignments() if is_overdue else 0
         late_groups = self._find_late_chunks(now_seconds, late_start_seconds, unmoved)
         if any(item.seeded_mask & item.assigned & self._missing for item in self._origins.values()):
             duration_seconds = now_seconds + TICK_SECONDS - self._start_seconds
@@ -343,6 +350,13 @@ class Schedule(Generic[SourceT]):
                 seeded_mask |= source.seeded_mask & ~source.refused
         return seeded_mask
 
+    def _compute_seeder_assignments(self) -> int:
+        """Omit the chunks that have moved before: a stalled origin would get them forever."""
+        mask = 0
+        for source in self._origins.values():
+            mask |= source.seeded_mask & self._get_accepted_chunks(source)
+        return mask & self._compute_seeded_mask() & ~self._ever_moved_mask
+
     def _find_relayed_chunks(self, late_start_seconds: float) -> int:
         """Return the chunks of the relays that keep up with this host's seeders."""
         seeders = [source for source in self._origins.values() if source.seeded_mask]
@@ -405,6 +419,7 @@ class Schedule(Generic[SourceT]):
             if source.congestion_seconds >= late_start_seconds:
                 mask &= ~duplicated_mask  # A third copy would only share the full link.
             late_count = mask.bit_count() - math.ceil(allowed_share * accepted.bit_count())
+            late_count = max(late_count, (mask & self._overdue_seeding_mask).bit_count())
             # If every tree has a slow root, no parent is behind the typical one.
             if overdue_mask := mask & samples[0].available_mask & ~source.offered:
                 groups.append((overdue_mask, overdue_mask.bit_count()))
@@ -445,11 +460,11 @@ class Schedule(Generic[SourceT]):
         """Move up to `count` chunks of `mask` to other sources than their parent; return them.
 
         No chunk of `awaited` moves to an origin or a seeder, and none that a seeder can send moves
-        to an origin.
+        to an origin until the seeding is overdue.
         """
         sources = list(self._sources.items())
         self._generator.shuffle(sources)
-        moved = 0
+        moved, origin_mask = 0, ~self._seeded_mask | self._overdue_seeding_mask
         for rank in (*SourceRank, None):  # Last come the sources that have failed on a chunk.
             offered_by_rank = 0
             for key, source in sources:
@@ -457,13 +472,15 @@ class Schedule(Generic[SourceT]):
                     continue
                 offered = mask & ~moved & source.offered & ~source.refused
                 if key in self._origins:
-                    offered &= ~awaited & (source.seeded_mask or ~self._seeded_mask)
+                    offered &= ~awaited & (source.seeded_mask or origin_mask)
                 if rank is not None:
                     offered &= ~source.failed if source.rank is rank and not source.is_faulty else 0
                 # Unless it is slow, a parent's offer keeps a chunk from higher ranks but seeders.
                 offered_by_rank |= offered & ~(
                     self._get_accepted_chunks(source) & (self._seeded_mask | self._slow_mask)
                 )
+                if offered & self._overdue_seeding_mask and source.rank is SourceRank.FALLBACK:
+                    source.window = min(source.window, MAX_OVERDUE_SEEDING_WINDOW)
                 free_count = min(
                     source.window - source.moved.bit_count(), count - moved.bit_count()
                 )
