@@ -10,4 +10,4 @@ One entry per design decision: the problem, the options with their numbers, the 
 | Transfer | [The data path](data-path.md), [its results](data-path-results.md), [late chunks](late-chunks.md), [dense updates at the disk's rate](dense-path.md), [partitions and seeding](partitions.md), [pacing](pacing.md); of 0.1: [broadcast](broadcast.md), [large models](large-models.md) |
 | Hosts | [Slots and pins](slots-and-pins.md), [retiring old versions](retirement.md), [host integrity](host-integrity.md), [outages](outages.md), [containers and networks](containers-and-networks.md) |
 | Serving | [The gateway](gateway.md), [replicas](replicas.md), [affinity](affinity.md), [request fields](request-fields.md), [exact recomputation](exact-recomputation.md), [loading into transformers](transformers-loading.md), [external servers](external-engines.md), [workers that hold one version](one-version-workers.md), [checking them](external-engine-checks.md), [the vLLM plugin](vllm-plugin.md), [auditing by logprobs](logprob-audit.md) |
-| Evidence | [The 140 GB run](real-size-run.md), [runs of release 0.1](runs-of-release-0.1.md), [benchmark method](benchmark-method.md), [fault testing](fault-testing.md), [remaining faults](remaining-faults.md), [simulating a whole cluster](simulation.md), [testing that nodes catch up](convergence.md), [restarts that stopped service](restarts.md), [long runs](soak.md), [projection](projection.md), [operating a cluster](operations.md), [real schedulers](schedulers.md), [commands and CI](commands-and-ci.md) |
+| Evidence | [The 140 GB run](real-size-run.md), [runs of release 0.1](runs-of-release-0.1.md), [benchmark method](benchmark-method.md), [fault testing](fault-testing.md), [loosened tests](loosened-tests.md), [remaining faults](remaining-faults.md), [simulating a whole cluster](simulation.md), [testing that nodes catch up](convergence.md), [restarts that stopped service](restarts.md), [long runs](soak.md), [projection](projection.md), [operating a cluster](operations.md), [real schedulers](schedulers.md), [commands and CI](commands-and-ci.md) |

@@ -6,7 +6,7 @@ A defect below was put into a copy of the product. Rows marked "read" were resto
 | ID | What was loosened | State | Evidence |
 |---|---|---|---|
 | J-T1 | P8 excepted slow reloads | Restored; read | [Fixed](bugs/slow-reload-aborts.md), and the exception is gone |
-| J-T2 | P7 got a size limit, and had no default test on real processes | **The limit remains**, as a known issue. The test is tighter | An unpaced agent used 11-23% of a core, and stayed under 15% in 4 of 8 runs; a paced one uses 4.1-4.8%. The bound is now 7.5%. No update of over 4.5 CPU-seconds per core can keep both P4 and P7 |
+| J-T2 | P7 got a size limit, and had no default test on real processes | **The limit remains**, as a known issue. The test is tighter | An unpaced agent used 11-23% of a core, and stayed under 15% in at least 3 of 8 runs; a paced one uses 4.1-4.8%. The bound is now 7.5%. No update of over 4.5 CPU-seconds per core can keep both P4 and P7 |
 | J-T3 | The workload of `even_rate` | Restored; read | [Fixed](bugs/allocation-step-exceeded-p7.md) |
 | J-T4 | The wait for every worker | Restored; read | 90 s again. [Fixed](bugs/idle-session-holds-keeper.md) |
 | J-T5 | P4 exempts keepers, and P7 slow loads | **Not restored**; read | An engine with one version cannot both finish a request and serve the head. Each has an expected failure |
