@@ -403,3 +403,22 @@ def test_schema_error_names_the_tensors_and_stays_short():
         "layer008 and 91 more; unexpected: base_layer; "
         "changed: layer000 from BF16[2, 2] to F32[2, 3])"
     ) in str(error.value)
+
+
+@pytest.mark.parametrize(
+    "template", ["model-0000{}-of-00002.gguf", "pytorch_model-0000{}-of-00002.bin"]
+)
+def test_missing_shard_of_another_format_is_refused(tmp_path, template):
+    write_files(tmp_path, [template.format(1)])
+    with pytest.raises(InvalidWeightsError, match=f"shard {template.format(2)} is missing"):
+        take_snapshot(tmp_path)
+    write_files(tmp_path, [template.format(2)])
+    assert len(take_snapshot(tmp_path)) == 2
+
+
+def test_index_of_torch_shards_without_any_shard_is_refused(tmp_path):
+    write_files(tmp_path, ["config.json"])
+    index = {"weight_map": {"a": "pytorch_model-00001-of-00001.bin"}}
+    (tmp_path / "pytorch_model.bin.index.json").write_text(json.dumps(index))
+    with pytest.raises(InvalidWeightsError, match="bin', which is missing"):
+        take_snapshot(tmp_path)

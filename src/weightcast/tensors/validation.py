@@ -34,7 +34,9 @@ _NAMED_ADAPTER_NAME = re.compile(
     r"\.base_layer\.(?!base_layer\.|lora_[AB]\.weight$)|\.lora_[AB]\.\w+\.weight$"
 )
 _OUTPUT_HEAD_NAME = "lm_head.weight"
-_SHARD_NAME = re.compile(r"(.*)-(\d{5})-of-(\d{5})\.safetensors")
+_TORCH_INDEX_NAME = "pytorch_model.bin.index.json"
+_SHARD_NAME = re.compile(r"(.*)-(\d{5})-of-(\d{5})\.(safetensors|gguf)")
+_TORCH_SHARD_NAME = re.compile(r"(.*pytorch_model)-(\d{5})-of-(\d{5})\.(bin)")
 
 
 def check_model_layout(source: Source) -> None:
@@ -44,6 +46,8 @@ def check_model_layout(source: Source) -> None:
     for file in source.files:
         if file.name.endswith(INDEX_SUFFIX):
             _check_index(file, source)
+        elif file.name.endswith(_TORCH_INDEX_NAME):
+            _check_torch_index(file, source)
         elif file.name.endswith("config.json") and "/" not in file.name and source.headers:
             settings = read_configuration(file)
             if file.name == CONFIGURATION_NAME and settings.get("tie_word_embeddings") is True:
@@ -51,15 +55,15 @@ def check_model_layout(source: Source) -> None:
         elif file.name == "tokenizer.json" and source.headers:
             _check_last_character(file)
     _check_tensor_names(source)
-    shard_numbers: dict[tuple[str, int], set[int]] = {}
-    for name in source.headers:
-        if match := _SHARD_NAME.fullmatch(name):
-            shard_numbers.setdefault((match[1], int(match[3])), set()).add(int(match[2]))
-    for (stem, shard_count), numbers in shard_numbers.items():
+    shard_numbers: dict[tuple[str, int, str], set[int]] = {}
+    for file in source.files:
+        if match := _SHARD_NAME.fullmatch(file.name) or _TORCH_SHARD_NAME.fullmatch(file.name):
+            shard_numbers.setdefault((match[1], int(match[3]), match[4]), set()).add(int(match[2]))
+    for (stem, shard_count, suffix), numbers in shard_numbers.items():
         if len(numbers) < shard_count:
             missing_number = min(set(range(1, shard_count + 1)) - numbers)
             raise InvalidWeightsError(
-                f"shard {stem}-{missing_number:05}-of-{shard_count:05}.safetensors is missing"
+                f"shard {stem}-{missing_number:05}-of-{shard_count:05}.{suffix} is missing"
             )
 
 
@@ -148,3 +152,12 @@ def _check_index(file: SourceFile, source: Source) -> None:
                 f"{shard_name} lacks tensors that {file.name} assigns to it: "
                 f"{format_names(missing_names)}"
             )
+
+
+def _check_torch_index(file: SourceFile, source: Source) -> None:
+    """Loaders prefer a single file to the index, which `save_pretrained` may have left behind."""
+    names = {item.name for item in source.files}
+    if file.name.removesuffix(".index.json") not in names and (
+        missing_names := _read_shard_index(file).keys() - names
+    ):
+        raise InvalidWeightsError(f"{file.name} refers to {min(missing_names)!r}, which is missing")
