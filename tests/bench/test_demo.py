@@ -1,4 +1,5 @@
 import io
+import os
 import shutil
 import signal
 import subprocess
@@ -59,3 +60,14 @@ def test_interrupted_demo_leaves_no_process_or_file(tmp_path, monkeypatch, signa
     assert b"Traceback" not in output
     wait_until(lambda: not find_marked_processes(f"TMPDIR={tmp_path}"))
     assert [path for path in [*directories, *tmp_path.iterdir()] if path.exists()] == []
+
+
+def test_demo_runs_without_the_names_that_condas_python_omits(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import fcntl, os, socket\ndel os.memfd_create, fcntl.F_GET_SEALS, socket.TCP_NOTSENT_LOWAT"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    command = [*WEIGHTCAST_COMMAND, "demo", "--agent-count=2", "--model-mib=4"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=240)
+    assert result.returncode == 0, result.stderr
+    assert "PASSED" in result.stdout

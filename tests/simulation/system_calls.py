@@ -202,7 +202,6 @@ def _intercept_files() -> None:
         return database
 
     os.open = add_preemption(track_descriptor(os.open))
-    os.memfd_create = track_descriptor(os.memfd_create)
     os.dup = duplicate_if_permitted
     os.close = close_tracked_descriptor
     os.pwritev, os.posix_fallocate = _require_space(os.pwritev), _require_space(os.posix_fallocate)
@@ -212,6 +211,8 @@ def _intercept_files() -> None:
     os.fsync = lambda descriptor: _wait_for_disk()
     sqlite3.connect = connect_tracked_database
     shutil.disk_usage = _get_disk_usage
+    memory_files = importlib.import_module("weightcast.system.memory_files")
+    memory_files.create_anonymous_file = track_descriptor(memory_files.create_anonymous_file)
 
 
 _hashes: dict[int, tuple[int, object]] = {}  # The reference keeps the address from being reused.

@@ -22,8 +22,9 @@ from weightcast.format.manifest import FileSpec, Manifest, validate_manifest
 from weightcast.format.partition import Partition
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
-from weightcast.system.available_memory import MemoryLimitError, is_in_memory
+from weightcast.system.available_memory import MemoryLimitError
 from weightcast.system.mapped_file import LazyMappedFile, get_empty_file
+from weightcast.system.memory_files import is_in_memory
 from weightcast.versions import layout
 from weightcast.versions.integrity import FileStatus, compare_with_manifest, scan_files
 from weightcast.versions.layout import RecordHeader, SlotState

@@ -14,6 +14,7 @@ from xxhash import xxh3_64_intdigest
 from weightcast.config import KIB
 from weightcast.gateway.limits import MAX_PROCESS_COUNT
 from weightcast.gateway.route_table import ROUTE_TABLE_BYTES, RouteTable
+from weightcast.system.memory_files import create_anonymous_file
 
 MAX_ATTEMPT_COUNT = 0xFFFF
 # Workers whose hashes select the same row look busier than they are: 0.2% of 2,000 workers.
@@ -29,7 +30,7 @@ _TOTAL_BYTES = _ATTEMPTS_END + 2 * _RECORD_BYTES * MAX_PROCESS_COUNT  # Allocate
 
 @contextmanager
 def create_state_file() -> Iterator[int]:
-    descriptor = os.memfd_create("weightcast-gateway")
+    descriptor = create_anonymous_file("weightcast-gateway")
     try:
         os.ftruncate(descriptor, _TOTAL_BYTES)
         yield descriptor

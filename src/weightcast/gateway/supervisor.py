@@ -24,6 +24,7 @@ from weightcast.gateway.shared_state import SharedState
 from weightcast.gateway.worker_table import WorkerTable
 from weightcast.system.available_memory import read_available_memory_bytes
 from weightcast.system.control_group import get_core_count
+from weightcast.system.memory_files import create_anonymous_file
 
 logger = logging.getLogger(__name__)
 
@@ -57,7 +58,7 @@ def copy_tls_files(tls: TlsConfig | None) -> Iterator[dict[str, int]]:
         for name, path in asdict(tls or TlsConfig()).items():
             if path and os.path.isfile(path):  # A pipe can be read only once.
                 with suppress(OSError):  # TlsConfig reports an unreadable file.
-                    copy = copies.enter_context(open(os.memfd_create("weightcast-tls"), "wb"))
+                    copy = copies.enter_context(open(create_anonymous_file("weightcast-tls"), "wb"))
                     copy.write(Path(path).read_bytes())
                     copy.flush()
                     descriptors[name] = copy.fileno()

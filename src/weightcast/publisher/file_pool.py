@@ -14,6 +14,7 @@ from weightcast.format.version_data import VersionData
 from weightcast.system.available_memory import check_file_memory
 from weightcast.system.huge_pages import HUGE_PAGE_SIZE, allocate_huge_pages
 from weightcast.system.mapped_file import MappedFile, close_files
+from weightcast.system.memory_files import create_anonymous_file
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 
 MEMORY_CHECK_INTERVAL_BYTES = 4 * MAX_CHUNK_SIZE
@@ -32,7 +33,7 @@ def create_memory_file(size: int) -> MappedFile:
         allocate_huge_pages(file.fileno(), offset, min(MAX_CHUNK_SIZE, size - offset))
 
     try:
-        with os.fdopen(os.memfd_create("weightcast"), "rb") as file:
+        with os.fdopen(create_anonymous_file("weightcast"), "rb") as file:
             os.ftruncate(file.fileno(), size)
             check_file_memory(file.fileno(), size)
             run_in_parallel(allocate_block, range(0, size, MAX_CHUNK_SIZE), MAX_THREAD_COUNT)

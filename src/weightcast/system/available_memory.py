@@ -5,13 +5,13 @@ allocation, even on a tmpfs with free space. So a version's memory is checked be
 """
 
 import errno
-import fcntl
 import math
 import os
 from pathlib import Path
 
 from weightcast.config import MIB
 from weightcast.system.control_group import read_memory_headrooms, read_memory_limits
+from weightcast.system.memory_files import is_in_memory
 
 STAT_BLOCK_SIZE = 512
 MEMINFO_PATH = "/proc/meminfo"
@@ -50,15 +50,6 @@ def check_memory_limit(required_bytes: int) -> None:
 def read_headrooms_by_limit() -> dict[Path, float]:
     """Each key is a file that all processes under that limit can read."""
     return {Path(MEMINFO_PATH): _read_machine_headroom(), **dict(read_memory_limits())}
-
-
-def is_in_memory(descriptor: int) -> bool:
-    """Return whether the file is anonymous or on a tmpfs: only those have seals."""
-    try:
-        fcntl.fcntl(descriptor, fcntl.F_GET_SEALS)
-    except OSError:
-        return False
-    return True
 
 
 def check_file_memory(descriptor: int, size: int) -> None:

@@ -6,11 +6,11 @@ journal/publisher.md.
 
 import contextlib
 import ctypes
-import fcntl
 import mmap
 import os
 
 from weightcast.config import MIB
+from weightcast.system.memory_files import is_in_memory
 
 HUGE_PAGE_SIZE = 2 * MIB
 _MAP_FIXED = 0x10
@@ -27,10 +27,9 @@ def allocate_huge_pages(descriptor: int, offset: int, length: int) -> None:
     `offset` is a multiple of HUGE_PAGE_SIZE, and the range is within the file's size. It has no
     effect before Linux 6.1 or in fragmented memory, so the caller must still reserve the range.
     """
-    if not (length := length - length % HUGE_PAGE_SIZE):
+    if not (length := length - length % HUGE_PAGE_SIZE) or not is_in_memory(descriptor):
         return
     with contextlib.suppress(OSError), mmap.mmap(-1, length + HUGE_PAGE_SIZE) as reservation:
-        fcntl.fcntl(descriptor, fcntl.F_GET_SEALS)  # Fails on any other file system than tmpfs.
         for page_offset in range(offset, offset + length, HUGE_PAGE_SIZE):
             os.posix_fallocate(descriptor, page_offset, 1)  # The kernel skips an empty range.
         address = ctypes.addressof(ctypes.c_char.from_buffer(reservation))

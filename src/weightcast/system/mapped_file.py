@@ -14,6 +14,7 @@ from pathlib import Path
 from weightcast.errors import InsufficientSpaceError
 from weightcast.system.available_memory import STAT_BLOCK_SIZE, MemoryLimitError, check_file_memory
 from weightcast.system.huge_pages import HUGE_PAGE_SIZE, allocate_huge_pages
+from weightcast.system.memory_files import create_anonymous_file
 
 NO_DESCRIPTOR = -1
 ALLOCATION_STEP_BYTES = HUGE_PAGE_SIZE  # The pacer cannot pause a thread within a step.
@@ -112,7 +113,7 @@ class MappedFile:
     def create_in_memory(cls, size: int) -> "MappedFile":
         """Map an anonymous file, which the kernel frees when the process ends."""
         try:
-            return cls(os.memfd_create("weightcast"), size)
+            return cls(create_anonymous_file("weightcast"), size)
         except OSError as error:
             raise InsufficientSpaceError(
                 f"cannot allocate required_bytes={size} of memory: {error.strerror}"

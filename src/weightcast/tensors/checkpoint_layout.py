@@ -8,11 +8,11 @@ weights once, and the result is recorded as views, so that a publish copies noth
 import json
 import logging
 import math
-import os
 from functools import lru_cache
 from typing import Any, NamedTuple
 
 from weightcast.errors import InvalidWeightsError
+from weightcast.system.memory_files import create_anonymous_file
 from weightcast.tensors.torch_tensors import is_torch_tensor
 
 logger = logging.getLogger(__name__)
@@ -110,7 +110,7 @@ def _create_empty_model(fields: dict[str, Any]) -> Any:
     import transformers
 
     # `from_dict` does not decode infinities, and no directory need be writable.
-    with open(os.memfd_create("config"), "w") as file:
+    with open(create_anonymous_file("config"), "w") as file:
         json.dump(fields, file)
         file.flush()
         config: Any = transformers.CONFIG_MAPPING[fields["model_type"]].from_json_file(
