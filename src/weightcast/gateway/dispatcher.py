@@ -32,7 +32,7 @@ from weightcast.errors import (
 )
 from weightcast.fleet.view import FleetView
 from weightcast.gateway.affinity import AffinityRouter, compute_affinity_keys
-from weightcast.gateway.limits import RoutingLimits
+from weightcast.gateway.limits import MAX_RETRY_DELAY_SECONDS, RoutingLimits
 from weightcast.gateway.placement import PlacementQueries
 from weightcast.gateway.reload_progress import ReloadProgress
 from weightcast.gateway.shared_state import SharedState
@@ -53,7 +53,6 @@ MAX_ATTEMPTS_PER_ROUND = 8
 # Stops a request that crashes its worker from crashing the whole fleet.
 MAX_FAILURES_WITHOUT_PROGRESS = 8
 MIN_RETRY_DELAY_SECONDS = 0.005
-MAX_RETRY_DELAY_SECONDS = 0.5
 CLOCK_READ_INTERVAL_SECONDS = 10.0
 LOG_CHECK_DELAY_SECONDS = 1.0  # An ordinary hand-off finds its holder sooner.
 # Tokens are batched more as load grows, so the cost follows this rate and not the token rate.

@@ -5,6 +5,7 @@ from dataclasses import asdict, dataclass
 from weightcast.errors import ConfigurationError
 
 MAX_PROCESS_COUNT = 8  # Of one gateway. Each has a link to every worker.
+MAX_RETRY_DELAY_SECONDS = 0.5  # A request that waits for a worker polls within this time.
 
 
 @dataclass(frozen=True)

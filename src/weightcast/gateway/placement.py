@@ -8,6 +8,7 @@ from weightcast.api.trajectory import Trajectory, TrajectoryPin
 from weightcast.errors import VersionUnavailableError, WeightcastError
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
 from weightcast.fleet.view import FleetView
+from weightcast.gateway.limits import MAX_RETRY_DELAY_SECONDS
 from weightcast.gateway.worker_table import WorkerTable
 from weightcast.log.client import LogClient
 from weightcast.system.tasks import cancel_tasks, start_task
@@ -16,7 +17,7 @@ from weightcast.transport.persistent import OriginConnections
 logger = logging.getLogger(__name__)
 
 QUERY_INTERVAL_SECONDS = 1.0
-CAUSE_LIFETIME_SECONDS = 0.5  # A waiting request polls within this time.
+CAUSE_LIFETIME_SECONDS = MAX_RETRY_DELAY_SECONDS  # So every waiting request reads the cause.
 
 
 class PlacementQueries:
