@@ -356,3 +356,23 @@ async def test_stateful_request_cancels_its_handoff_when_it_starts(tmp_path, hos
         generation.start_engine()
         await asyncio.sleep(0.01)
         assert executor.active_count == 1
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+async def test_engine_error_at_a_deferred_start_aborts_only_that_request(tmp_path, host, is_queued):
+    def start_or_raise(request, sink):
+        if request.seed == 1:
+            raise RuntimeError("cannot start")
+        return start(request, sink)
+
+    engine = GatedEngine()
+    async with run_executor(tmp_path, engine, capacity=1 if is_queued else 3) as executor:
+        await wait_until_async(lambda: 1 in engine.models)
+        start, engine.models[1].start = engine.models[1].start, start_or_raise
+        first, first_sink = start_request(executor, 2, version=1, seed=0)
+        fields = {"version": 1, "digest": first.digest, "group_id": "group"}
+        sinks = [first_sink, *(start_request(executor, 2, seed=s, **fields)[1] for s in (1, 2))]
+        engine.load_gates[1].set()
+        outcomes = [await sink.wait_for_outcome() for sink in sinks]
+        assert outcomes == ["length", "internal_error", "length"]
+        assert engine.loaded_versions == [1]

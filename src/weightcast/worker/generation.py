@@ -1,6 +1,7 @@
 """One request on one pinned version, between the engine and the caller's sink."""
 
 import asyncio
+import logging
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -16,6 +17,9 @@ from weightcast.errors import ErrorCode, GenerationError
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.pin import VersionPin
 from weightcast.versions.revocation_check import RevocationCheck
+from weightcast.versions.state import truncate_cause
+
+logger = logging.getLogger(__name__)
 
 _MAX_FIRST_STEP_COUNT = 256
 
@@ -85,6 +89,10 @@ class Generation:
             self.start_engine()
         except GenerationError as error:
             self.abort(error.code, str(error))
+        except Exception as error:  # The caller is a load or the queue, which serve other requests.
+            logger.exception("cannot start a request: version=%d", self.version)
+            message = truncate_cause(f"the engine cannot start the request: {error!r}")
+            self.abort(ErrorCode.INTERNAL_ERROR, message)
 
     def leave_queue(self) -> None:
         self.is_queued = False
