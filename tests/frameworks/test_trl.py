@@ -7,12 +7,13 @@ import os
 import threading
 from collections import defaultdict
 from concurrent.futures import Future
+from unittest import mock
 
 import pytest
 import torch
 from datasets import Dataset
 from peft import LoraConfig
-from transformers import AutoModelForCausalLM, TrainerCallback
+from transformers import AutoModelForCausalLM, HYV3Config, TrainerCallback
 from trl import AsyncGRPOConfig
 from trl.trainer.async_grpo_trainer import Rollout
 
@@ -85,6 +86,13 @@ def create_trainer(model_directory, trainer_class=WeightcastGRPOTrainer, config=
     dataset = Dataset.from_dict({"prompt": prompts})
     options["audit_path"] = output_directory / "audit.jsonl"
     return trainer_class(str(model_directory), compute_rewards, arguments, dataset, **options)
+
+
+def publish_weights(trainer):
+    with contextlib.ExitStack() as resources:
+        resources.callback(trainer.weight_transfer.destroy)
+        trainer.weight_transfer.init_weight_transfer()
+        trainer.weight_transfer.send_weights(trainer._streaming_iter())
 
 
 def read_json_lines(path):
@@ -201,10 +209,7 @@ def test_adapter_on_a_tied_embedding_publishes_the_trainers_output_head(
     for parameter in trainer.model.parameters():
         if parameter.requires_grad:
             parameter.data += 0.1
-    with contextlib.ExitStack() as resources:
-        resources.callback(trainer.weight_transfer.destroy)
-        trainer.weight_transfer.init_weight_transfer()
-        trainer.weight_transfer.send_weights(trainer._streaming_iter())
+    publish_weights(trainer)
 
     cluster.run_command("fetch", "1", tmp_path / "head").check_returncode()
     fetched = AutoModelForCausalLM.from_pretrained(tmp_path / "head")
@@ -214,6 +219,25 @@ def test_adapter_on_a_tied_embedding_publishes_the_trainers_output_head(
     )
     torch.testing.assert_close(actual_logits, expected_logits)
     assert fetched.config.tie_word_embeddings == is_tied  # If true, vLLM skips `lm_head.weight`.
+
+
+@pytest.mark.parametrize("peft_config", [None, LoraConfig(r=2, target_modules=["q_proj"])])
+def test_float32_module_is_not_cast_under_its_checkpoint_name(
+    start_cluster, model_directory, peft_config
+):
+    start_cluster(origin_count=1, agent_count=0, gateway_count=0)
+    sizes = {"vocab_size": 257, "hidden_size": 32, "num_hidden_layers": 2, "head_dim": 16}
+    sizes |= {"intermediate_size": 32, "moe_intermediate_size": 32, "num_experts": 8}
+    config = HYV3Config(num_attention_heads=2, num_key_value_heads=2, **sizes)
+    AutoModelForCausalLM.from_config(config).save_pretrained(model_directory)
+    publisher = mock.Mock()
+    options = {"publish_dtype": "bfloat16", "gateway_url": "http://127.0.0.1:1"}
+    publish_weights(
+        create_trainer(model_directory, publisher=publisher, peft_config=peft_config, **options)
+    )
+    tensors = publisher.publish_async.call_args.args[0]
+    float32_names = [name for name, tensor in tensors if tensor.dtype == torch.float32]
+    assert float32_names == ["model.layers.1.mlp.expert_bias"]
 
 
 def test_trainable_tokens_are_refused(start_cluster, model_directory):

@@ -3,14 +3,18 @@
 import contextlib
 import copy
 import os
+import re
 import tempfile
 import uuid
 from concurrent.futures import Future
+from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any
 from unittest import mock
 
+import torch
 from torch.distributed.tensor import DTensor
+from transformers.core_model_loading import revert_weight_conversion
 from trl.trainer import async_grpo_trainer
 
 from weightcast.config import load_config, read_variable
@@ -123,6 +127,22 @@ def _is_untied_by_adapter(model: Any) -> bool:
     return base_weights[0] is base_weights[1] and (has_lora or embedding.weight is not head.weight)
 
 
+def _list_float32_patterns(model: Any, dtype: torch.dtype | None) -> set[str]:
+    """Match the tensors that transformers keeps in float32, also under their checkpoint names."""
+    kept_modules = [*(model._keep_in_fp32_modules_strict or ())]
+    if dtype == torch.float16:
+        kept_modules += model._keep_in_fp32_modules or ()
+    patterns = {f"*{name}*" for name in kept_modules}
+    base_model = model.get_base_model() if async_grpo_trainer.is_peft_model(model) else model
+    checkpoint_names: list[str] = []
+    for name, tensor in async_grpo_trainer._iter_vllm_named_params(model):
+        if any(fnmatchcase(name, pattern) for pattern in patterns):
+            placeholder = torch.empty(tensor.shape, device="meta")
+            checkpoint_names += revert_weight_conversion(base_model, {name: placeholder})
+    # One pattern covers every layer, because each tensor is matched against each pattern.
+    return patterns | {re.sub(r"\.\d+\.", ".*[0-9].", name) for name in checkpoint_names}
+
+
 class _WeightTransfer:
     """The trainer's `weight_transfer`. TRL calls it on the main process only."""
 
@@ -143,10 +163,7 @@ class _WeightTransfer:
         mixed_dtype = "bfloat16" if trainer.args.bf16 else "float16" if trainer.args.fp16 else None
         self._dtype = self._dtype or parse_dtype(mixed_dtype)
         model = trainer.accelerator.unwrap_model(trainer.model)
-        kept_modules = [*(model._keep_in_fp32_modules_strict or ())]
-        if self._dtype == parse_dtype("float16"):
-            kept_modules += model._keep_in_fp32_modules or ()
-        self._keep_patterns = [f"*{name}*" for name in kept_modules]
+        self._keep_patterns = _list_float32_patterns(model, self._dtype)
         configuration = copy.deepcopy(model.config)
         configuration.dtype = self._dtype or model.dtype
         if _is_untied_by_adapter(model):
