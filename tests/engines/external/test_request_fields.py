@@ -64,6 +64,32 @@ async def test_fields_that_the_server_would_ignore_are_refused(server, executor)
             start_request(executor, "", 4, messages=QUESTION, **{name: value})
 
 
+async def test_nested_keys_that_the_server_would_ignore_are_refused(server, executor):
+    schema = {"type": "object", "properties": {"a": {"type": "integer"}}}
+    described = {"name": "n", "description": "d", "strict": True, "schema": schema}
+    json_format = {"type": "json_schema", "json_schema": described}
+    structure = {"begin": "<", "schema": schema, "end": ">"}
+    tag_format = {"type": "structural_tag", "structures": [structure], "triggers": ["<"]}
+    cases = [
+        ("response_format", {"type": "json_object", "json_schema": None}, {"schema": schema}),
+        ("response_format", {"type": "json_object"}, {"json_schema": described}),
+        ("response_format", json_format, {"json_schema": described | {"regex": "a"}}),
+        ("response_format", tag_format, {"structures": [structure | {"shema": schema}]}),
+    ]
+    if server.server_type == "vllm":
+        constraint = {"json": schema, "disable_any_whitespace": False}
+        cases += [
+            ("structured_outputs", constraint, {"disable_any_whitespace": True}),
+            ("structured_outputs", constraint, {"whitespace_pattern": ""}),
+            ("repetition_detection", {"min_count": 2}, {"max_size": 2}),
+        ]
+    for name, applied, ignored in cases:
+        with pytest.raises(InvalidRequestError, match=f"{name}.{next(iter(ignored))}"):
+            start_request(executor, [1], 2, logprobs=False, **{name: applied | ignored})
+        sink = await complete_request(executor, [1], 2, logprobs=False, **{name: applied})
+        assert sink.outcome == "length"
+
+
 @pytest.mark.parametrize("server_type", ["sglang"])
 async def test_fields_that_change_the_logprobs_of_sglang_are_refused_with_logprobs(executor):
     for fields in ({"logit_bias": {"97": 1}}, {"min_tokens": 2}, {"regex": "a+"}):

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from weightcast.engines.chat import normalize_messages
+from weightcast.engines.external.nested_fields import find_unapplied_keys
 from weightcast.engines.external.server_api import ReloadableServerApi, ServerApi
 from weightcast.engines.fields import (
     CHAT_TEMPLATE_FIELDS,
@@ -98,6 +99,8 @@ def parse_request(request: GenerationRequest, api: ServerApi) -> ParsedRequest:
     fields = select_active_fields(request.parameters)
     options = parse_options(fields, _CheckedOptions)
     parameters = {name: value for name, value in fields.items() if name in api.passed_fields}
+    for name, value in parameters.items():
+        refuse_fields(list(find_unapplied_keys(name, value, api.nested_keys)), api.server_name)
     has_logprobs, top_count, prompt_top_count = parse_logprob_options(fields)
     if has_logprobs:
         names = sorted(api.logprob_changing_fields.intersection(parameters))

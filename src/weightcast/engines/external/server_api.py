@@ -11,6 +11,7 @@ import msgspec
 
 from weightcast.engines.chat import check_tools_rendered
 from weightcast.engines.external.client import ServerClient, ServerError
+from weightcast.engines.external.nested_fields import AppliedKeys
 from weightcast.engines.external.weight_control import WeightControl
 from weightcast.engines.interface import PromptDetails, TopLogprobs
 from weightcast.errors import ConfigurationError
@@ -119,6 +120,8 @@ class ServerApi:
     grammar_fields: ClassVar[frozenset[str]]
     # The server would report logprobs after applying it, instead of the model's own.
     logprob_changing_fields: ClassVar[frozenset[str]] = frozenset()
+    # The server ignores the other keys of these objects.
+    nested_keys: ClassVar[AppliedKeys] = {}
     # Makes the server report the model's own logprobs.
     logprobs_setting: ClassVar[str] = "its default settings"
     # Its API key does not protect the routes that replace weights, so it needs a private socket.

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.nested_fields import RESPONSE_FORMAT_KEYS
 from weightcast.engines.external.server_api import (
     Delta,
     ReloadableServerApi,
@@ -66,6 +67,9 @@ class SglangApi(ReloadableServerApi):
         "priority",
         "skip_special_tokens",
         "stop_token_ids",
+    }
+    nested_keys = RESPONSE_FORMAT_KEYS | {
+        "response_format:structural_tag": ("at_least_one", "format", "structures", "triggers")
     }
 
     _is_output_incremental = False

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from weightcast.engines.external.client import ServerError
+from weightcast.engines.external.nested_fields import RESPONSE_FORMAT_KEYS
 from weightcast.engines.external.server_api import (
     ReloadableServerApi,
     ServerApi,
@@ -81,6 +82,18 @@ class VllmApi(ReloadableServerApi):
         "skip_special_tokens",
         "spaces_between_special_tokens",
         "stop_token_ids",
+    }
+    nested_keys = RESPONSE_FORMAT_KEYS | {
+        "repetition_detection": ("max_pattern_size", "min_count", "min_pattern_size"),
+        # vLLM declares `disable_any_whitespace` and others too, but reads only its own settings.
+        "structured_outputs": (
+            "choice",
+            "grammar",
+            "json",
+            "json_object",
+            "regex",
+            "structural_tag",
+        ),
     }
 
     def create_weight_control(self) -> VllmWeightControl:
