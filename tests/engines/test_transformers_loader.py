@@ -214,11 +214,22 @@ def test_longrope_output_that_crosses_the_original_length_has_the_models_logprob
     rope |= {"short_factor": [1.0] * 8, "long_factor": [4.0] * 8}
     options = {"original_max_position_embeddings": 8, "pad_token_id": 0, "eos_token_id": 0}
     save_network(tmp_path, "phi3", rope_parameters=rope, **options)
-    model = ModelLoader().load_model(tmp_path)
+    compare_steps_with_forward_passes(tmp_path)
+
+
+@pytest.mark.parametrize("model_type", ["llama", "mistral", "moshi"])
+def test_sliding_window_applies_only_if_a_forward_pass_has_it(tmp_path, model_type):
+    save_network(tmp_path, model_type, sliding_window=4, ffn_dim=64)
+    compare_steps_with_forward_passes(tmp_path)
+
+
+def compare_steps_with_forward_passes(directory):
+    model = ModelLoader().load_model(directory)
+    network = transformers.AutoModelForCausalLM.from_pretrained(directory)
     request = GenerationRequest(PROMPT_IDS, 10, parameters={"logprobs": 0, "ignore_eos": True})
     token_ids = list(PROMPT_IDS)
     for step in generate_steps(model, request, PROMPT_IDS):
         with torch.inference_mode():
-            logits = model.network(torch.tensor([token_ids]), use_cache=False).logits[0, -1]
+            logits = network(torch.tensor([token_ids]), use_cache=False).logits[0, -1]
         assert step.logprob == pytest.approx(float(logits.log_softmax(-1)[step.token_id]), abs=1e-3)
         token_ids.append(step.token_id)
