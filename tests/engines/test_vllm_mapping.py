@@ -148,6 +148,16 @@ def test_sinks_that_the_first_forward_pass_copies_are_unverified(dtype):
     assert mapping.unverified_names == ({"scale"} if dtype == torch.float16 else set())
 
 
+def test_update_must_keep_the_sinks_that_the_first_forward_pass_copies():
+    model, tensors = RankModel().to(torch.float16), create_tensors(1)
+    model.impl = SimpleNamespace(sinks=model.scale)
+    mapping = WeightMapping(model, model.load_weights, tensors)
+    sinks = {"model.scale": tensors["model.scale"]}
+    mapping.check_forward_copies(mapping.prepare_update(create_tensors(2) | sinks))
+    with pytest.raises(InvalidWeightsError, match="first copy of scale"):
+        mapping.check_forward_copies(mapping.prepare_update(create_tensors(2)))
+
+
 def test_names_may_differ_only_in_a_prefix():
     _, mapping = load_model(create_tensors(1) | {"v_head": torch.ones(1)})
     tensors = {name.removeprefix("model."): tensor for name, tensor in create_tensors(2).items()}

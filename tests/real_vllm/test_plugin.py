@@ -27,6 +27,7 @@ pytestmark = pytest.mark.timeout(560)
 PROMPT = list(range(1, 200))
 TWO_RANKS = "--tensor-parallel-size=2"
 UP_NAME = "model.layers.1.mlp.up_proj.weight"
+LONG_ROPE = {"use_long_rope": True, "short_factor": [1.0], "short_mscale": 1.0, "long_mscale": 1.0}
 SETTINGS = {
     "vocab_size": 257,  # vLLM pads it.
     "hidden_size": 128,
@@ -242,6 +243,30 @@ def test_plugin_reports_latent_attention_and_refuses_long_rope_factors():
     engine.parallel_config.enable_eplb, engine.model_config.use_mla = False, True
     SlotTransferEngine._run_request(engine, PluginRequest(""), False, report)
     assert report.unadapted_names == names[:1]
-    engine.model.use_long_rope = True
+    vars(engine.model).update(LONG_ROPE, long_factor=[2.0])
     with pytest.raises(weightcast.ConfigurationError, match="--max-model-len"):
         SlotTransferEngine._run_request(engine, PluginRequest(""), False, report)
+
+
+def check_settings(config, **rope_attributes) -> None:
+    from weightcast.engines.vllm_plugin.model_settings import check_model_settings
+
+    vars(model := torch.nn.Module()).update(rope_attributes)
+    check_model_settings(model, mock.Mock(hf_text_config=config, max_model_len=512))
+
+
+def test_long_rope_needs_only_the_factors_and_scale_of_transformers():
+    rope = {"rope_type": "longrope", "rope_theta": 1e4, "original_max_position_embeddings": 64}
+    rope |= {"short_factor": [1.0] * 16, "long_factor": [1.0] * 16, "attention_factor": 1.0}
+    config = transformers.LlamaConfig(**SETTINGS, rope_parameters=rope)
+    check_settings(config, **LONG_ROPE, long_factor=[1.0])
+    config.rope_parameters["attention_factor"] = 1.5
+    with pytest.raises(weightcast.ConfigurationError, match=r"long_mscale with the value 1\.5"):
+        check_settings(config, **LONG_ROPE, long_factor=[1.0])
+
+
+def test_sliding_window_that_transformers_ignores_is_refused():
+    check_settings(transformers.MistralConfig(sliding_window=64))
+    check_settings(transformers.LlamaConfig(sliding_window=512))
+    with pytest.raises(weightcast.ConfigurationError, match="sliding_window=64"):
+        check_settings(transformers.LlamaConfig(sliding_window=64))

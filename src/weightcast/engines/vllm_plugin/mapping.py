@@ -86,7 +86,8 @@ class WeightMapping:
             if sum(math.prod(region.shape) for region in regions.get(name, ())) < element_count
         }
         self.unverified_names = tracer.computed_names | (tracer.read_parameter_names & set(regions))
-        self.unverified_names |= find_forward_copied_names(model)
+        self._forward_copied_names = find_forward_copied_names(model)
+        self.unverified_names |= self._forward_copied_names
         self._shapes = {name: tensors[name].shape for name in sorted(tracer.read_tensor_names)}
         self.is_reload_checked = self._is_processing_traced = False
         self._copies = list(tracer.copies.values())
@@ -184,6 +185,17 @@ class WeightMapping:
             for copy, future in zip(self._copies, update, strict=True)
             if future.result().find_differences(self._select_destination(copy))
         }
+
+    def check_forward_copies(self, update: ModelUpdate) -> None:
+        """Require that `update` keeps the values of the parameters that a forward pass copies."""
+        if not self._forward_copied_names:
+            return
+        unchanged_names = self._list_copied() - self.find_different_names(update)
+        if names := self._forward_copied_names - unchanged_names:
+            raise InvalidWeightsError(
+                f"vLLM would keep using its first copy of {format_names(names)}: "
+                "use --server-command"
+            )
 
     def _compute_all_checksums(self) -> dict[str, list[int]]:
         parameters = self._modules[""].named_parameters()

@@ -9,6 +9,7 @@ from vllm.lora.layers import BaseLayerWithLoRA
 
 from weightcast.engines.vllm_plugin.layers import reload_layers
 from weightcast.engines.vllm_plugin.mapping import ModelUpdate, WeightMapping, map_torch_tensors
+from weightcast.engines.vllm_plugin.model_settings import check_model_settings
 from weightcast.engines.vllm_plugin.protocol import (
     PLUGIN_NAME,
     PluginRequest,
@@ -76,12 +77,8 @@ class SlotTransferEngine(WeightTransferEngine):  # type: ignore[misc]
             raise ConfigurationError(f"start vLLM with --load-format {PLUGIN_NAME}")
         if self.parallel_config.enable_eplb:
             raise ConfigurationError("start vLLM without --enable-eplb, which moves experts")
-        modules = () if is_update else self.model.modules()
-        if any(getattr(module, "use_long_rope", False) for module in modules):
-            raise ConfigurationError(
-                "vLLM would apply LongRoPE's long factors to short sequences too: start it with a "
-                "--max-model-len of at most the model's original_max_position_embeddings"
-            )
+        if not is_update:
+            check_model_settings(self.model, self.model_config)
         report.parameter_names = mapping.parameter_names
         report.incomplete_names = sorted(mapping.incomplete_names)
         report.unverified_names = sorted(mapping.unverified_names)
@@ -106,6 +103,7 @@ class SlotTransferEngine(WeightTransferEngine):  # type: ignore[misc]
         update = self._preparation[1]
         if is_update:
             self._check_updatable(mapping)
+            mapping.check_forward_copies(update)
             if mapping.is_patchable:
                 report.written_bytes = mapping.apply_update(update)
             else:

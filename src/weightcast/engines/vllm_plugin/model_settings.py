@@ -1,0 +1,38 @@
+"""Refuses a server that would compute another function of the weights than transformers does."""
+
+import math
+from typing import Any
+
+from transformers.modeling_rope_utils import ROPE_INIT_FUNCTIONS
+
+from weightcast.engines.transformers_config import has_unused_sliding_window
+from weightcast.errors import ConfigurationError
+
+
+def check_model_settings(model: Any, model_config: Any) -> None:
+    config = model_config.hf_text_config
+    if has_unused_sliding_window(config) and config.sliding_window < model_config.max_model_len:
+        raise ConfigurationError(
+            f"vLLM would apply sliding_window={config.sliding_window}, which transformers ignores "
+            f"for model_type={config.model_type!r}: remove it from config.json"
+        )
+    for module in model.modules():
+        if hasattr(module, "use_long_rope"):
+            _check_long_rope(module, config)
+
+
+def _check_long_rope(rope: Any, config: Any) -> None:
+    has_one_scaling = (rope.short_factor, rope.short_mscale) == (rope.long_factor, rope.long_mscale)
+    if rope.use_long_rope and not has_one_scaling:
+        raise ConfigurationError(
+            "vLLM would apply LongRoPE's long factors to short sequences too: start it with a "
+            "--max-model-len of at most the model's original_max_position_embeddings"
+        )
+    settings = getattr(config, "rope_parameters", None) or {}
+    if "short_mscale" not in settings and settings.keys() & {"attention_factor", "factor"}:
+        _, scale = ROPE_INIT_FUNCTIONS["longrope"](config)
+        if not math.isclose(scale, rope.short_mscale, rel_tol=1e-3):
+            raise ConfigurationError(
+                "vLLM ignores LongRoPE's attention_factor and factor: add short_mscale and "
+                f"long_mscale with the value {scale} beside them in config.json"
+            )
