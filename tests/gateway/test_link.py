@@ -273,6 +273,19 @@ async def test_engine_error_at_the_start_of_a_request_closes_no_link(fleet, monk
     assert [request.prompt for request in fleet.engine.requests] == ["a", "b"]
 
 
+async def test_idle_workers_that_cannot_run_a_request_hide_no_other(fleet, monkeypatch):
+    monkeypatch.setattr("weightcast.gateway.dispatcher.MAX_RETRY_DELAY_SECONDS", 0.005)
+    workers = tuple(WorkerState(f"idle:{i}", capacity=1000, serving_version=1) for i in range(40))
+    state = HostState(1, True, "", workers=workers)
+    fleet.dispatcher.table.update_host("lagging", HostReport("lagging", "", state))
+    assert fleet.dispatcher.table.admitting_count == 41
+    for worker in fleet.dispatcher.table.workers_by_position.values():
+        if worker.address.startswith("idle:"):
+            worker.serving_version = 0  # Below `min_weight_version`.
+    trajectory = await fleet.start_request(prompt="a", max_tokens=3, min_weight_version=1)
+    assert (await trajectory.read_all()).token_ids == [0, 1, 2]
+
+
 async def test_failed_loads_do_not_count_against_a_request(fleet):
     trajectory = await fleet.start_request(prompt="a", abort_code="version_unavailable")
     await wait_until_async(

@@ -31,7 +31,7 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.fleet.view import FleetView
-from weightcast.gateway.affinity import AffinityRouter, compute_affinity_keys
+from weightcast.gateway.affinity import AffinityKeys, AffinityRouter, compute_affinity_keys
 from weightcast.gateway.limits import MAX_RETRY_DELAY_SECONDS, RoutingLimits
 from weightcast.gateway.placement import PlacementQueries
 from weightcast.gateway.reload_progress import ReloadProgress
@@ -50,6 +50,7 @@ from weightcast.transport.router import Role
 logger = logging.getLogger(__name__)
 
 MAX_ATTEMPTS_PER_ROUND = 8
+REPEATED_ATTEMPTS_PER_ROUND = 2  # The best workers may have refused only briefly.
 # Stops a request that crashes its worker from crashing the whole fleet.
 MAX_FAILURES_WITHOUT_PROGRESS = 8
 MIN_RETRY_DELAY_SECONDS = 0.005
@@ -68,6 +69,7 @@ class _Search:
     start_seconds: float
     last_error: GenerationError | None = None
     failures: list[RequestAbortedError] = field(default_factory=list)
+    tried_workers: set[WorkerRecord] = field(default_factory=set)  # Cleared once none is left.
     failed_load_count: int = 0
     earlier_error: GenerationError | None = None  # The last one of any round that has ended.
     first_failure_seconds: float = math.inf
@@ -282,14 +284,13 @@ class Dispatcher:
         excluded: set[WorkerRecord] = set()
         min_version = trajectory.request.constraint.min_weight_version or 0
         while True:
-            worker = None
-            if len(excluded) < MAX_ATTEMPTS_PER_ROUND:
-                version = trajectory.pin.version if trajectory.pin else None
-                worker = self.affinity.choose_worker(affinity_keys, version, excluded)
+            version = trajectory.pin.version if trajectory.pin else None
+            worker = self._choose_worker(affinity_keys, version, excluded, search)
             if worker is None:
                 await self._wait_for_next_round(trajectory, search)
                 excluded.clear()
                 continue
+            search.tried_workers.add(worker)
             if trajectory.pin is None and worker.serving_version < min_version:
                 excluded.add(worker)
                 continue
@@ -321,6 +322,23 @@ class Dispatcher:
                     await self._record_failure(search, error)
             search.last_error = error
             excluded.add(worker)
+
+    def _choose_worker(
+        self, keys: AffinityKeys, version: int | None, excluded: set[WorkerRecord], search: _Search
+    ) -> WorkerRecord | None:
+        """Return the next worker of the round that has tried `excluded`, or None at its end.
+
+        The least loaded workers may all be unable to run the request, so most attempts go to those
+        that no earlier round has tried.
+        """
+        if len(excluded) >= MAX_ATTEMPTS_PER_ROUND:
+            return None
+        if len(excluded) >= REPEATED_ATTEMPTS_PER_ROUND:
+            search.tried_workers |= excluded
+            if worker := self.affinity.choose_worker(keys, version, search.tried_workers):
+                return worker
+            search.tried_workers.clear()
+        return self.affinity.choose_worker(keys, version, excluded)
 
     async def _record_failure(self, search: _Search, error: RequestAbortedError) -> None:
         """Raise if the request may be the cause. A link whose worker has survived is excused."""
