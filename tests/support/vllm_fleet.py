@@ -16,13 +16,15 @@ from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 from weightcast.devtools.cluster.process import ServerProcess
 from weightcast.engines.external.client import UNIX_SOCKET_URL, ServerClient
 
+CHECKOUT_DIRECTORY = Path(__file__).parents[2]
 START_TIMEOUT_SECONDS = 280
 VLLM_VARIABLES = {
     "DO_NOT_TRACK": "1",
     "GLOO_SOCKET_IFNAME": "lo",
     "HF_HUB_OFFLINE": "1",
     "OMP_NUM_THREADS": "1",
-    "PYTHONPATH": str(Path(__file__).parents[2]),
+    # With `src`, servers run this checkout even if the environment has another one installed.
+    "PYTHONPATH": f"{CHECKOUT_DIRECTORY}:{CHECKOUT_DIRECTORY / 'src'}",
     "TORCH_COMPILE_DISABLE": "1",  # Compiling the sampler takes 40 s.
     "VLLM_CPU_OMP_THREADS_BIND": "nobind",
     "VLLM_CPU_KVCACHE_SPACE": "1",
