@@ -14,4 +14,4 @@
 - **Left.** If the repetition and all samples differ, that part is still sampled again. Where several sequences fit the bytes, one is still
   [drawn](llama-cpp-drew-excluded-tokens.md), and never one with a special token. Unstreamed pieces would now give exact IDs, but would hold a
   stateful request's whole output back, and let other requests take the slot's cache between pieces; they were not built.
-- **Test.** `test_output_that_is_not_valid_utf_8_finishes`. Open: `test_eos_inside_a_character_finishes_on_an_unrepeatable_server`.
+- **Test.** `test_output_that_is_not_valid_utf_8_finishes`. A [later fix](llama-cpp-eos-inside-character.md) covers EOS.

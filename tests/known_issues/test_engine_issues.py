@@ -28,11 +28,14 @@ async def executor(tmp_path):
         yield executor
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stream has none of their bytes")
-async def test_eos_inside_a_character_finishes_on_an_unrepeatable_server(executor, monkeypatch):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stream has no byte of it")
+async def test_special_token_inside_a_character_finishes_on_an_unrepeatable_server(
+    executor, monkeypatch
+):
     monkeypatch.setattr(llama_cpp, "_list_recovery_bodies", lambda *_: ())  # As if all diverged.
-    sink = await complete_request(executor, PROMPT, 3, **force_token_order([3 + 0xE4, 2]))
-    assert (sink.token_ids, sink.outcome) == ([3 + 0xE4, 2], "stop")
+    token_ids = [3 + 0xE4, 0, 270, 271]
+    sink = await complete_request(executor, [1], 4, **force_token_order(token_ids))
+    assert (sink.token_ids, sink.outcome) == (token_ids, "length")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server cannot import that state")

@@ -11,7 +11,9 @@ import numpy as np
 CONTEXT_LENGTH = 4096
 CHAT_TEMPLATE = (
     "{% if prints_date %}{{ strftime_now('%Y-%m-%d') }}{% endif %}"
-    "{% for message in messages %}<{{ message.role }}>{{ message.content }}{% endfor %}"
+    "{% for message in messages %}<{{ message.role }}>"
+    "{% if message.reasoning_content %}{{ message.reasoning_content }}{% endif %}"
+    "{{ message.content }}{% endfor %}"
     "{% if add_generation_prompt %}<assistant>{% endif %}"
 )
 _WIDTH, _FEED_FORWARD_WIDTH, _LAYER_COUNT = 64, 128, 2

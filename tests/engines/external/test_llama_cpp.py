@@ -247,6 +247,46 @@ async def test_output_that_is_not_valid_utf_8_finishes(tmp_path, host, executor)
             assert (sink.token_ids, sink.text, sink.outcome) == (token_ids, text, outcome)
 
 
+async def test_eos_inside_a_character_finishes_on_an_unrepeatable_server(
+    tmp_path, host, executor, monkeypatch
+):
+    monkeypatch.setattr(llama_cpp, "_list_recovery_bodies", lambda *_: ())  # As if all diverged.
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    for token_ids in ([3 + 0xE4, 2], [3 + 0xF0, 3 + 0x9F, 3 + 0x98, 2]):
+        stateful = force_token_order(token_ids)
+        for fields in (stateful, {"logit_bias": stateful["logit_bias"], "repetition_penalty": 99}):
+            sink = await complete_request(executor, PROMPT, 9, **fields)
+            assert (sink.token_ids, sink.text, sink.outcome) == (token_ids, "\ufffd", "stop")
+            assert len(sink.logprobs) == len(token_ids)
+
+
+async def test_grammar_that_the_server_cannot_parse_is_refused(tmp_path, host, executor):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    for fields, outcome in [
+        ({"json_schema": {"type": "string", "pattern": r"^\d{4}$"}}, "invalid_request"),
+        ({"json_schema": {"type": "string", "pattern": "^[0-9]{4}$"}}, "stop"),
+        ({"grammar": 'answer ::= "yes"'}, "invalid_request"),
+        ({"grammar": "root ::= answer"}, "invalid_request"),
+        ({"grammar": "root ::= ."}, "stop"),
+        ({"grammar": 'root ::= ""'}, "stop"),
+    ] * 2:
+        assert (await complete_request(executor, [1], 64, **fields)).outcome == outcome, fields
+
+
+async def test_rare_fields_and_values_are_applied_or_refused(tmp_path, host, executor):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    greedy = await complete_request(executor, "<assistant>planb<user>c<assistant>", 8)
+    reply = {"role": "assistant", "content": "b", "reasoning": "plan"}
+    messages = [reply, {"role": "user", "content": "c"}]
+    for temperature in (0, 1e-40):
+        sink = await complete_request(executor, "", 8, messages=messages, temperature=temperature)
+        assert sink.token_ids == greedy.token_ids
+    sink = await complete_request(executor, [1], 8, grammar='root ::= "a"', ignore_eos=True)
+    assert sink.outcome == "invalid_request"
+    with pytest.raises(InvalidRequestError, match="logit_bias"):
+        start_request(executor, [1], 8, logit_bias={"280": 1e39})
+
+
 async def test_output_that_is_cut_near_a_character_ends_with_length(tmp_path, host, list_servers):
     command = SOCKET_COMMAND.replace("--parallel 2 --ctx-size 8192", "--parallel 1 --ctx-size 256")
     options = {"server_type": "llama.cpp", "command": command}

@@ -14,7 +14,12 @@ import msgspec
 
 from weightcast.engines.external.client import ServerClient, ServerError
 from weightcast.engines.external.llama_cpp_context import OVERFLOW_MESSAGE, ContextBudget
-from weightcast.engines.external.llama_cpp_omissions import Omission, OmissionResolver
+from weightcast.engines.external.llama_cpp_omissions import (
+    MIN_TEMPERATURE,
+    Omission,
+    OmissionResolver,
+)
+from weightcast.engines.external.llama_cpp_probes import EMPTY_CHAT_PARSER, ServerProbes
 from weightcast.engines.external.request import derive_seed
 from weightcast.engines.external.server_api import (
     NEUTRAL_SAMPLING,
@@ -35,8 +40,6 @@ _SAMPLER_SETTINGS = {
     "repeat_last_n": -1,  # The whole context.
     "samplers": ["penalties", "temperature", "min_p", "top_k", "top_p"],
 }
-# The server parses every output as a chat message. Its default parser fails on invalid UTF-8.
-_EMPTY_CHAT_PARSER = '{"parsers": [{"type": "epsilon"}], "rules": {}, "root": 0}'
 _WEIGHT_SUFFIXES = (".gguf", ".safetensors")
 _SHARD_INDEX = re.compile(r"-\d{5}(?=-of-\d{5}\.gguf$)")
 _FULL_CONTEXT_MESSAGE = "exceeds the available context size"
@@ -76,6 +79,12 @@ class _Event(msgspec.Struct, gc=False):
         positions = self.completion_probabilities
         return bytes(positions[0].bytes) if positions else self.content.encode()
 
+    def remove_eos_text(self, eos_texts: dict[int, str]) -> None:
+        if self.tokens and (text := eos_texts.get(self.tokens[-1])):
+            self.content = self.content.removesuffix(text)
+            for position in self.completion_probabilities:
+                position.bytes = list(bytes(position.bytes).removesuffix(text.encode()))
+
     def count_omitted_tokens(self, streamed: Delta) -> int:
         return self.tokens_predicted - len(streamed.token_ids) - len(self.tokens)
 
@@ -103,6 +112,8 @@ _event_decoder = msgspec.json.Decoder(_Event)
 
 def _create_body(completion: ServerRequest) -> dict[str, Any]:
     parameters = NEUTRAL_SAMPLING | completion.parameters
+    if parameters["temperature"] < MIN_TEMPERATURE:  # The scaled logits could overflow.
+        parameters["temperature"] = 0.0
     return {
         **_SAMPLER_SETTINGS,
         **parameters,
@@ -112,7 +123,7 @@ def _create_body(completion: ServerRequest) -> dict[str, Any]:
         "n_predict": completion.max_tokens,
         "seed": completion.seed,
         "n_probs": completion.top_logprob_count or 1,  # Also for `_Position.bytes`.
-        "chat_parser": _EMPTY_CHAT_PARSER,
+        "chat_parser": EMPTY_CHAT_PARSER,
         "return_tokens": True,
     }
 
@@ -145,6 +156,7 @@ class LlamaCppApi(ServerApi):
         super().__init__(client)
         self._context = ContextBudget()
         self._omissions = OmissionResolver(client)
+        self._probes = ServerProbes(client)
 
     async def check_files(self, directory: Path, ignored_patterns: Sequence[str]) -> None:
         """Require that the server has loaded every weight file. It fails on an unused tensor."""
@@ -168,6 +180,9 @@ class LlamaCppApi(ServerApi):
                 "llama.cpp continues a last message with role=assistant: set "
                 "continue_final_message, or end `messages` with another role"
             )
+        for message in chat["messages"]:
+            if "reasoning" in message:
+                message.setdefault("reasoning_content", message["reasoning"])
         return super().adapt_chat(chat, ends_with_reply)
 
     async def tokenize_text(self, text: str, add_special_tokens: bool) -> list[int]:
@@ -184,7 +199,9 @@ class LlamaCppApi(ServerApi):
         parameters = completion.parameters
         # A grammar's state would not survive a new request.
         is_stateful = bool(parameters.keys() & (self.stateful_fields | self.grammar_fields))
-        ignores_eos = "ignore_eos" in parameters and not parameters.keys() & self.grammar_fields
+        ignores_eos = "ignore_eos" in parameters
+        if ignores_eos and parameters.keys() & self.grammar_fields:
+            raise InvalidRequestError("with a grammar, llama.cpp does not support 'ignore_eos'")
         overflow_count, max_tokens = 0, completion.max_tokens
         while True:
             streamed = Delta([], "")
@@ -233,18 +250,30 @@ class LlamaCppApi(ServerApi):
         and a stateful one is read to its end before that.
         """
         pending_events: list[_Event] = []
-        body = _create_body(completion) | {"stream": True}
+        for name in self.grammar_fields.intersection(completion.parameters):
+            await self._probes.check_grammar(
+                completion.prompt_ids, name, completion.parameters[name]
+            )
+        eos_texts = await self._probes.read_eos_texts(completion.prompt_ids)
+        # With its text, an EOS token inside a character gets an event, with the omitted bytes.
+        body = _create_body(completion) | {
+            "stream": True,
+            "preserved_tokens": [*eos_texts.values()],
+        }
         stream = self.client.stream_events("/completion", body, _event_decoder, confirm_identity)
         async with contextlib.aclosing(stream):
             async for events in stream:
                 deltas = []
                 for event in events:
+                    event.remove_eos_text(eos_texts)
                     if pending_events or event.error or event.count_omitted_tokens(streamed):
                         pending_events.append(event)
                     else:
                         deltas.append(_append_event(streamed, event))
                 yield deltas
-                if pending_events and not is_stateful:
+                if pending_events and not (
+                    is_stateful or eos_texts.keys() & pending_events[0].tokens
+                ):
                     del pending_events[1:]
                     break
         for index, event in enumerate(pending_events):

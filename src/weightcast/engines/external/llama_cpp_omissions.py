@@ -18,7 +18,7 @@ from weightcast.engines.logprobs import select_top_logprobs
 
 _ALL_CANDIDATES = 1 << 20  # The server clamps it to its vocabulary.
 _CANDIDATE_COUNTS = (256, _ALL_CANDIDATES)
-_MIN_TEMPERATURE = 1e-5
+MIN_TEMPERATURE = 1e-5
 _LOGPROB_TOLERANCE = 0.02  # For one token. Logits depend on the batch.
 _MAX_SEQUENCE_COUNT = 64  # Comparing them takes requests for each token of each one.
 _MAX_CHARACTER_BYTES = 4
@@ -236,7 +236,7 @@ def _create_delta(completion: ServerRequest, token_id: int, logprobs: dict[int, 
 def _is_truncated(completion: ServerRequest, token_id: int, logprobs: dict[int, float]) -> bool:
     """Return whether `min_p`, `top_k` or `top_p` excludes it, without penalties and grammars."""
     parameters = completion.parameters
-    temperature = max(parameters.get("temperature", 1.0), _MIN_TEMPERATURE)
+    temperature = max(parameters.get("temperature", 1.0), MIN_TEMPERATURE)
     biases = parameters.get("logit_bias", {})
     scores = {key: value + biases.get(str(key), 0) for key, value in logprobs.items()}
     max_score = max(scores.values())
@@ -254,7 +254,7 @@ def _select_output(
     completion: ServerRequest, outputs: list[list[Delta]], generator: random.Random
 ) -> list[Delta]:
     """Draw one by its probability under the request's temperature and `logit_bias`."""
-    temperature = max(completion.parameters.get("temperature", 1.0), _MIN_TEMPERATURE)
+    temperature = max(completion.parameters.get("temperature", 1.0), MIN_TEMPERATURE)
     biases = completion.parameters.get("logit_bias", {})
     scores = [
         sum(sum(item.logprobs or ()) + biases.get(str(item.token_ids[0]), 0) for item in output)

@@ -46,7 +46,7 @@ class _CheckedOptions(_Options, frozen=True):
     repetition_penalty: Annotated[float, Meta(gt=0)] = 1.0
     presence_penalty: float = 0.0
     frequency_penalty: float = 0.0
-    logit_bias: dict[_TokenIdText, float] = {}
+    logit_bias: dict[_TokenIdText, Annotated[float, Meta(le=1e30)]] = {}  # More could overflow.
     ignore_eos: bool = False
     min_tokens: Annotated[int, Meta(ge=0)] = 0
     grammar: str = ""
