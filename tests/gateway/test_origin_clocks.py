@@ -27,3 +27,9 @@ async def apply_readings(monkeypatch, readings):
 async def test_offsets_outlast_an_outage_of_the_origins(monkeypatch):
     clocks = await apply_readings(monkeypatch, [(b"boot", 5.0), None])
     assert clocks.token_offsets == await clocks.wait_for_offsets() == {b"boot": 5.0}
+
+
+async def test_tokens_clock_is_known_after_the_origins_reboot(monkeypatch):
+    clocks = await apply_readings(monkeypatch, [(b"first", 5.0), (b"second", -9.0)])
+    assert await clocks.wait_for_offsets() == {b"first": 5.0, b"second": -9.0}
+    assert clocks.token_offsets == {b"second": -9.0}

@@ -38,6 +38,6 @@ async def test_openai_client_does_not_repeat_a_request_behind_a_proxy(monkeypatc
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reboot starts another clock")
-async def test_tokens_clock_is_known_after_the_origins_reboot(monkeypatch):
-    clocks = await apply_readings(monkeypatch, [(b"first", 5.0), (b"second", -9.0)])
+async def test_tokens_clock_is_known_to_a_process_that_starts_after_the_reboot(monkeypatch):
+    clocks = await apply_readings(monkeypatch, [(b"second", -9.0)])
     assert b"first" in await clocks.wait_for_offsets()

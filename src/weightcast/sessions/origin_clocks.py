@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+from collections import deque
 from collections.abc import Callable
 
 from weightcast.errors import WeightcastError
@@ -12,6 +13,7 @@ from weightcast.transport.persistent import OriginConnections, PersistentConnect
 
 READ_TIMEOUT_SECONDS = 2.0
 _RETRY_INTERVAL_SHARE = 0.05
+_MAX_STOPPED_CLOCK_COUNT = 64
 
 
 def compute_clock_id(boot_id: str) -> bytes:
@@ -31,6 +33,8 @@ class OriginClocks:
         self._on_change = on_change
         self._origins = origins
         self._readings: dict[PersistentConnection, tuple[bytes, float]] = {}
+        # A token from before an origin's reboot has only the clock of that earlier boot.
+        self._stopped_clocks: deque[tuple[bytes, float]] = deque(maxlen=_MAX_STOPPED_CLOCK_COUNT)
         # A majority's clocks minus this machine's, by clock ID. Any other majority shares one.
         self.token_offsets: dict[bytes, float] = {}
         self._has_read_majority = asyncio.Event()
@@ -43,14 +47,15 @@ class OriginClocks:
     async def wait_for_offsets(self) -> dict[bytes, float]:
         """Return every known offset, once a majority's are known or after READ_TIMEOUT_SECONDS."""
         await wait_for_event(self._has_read_majority, READ_TIMEOUT_SECONDS)
-        return dict(self._readings.values())
+        return dict([*self._stopped_clocks, *self._readings.values()])
 
     async def _read_forever(self, origin: PersistentConnection) -> None:
         majority_count = self._origins.config.majority_count
         while True:
             reading = await _read_clock_offset(origin)
             if reading is not None:  # The previous offset stays valid during an outage.
-                self._readings.pop(origin, None)
+                if (previous := self._readings.pop(origin, reading))[0] != reading[0]:
+                    self._stopped_clocks.append(previous)
                 self._readings[origin] = reading
             self.token_offsets.clear()
             self.token_offsets.update(list(self._readings.values())[-majority_count:])
