@@ -8,5 +8,7 @@
   spaces gave one more after two: a wrong answer with status 200. The prefix ` abc`, and a grammar with token IDs, got 400.
 - **Rejected.** Replaying the request from its seed: logits depend on the batch, and an [earlier replay](llama-cpp-omitted-tokens.md) diverged for
   22 of 40 requests. Starting an unstreamed request again: long outputs are interrupted more often, so that favors short ones.
+- **Read.** vLLM 0.32 can force tokens with `trace_decode_token_ids`, but refuses that with structured outputs, and ends the output after them.
+- **Fixed.** [Penalties on llama.cpp](llama-cpp-penalty-not-resumed.md).
 - **Not tried.** Rewriting the grammar for the prefix needs a parser of each server's dialect. Nothing was run on vLLM or SGLang.
 - **Test.** `test_request_with_a_grammar_resumes`, an expected failure.

@@ -253,11 +253,27 @@ async def test_eos_inside_a_character_finishes_on_an_unrepeatable_server(
     monkeypatch.setattr(llama_cpp, "_list_recovery_bodies", lambda *_: ())  # As if all diverged.
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
     for token_ids in ([3 + 0xE4, 2], [3 + 0xF0, 3 + 0x9F, 3 + 0x98, 2]):
-        stateful = force_token_order(token_ids)
-        for fields in (stateful, {"logit_bias": stateful["logit_bias"], "repetition_penalty": 99}):
-            sink = await complete_request(executor, PROMPT, 9, **fields)
-            assert (sink.token_ids, sink.text, sink.outcome) == (token_ids, "\ufffd", "stop")
-            assert len(sink.logprobs) == len(token_ids)
+        sink = await complete_request(executor, PROMPT, 9, **force_token_order(token_ids))
+        assert (sink.token_ids, sink.text, sink.outcome) == (token_ids, "\ufffd", "stop")
+        assert len(sink.logprobs) == len(token_ids)
+
+
+async def test_request_with_a_penalty_resumes(tmp_path, host, executor):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    unpenalized = await complete_request(executor, [1], 40)
+    for fields in ({"presence_penalty": 2}, {"frequency_penalty": 2}):
+        token_ids = (await complete_request(executor, [1], 40, **fields)).token_ids
+        assert token_ids != unpenalized.token_ids
+        fields |= {"version": 1, "token_ids": tuple(token_ids[:30])}
+        assert (await complete_request(executor, [1], 40, **fields)).token_ids == token_ids[30:]
+
+
+async def test_chat_that_the_server_cannot_render_is_refused(tmp_path, host, executor):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    call = {"type": "function", "function": {"name": "f", "arguments": '{"city": "Oslo"'}}
+    messages = [{"role": "assistant", "tool_calls": [call]}, {"role": "user", "content": "a"}]
+    sink = await complete_request(executor, "", 4, messages=messages, tools=[{}])
+    assert sink.outcome == "invalid_request"
 
 
 async def test_grammar_that_the_server_cannot_parse_is_refused(tmp_path, host, executor):

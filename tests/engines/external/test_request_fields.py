@@ -90,6 +90,14 @@ async def test_nested_keys_that_the_server_would_ignore_are_refused(server, exec
         assert sink.outcome == "length"
 
 
+@pytest.mark.parametrize("server_type", ["vllm"])
+async def test_tool_arguments_that_vllm_would_replace_are_refused(executor):
+    for arguments in ('{"city": "Oslo"', "[1]"):
+        call = {"type": "function", "function": {"name": "f", "arguments": arguments}}
+        with pytest.raises(InvalidRequestError, match="arguments"):
+            start_request(executor, "", 4, messages=[{"role": "assistant", "tool_calls": [call]}])
+
+
 @pytest.mark.parametrize("server_type", ["sglang"])
 async def test_fields_that_change_the_logprobs_of_sglang_are_refused_with_logprobs(executor):
     for fields in ({"logit_bias": {"97": 1}}, {"min_tokens": 2}, {"regex": "a+"}):

@@ -151,6 +151,7 @@ class LlamaCppApi(ServerApi):
     server_name = "llama.cpp"
     grammar_fields = frozenset({"grammar", "json_schema"})
     passed_fields = ServerApi.passed_fields | grammar_fields
+    stateful_fields = frozenset[str]()  # Its penalties count the prompt's tokens too.
 
     def __init__(self, client: ServerClient) -> None:
         super().__init__(client)
@@ -190,7 +191,12 @@ class LlamaCppApi(ServerApi):
         return (await self.client.post("/tokenize", body, TokenizeReply)).tokens
 
     async def apply_chat_template(self, chat: dict[str, Any]) -> list[int]:
-        reply = await self.client.post("/apply-template", chat, _TemplateReply)
+        try:
+            reply = await self.client.post("/apply-template", chat, _TemplateReply)
+        except ServerError as error:
+            if error.status == 500:  # The route runs no model, and reports invalid input so.
+                error.status = 400
+            raise
         return await self.tokenize_text(reply.prompt, add_special_tokens=True)
 
     async def stream_completion(
@@ -198,9 +204,9 @@ class LlamaCppApi(ServerApi):
     ) -> AsyncGenerator[list[Delta], None]:
         parameters = completion.parameters
         # A grammar's state would not survive a new request.
-        is_stateful = bool(parameters.keys() & (self.stateful_fields | self.grammar_fields))
+        is_stateful = bool(parameters.keys() & self.grammar_fields)
         ignores_eos = "ignore_eos" in parameters
-        if ignores_eos and parameters.keys() & self.grammar_fields:
+        if ignores_eos and is_stateful:
             raise InvalidRequestError("with a grammar, llama.cpp does not support 'ignore_eos'")
         overflow_count, max_tokens = 0, completion.max_tokens
         while True:

@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from weightcast.engines.chat import decode_tool_arguments
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.nested_fields import RESPONSE_FORMAT_KEYS
 from weightcast.engines.external.server_api import (
@@ -17,6 +18,7 @@ from weightcast.engines.external.vllm_weights import VllmWeightControl
 from weightcast.engines.interface import PromptDetails
 from weightcast.engines.logprobs import select_top_logprobs
 from weightcast.engines.vllm_plugin.protocol import MINIMUM_VLLM_RELEASE
+from weightcast.errors import InvalidRequestError
 
 
 class _Release(msgspec.Struct):
@@ -100,9 +102,14 @@ class VllmApi(ReloadableServerApi):
         return VllmWeightControl(self.client)
 
     def adapt_chat(self, chat: dict[str, Any], ends_with_reply: bool) -> dict[str, Any]:
-        for message in chat["messages"]:  # Only the chat route renames it, not /tokenize.
-            if "reasoning_content" in message:
+        for message in chat["messages"]:
+            if "reasoning_content" in message:  # Only the chat route renames it, not /tokenize.
                 message.setdefault("reasoning", message["reasoning_content"])
+            for call in decode_tool_arguments(message).get("tool_calls", ()):
+                if not isinstance(call["function"]["arguments"], dict):  # vLLM would render {}.
+                    raise InvalidRequestError(
+                        "the `arguments` of `tool_calls` must be JSON objects"
+                    )
         return super().adapt_chat(chat, ends_with_reply)
 
     def create_stop_fields(
