@@ -7,3 +7,5 @@
 - **Fix:** `weightcast vllm` adds a middleware that fails that request once the engine has stopped. A server that is started otherwise needs the same option.
 - **Cost:** one task for each check.
 - **Tests:** `test_server_exits_although_checks_arrive_while_it_stops`. `test_patched_engine_equals_one_that_starts_from_the_slot` requires the exit again. Both need `scripts/test-vllm`.
+- **Later.** The first test failed twice in an environment with an earlier checkout installed. Its servers replaced `PYTHONPATH`, so they ran that
+  checkout, probably without the middleware. They now get this checkout's `src`. With a current install it passed 7 of 7 runs on a busy machine.
