@@ -2,7 +2,7 @@ groups:
   - name: weightcast
     rules:
       - alert: WeightcastOriginNotReady
-        expr: weightcast_origin_active == 0 or weightcast_origin_archive_missing_versions > 0
+        expr: weightcast_origin_healthy == 0 or weightcast_origin_archive_missing_versions > 0
         for: 10m
         annotations:
           summary: "{{ $labels.instance }} counts as failed; its /health names the cause"
@@ -64,7 +64,7 @@ groups:
       - alert: WeightcastRequestsAbort
         expr: |
           sum by (outcome) (rate(weightcast_gateway_requests_total{
-            outcome=~"version_.*|pin_timeout|.*_lost|not_resumable|internal_error"}[5m]))
+            outcome=~"version_.*|(pin|client)_timeout|.*_lost|not_resumable|memory_limit_exceeded|internal_error"}[5m]))
           / scalar(sum(rate(weightcast_gateway_requests_total[5m]))) > 0.001
         annotations:
           summary: "Over 0.1% of requests end with {{ $labels.outcome }}"

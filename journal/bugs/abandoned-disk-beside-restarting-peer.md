@@ -1,10 +1,10 @@
-# A disk from before a restore returns while a peer restarts (open)
+# A disk from before a restore returned while a peer restarted
 
 - **Found by:** a model-run developer, as the remainder of [an earlier fix](abandoned-disk-forks-log.md).
-- **Symptom:** before the first publish after a restore, the abandoned versions return.
-- **Why no rule on the present state can fix it:** A and B commit version 2 while the active C is cut off. Both stop, and B returns with an old disk. A's disk then has version 2, B's and C's have version 1, and version 2 must be kept. The bug's run ends in the same state, and must drop it.
-- **Designs with more state**, examined on paper only:
-  - A generation that each recovery without an active quorum raises, where a disk is abandoned if it is ahead of a peer with a higher one. Origins finish recovery at different times, so B can read C's new generation and raise it again. A and C then commit while B lags, and A's next start discards a confirmed version. Origins would first have to agree on the generation.
-  - Each disk lists the incarnations that it descends from, and C remembers those that it recovered from. That tells an old disk from a current one, but a later replacement must inherit the list, which grows with every start. It changes the recovery rule, the log's format and the model check.
-- **Why it stays:** an error in either design loses confirmed versions, whereas the bug brings back versions that were published.
-- **Test:** `test_abandoned_disk_stays_inactive_while_a_peer_restarts`, as an expected failure.
+- **Symptom:** before the first publish after a restore, the abandoned versions returned.
+- **Cause:** without an active quorum, the disks looked as if the active origin had lagged and the restarting one had an old disk. In that run the versions must be kept.
+- **Fix:** after it has stored a version, an origin asks every origin for its incarnation, and stores the version with those as its checkpoint. A process that the checkpoint does not name began its recovery after that version was chosen. Recovery finds every chosen version, so if that process is active without it, a restore has lost it. The disk's origin then stays inactive, and its peers merge nothing from it.
+- **Not chosen:** a generation that recovery raises, on which the origins would first have to agree. A list of each disk's earlier incarnations, which grows with every start.
+- **Limits:** the checkpoint must name a lost version. It advances only while every origin answers, and reaches the disk within 1.5 s or at a clean stop. If all origins restart, the newest disk decides, as in any restore.
+- **Cost:** after each publish, one call between each pair of origins, and at most one more fsync on each. No publish waits for those calls.
+- **Tests:** `test_origin_with_an_abandoned_log_stays_inactive` with no new version and two restarts. `test_only_copy_of_a_version_is_kept_if_the_active_peer_has_lagged` and `test_checkpoints_abandon_no_log_without_a_restore` guard the converse.

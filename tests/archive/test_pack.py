@@ -9,7 +9,7 @@ import shutil
 import threading
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -205,6 +205,7 @@ async def test_damaged_retention_marks_are_ignored(tmp_path, first_protected_ver
     settings = ClusterSettings("cluster", lease_seconds=1, max_pin_seconds=900)
     head = create_log(10)[-1]
     log = Mock(settings=settings, head=head, get_undecided_entries=list)
+    log.read_entry = AsyncMock(return_value=head)
     retention = ArchiveRetention(log, open_store(tmp_path), get_upload_ids=list)
     (tmp_path / "archive" / "retention.json").write_text(
         first_protected_version

@@ -1,6 +1,8 @@
 """Which packs one origin keeps, on a controlled clock."""
 
+import os
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -8,6 +10,8 @@ from msgspec.structs import replace
 from tests.support.log_scenarios import create_entry
 from tests.support.packs import create_random_version, open_store, store_version
 from weightcast.archive.retention import PinHorizon
+from weightcast.archive.retention_marks import MARKS_FILE_NAME
+from weightcast.archive.store import PACK_SUFFIX
 from weightcast.config import MIB
 from weightcast.fleet.roster import Roster
 from weightcast.log.entry import ClusterSettings, LogEntry
@@ -70,6 +74,31 @@ async def test_restart_keeps_the_ages_of_the_versions(
     await retention.run_periodic_work()
     clock.seconds = 800 + MAX_PIN_SECONDS
     await retention.run_periodic_work()
+
+    assert retention.horizon.first_protected_version == expected_version
+
+
+@pytest.mark.parametrize(
+    ("unix_seconds", "expected_version"), [(1200, 5), (1e9, 5), (1000, 4), (0, 1)]
+)
+async def test_upgrade_keeps_the_ages_of_the_versions(
+    tmp_path, clock, monkeypatch, unix_seconds, expected_version
+):
+    log, store, entries = FakeLog(), open_store(tmp_path), {}
+    for version in range(1, 11):
+        log.append_entry(f"update{version}")
+        entries[version] = log.head
+        (path := store.directory / f"update{version}{PACK_SUFFIX}").touch()
+        os.utime(path, (0, 1 if version == 9 else 100 * version))
+    entries[9] = replace(entries[9], rollback_version=1)
+    log.read_entry = AsyncMock(side_effect=entries.get)
+    monkeypatch.setattr(archive_retention, "time", Mock(time=lambda: unix_seconds), raising=False)
+    marks_text = '{"cluster_id": "cluster", "first_protected_version": 1}'
+    (store.directory / MARKS_FILE_NAME).write_text(marks_text)
+    retention = ArchiveRetention(log, store, list)
+
+    for clock.seconds in (0.0, MAX_PIN_SECONDS - 200):
+        await retention.run_periodic_work()
 
     assert retention.horizon.first_protected_version == expected_version
 

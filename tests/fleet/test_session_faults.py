@@ -209,6 +209,20 @@ async def test_sessions_that_a_full_disk_refused_are_saved_later(tmp_path, monke
     assert read_session_ids(tmp_path) == {"first", "second"}
 
 
+async def test_origin_with_a_stalled_session_file_is_unhealthy(tmp_path, monkeypatch):
+    is_write_finished = threading.Event()
+    monkeypatch.setattr("weightcast.system.tasks.WRITE_STALL_SECONDS", 0.1, raising=False)
+    monkeypatch.setattr(SessionFile, "append_records", lambda *_: is_write_finished.wait(90))
+    async with run_origins(tmp_path) as (origin,):
+        write = asyncio.create_task(origin.write_record("first", 7))
+        try:
+            await wait_until_async(lambda: "stalled" in origin.service.describe_recovery())
+        finally:
+            is_write_finished.set()
+            await write
+        assert not origin.service.describe_recovery()
+
+
 async def test_refilling_origin_is_unhealthy_until_it_has_saved_the_sessions(tmp_path, monkeypatch):
     def refuse_records(*arguments):
         is_write_finished.wait(60)

@@ -11,8 +11,6 @@ from tests.archive.conftest import start_archive  # noqa: F401
 from tests.archive.test_retention import FakeLog, clock  # noqa: F401
 from tests.log.test_abandoned_log import (
     append_everywhere,
-    replace_directory,
-    restore_backup,
     start_origins,
     stop_origins,
 )
@@ -20,12 +18,9 @@ from tests.log.test_log_follower import run_host
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, LogOrigins, run_log_origins
 from tests.support.log_scenarios import create_log
-from tests.support.packs import open_store
-from weightcast.archive.retention_marks import MARKS_FILE_NAME
 from weightcast.errors import OperationTimeoutError, VersionUnavailableError, WeightcastError
 from weightcast.log.evicted_entries import EvictedEntries
 from weightcast.log.lease_file import consume_leases
-from weightcast.origin.archive_retention import ArchiveRetention
 
 
 def mark_open_bug(reason: str) -> pytest.MarkDecorator:
@@ -123,13 +118,13 @@ async def test_host_admits_through_an_outage_that_is_shorter_than_lease_seconds(
         assert host.get_refusal_code() is None
 
 
-@mark_open_bug("the workers of a removed host may generate for max_pin_seconds")
-async def test_revocation_is_confirmed_after_a_host_is_removed(tmp_path):
+@mark_open_bug("the workers of a silent host may generate for max_pin_seconds")
+async def test_revocation_is_confirmed_after_a_host_is_lost(tmp_path):
     async with run_log_origins(tmp_path) as origins:
         client = (await append_everywhere(origins, "first", "second")).client
         async with run_host(origins) as host:
             await host.serve_version(2)
-        host.connections.close()
+            host.connections.close()
         is_confirmed = False
         with contextlib.suppress(OperationTimeoutError):
             await client.store_revocation(1, 3, awaits_hosts=True)
@@ -159,28 +154,3 @@ def test_version_that_no_host_holds_survives_corruption_on_every_origin(start_ar
     with contextlib.suppress(VersionUnavailableError):
         directory = archive.fetch(1)
     assert directory is not None
-
-
-@mark_open_bug("the same disks result if one origin has lagged and another has an old disk")
-async def test_abandoned_disk_stays_inactive_while_a_peer_restarts(tmp_path):
-    async with run_log_origins(tmp_path) as origins:
-        await restore_backup(origins)
-        await stop_origins(origins, 0, 1)
-        consume_leases(origins.directories[1])
-        replace_directory(origins, 0, "abandoned")
-        await origins.start_origin(0)
-        await start_origins(origins, 1)
-        assert origins.services[1].head.version == 1
-
-
-@mark_open_bug("an earlier release has not saved the ages of the versions")
-async def test_upgrade_keeps_the_ages_of_the_versions(tmp_path, clock):  # noqa: F811
-    log, store = FakeLog(), open_store(tmp_path)
-    for version in range(1, 11):
-        log.append_entry(f"update{version}")
-    marks_text = '{"cluster_id": "cluster", "first_protected_version": 1}'
-    (store.directory / MARKS_FILE_NAME).write_text(marks_text)
-    retention = ArchiveRetention(log, store, list)
-    for clock.seconds in (800.0, log.settings.max_pin_seconds):
-        await retention.run_periodic_work()
-    assert retention.horizon.first_protected_version > 1

@@ -7,7 +7,6 @@ import pytest
 
 import weightcast
 from tests.storage.test_archive_consistency import read_cluster_id
-from tests.storage.test_lease_grants import STALL_PROGRAM, try_acquiring_lease
 from tests.support.storage import StoredArchive
 from weightcast.archive.objects.ownership import (
     claim_archive,
@@ -74,19 +73,3 @@ def test_superseded_cluster_without_its_storage_grants_no_lease(start_archive):
     request = AcquireLease(read_cluster_id(old), "host", 1, 1, 1.0)
     with contextlib.suppress(NotReadyError):
         assert old.call_origin(old.origins[0], request, Vote).outcome is not Outcome.GRANTED
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it first reads the archive's owner")
-def test_resumed_origin_renews_leases_at_once_if_its_storage_has_just_stalled(start_archive):
-    archive = start_archive()
-    (origin,), marker_path = archive.origins, archive.directory / "stall"
-    program = STALL_PROGRAM.format(
-        marker_path=str(marker_path), timeout_seconds=600, read_age_seconds=600
-    )
-    archive.restart_with_program(origin, program)
-    request = AcquireLease(read_cluster_id(archive), "host", 1, 1, 1.0)
-    marker_path.touch()
-    origin.pause()
-    time.sleep(1.5)
-    origin.resume()
-    assert try_acquiring_lease(archive, request)

@@ -1,11 +1,13 @@
 """A disk returns with versions that the cluster gave up in a restore."""
 
 import shutil
+from unittest.mock import AsyncMock
 
 import pytest
 
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, LogOrigins, run_log_origins
+from weightcast.origin.log_service import LogService
 
 
 async def start_origins(origins: LogOrigins, *indexes: int) -> None:
@@ -31,10 +33,15 @@ def replace_directory(origins: LogOrigins, index: int, name: str) -> None:
     shutil.copytree(directory.with_name(name), directory)
 
 
+def has_current_checkpoint(service: LogService) -> bool:
+    return service._saved_acceptor.checkpoint.version == service.chosen_version
+
+
 async def restore_backup(origins: LogOrigins) -> None:
     """Keep the disks `backup` with version 1 and `abandoned` with version 3, and restore."""
     for name, request_ids in (("backup", ["first"]), ("abandoned", ["lost2", "lost3"])):
         await append_everywhere(origins, *request_ids)
+        await wait_until_async(lambda: has_current_checkpoint(origins.services[0]))
         await stop_origins(origins, 0, 1, 2)
         shutil.copytree(origins.directories[0], origins.directories[0].with_name(name))
         for index in range(3) if name == "abandoned" else ():
@@ -44,7 +51,7 @@ async def restore_backup(origins: LogOrigins) -> None:
 
 @pytest.mark.parametrize(
     ("new_count", "indexes"),
-    [(0, [0]), (1, [0]), (2, [0]), (3, [0]), (1, [0, 1]), (1, [0, 1, 2]), (3, [0, 1, 2])],
+    [*((n, [0]) for n in range(4)), (0, [0, 1]), (1, [0, 1]), (1, [0, 1, 2]), (3, [0, 1, 2])],
 )
 async def test_origin_with_an_abandoned_log_stays_inactive(tmp_path, new_count, indexes):
     async with run_log_origins(tmp_path) as origins:
@@ -81,3 +88,24 @@ async def test_origins_wait_if_no_majority_shows_which_log_is_abandoned(tmp_path
         await origins.stop_origin(0, erase_data=True)
         await start_origins(origins, 0)
         assert await appender.client.read_head() == appender.head
+
+
+async def test_only_copy_of_a_version_is_kept_if_the_active_peer_has_lagged(tmp_path, monkeypatch):
+    async with run_log_origins(tmp_path) as origins:
+        appender = await append_everywhere(origins, "first")
+        await wait_until_async(lambda: has_current_checkpoint(origins.services[0]))
+        await stop_origins(origins, 2)
+        shutil.copytree(origins.directories[2], tmp_path / "old")
+        await start_origins(origins, 2)
+        origins.indexes_without_content.add(2)
+        monkeypatch.setattr(origins.services[2], "_run_repair", AsyncMock(return_value=False))
+        await wait_until_async(lambda: origins.services[2]._run_repair.called)
+        await appender.append("confirmed")
+        await wait_until_async(lambda: has_current_checkpoint(origins.services[0]))
+        await stop_origins(origins, 0, 1)
+        replace_directory(origins, 1, "old")
+
+        await start_origins(origins, 0, 1)
+
+        assert origins.services[2].head.version == 1
+        assert origins.services[1].head == appender.head

@@ -1,8 +1,10 @@
 """A copy of an origin's directory has the weights of its log's head."""
 
+import asyncio
 import contextlib
 import shutil
-from unittest.mock import Mock
+import threading
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -10,6 +12,7 @@ from tests.log.test_abandoned_log import append_everywhere
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import run_log_origins
 from weightcast.errors import NotReadyError
+from weightcast.log.client import LogClient
 from weightcast.log.messages import (
     AcquireEpoch,
     Ballot,
@@ -21,6 +24,9 @@ from weightcast.log.messages import (
 )
 from weightcast.log.storage import LogStorage
 from weightcast.origin.health import get_health
+from weightcast.publisher import revocation
+from weightcast.system import tasks
+from weightcast.transport.persistent import PersistentConnection
 
 
 @pytest.mark.parametrize("is_snapshot", [False, True])
@@ -89,3 +95,50 @@ async def test_revocations_store_no_entry_before_its_weights(tmp_path):
     with contextlib.closing(LogStorage(origins.directories[0])) as storage:
         assert [entry.request_id for entry in storage.entries] == ["revoked", "stored"]
         assert storage.acceptor.revoked_versions == (1,)
+
+
+async def test_origin_that_refuses_a_revocation_is_unhealthy_at_once(tmp_path):
+    async with run_log_origins(tmp_path) as origins:
+        await append_everywhere(origins, "revoked")
+        origins.indexes_without_content.add(0)
+        await append_everywhere(origins, "arriving")
+        request = RevokeVersion("cluster", 1, awaits_hosts=False)
+        with pytest.raises(NotReadyError, match="weights of version 2"):
+            await origins.connect()[0].call(request, Vote, timeout_seconds=60)
+        health = get_health(origins.services[0], Mock(describe_recovery=str), Mock())
+        assert "revocation of version 1" in str(health.recovery_cause)
+
+
+async def test_revoke_waits_for_an_origin_whose_link_is_slow(tmp_path, monkeypatch):
+    async def call_slowly(self, message, *arguments, call=PersistentConnection.call, **options):
+        if self.address == origins.config.origins[0]:
+            await is_confirmed.wait()
+        return await call(self, message, *arguments, **options)
+
+    async def store_revocation(*arguments, awaits_hosts, function=LogClient.store_revocation):
+        await function(*arguments, awaits_hosts=awaits_hosts)
+        if awaits_hosts:
+            is_confirmed.set()
+
+    async with run_log_origins(tmp_path) as origins:
+        await append_everywhere(origins, "revoked", "head")
+        is_confirmed = asyncio.Event()
+        monkeypatch.setattr(origins.services[0], "_run_repair", AsyncMock(return_value=False))
+        monkeypatch.setattr(PersistentConnection, "call", call_slowly)
+        monkeypatch.setattr(LogClient, "store_revocation", store_revocation)
+        monkeypatch.setattr(revocation, "MAX_LOG_AGE_SECONDS", 60, raising=False)
+        await revocation.commit_revocation(origins.config, 1, 60)
+        assert origins.services[0].revoked_versions == (1,)
+
+
+async def test_origin_with_a_stalled_log_is_unhealthy(tmp_path, monkeypatch):
+    async with run_log_origins(tmp_path) as origins:
+        service, is_finished = origins.services[0], threading.Event()
+        monkeypatch.setattr(tasks, "WRITE_STALL_SECONDS", 0.1, raising=False)
+        monkeypatch.setattr(service._storage, "save_state", lambda *_: is_finished.wait(90))
+        (await origins.connect()[0].wait_connected(60)).send(AcquireEpoch("cluster", 9))
+        try:
+            await wait_until_async(lambda: "stalled" in service.write_error)
+        finally:
+            is_finished.set()
+        await wait_until_async(lambda: not service.write_error)

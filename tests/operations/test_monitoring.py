@@ -1,11 +1,14 @@
 import re
+import resource
 from pathlib import Path
 
+import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from tests.support.cluster import wait_until
 from tests.support.http_api import publish_version
 from tests.support.operations import is_healthy, read_metrics, send_request
+from weightcast.errors import WeightcastError
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 
@@ -65,3 +68,21 @@ def test_health_follows_initialization_publication_and_the_lease(start_cluster):
         assert read_metrics(cluster, process)  # A liveness probe must still succeed.
     origin.start()
     wait_until(lambda: all(is_healthy(cluster, process) for process in cluster.processes))
+
+
+def test_origin_that_cannot_write_its_log_is_reported(start_cluster):
+    cluster = start_cluster(origin_count=1, agent_count=0, gateway_count=0)
+    (origin,) = cluster.origins
+    wait_until(lambda: read_metrics(cluster, origin)["weightcast_origin_healthy"])
+    resource.prlimit(origin.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    with pytest.raises(WeightcastError, match="write the log"):
+        publish_version(1)
+    assert not read_metrics(cluster, origin)["weightcast_origin_healthy"]
+
+
+def test_abort_alert_covers_every_abort_code():
+    alerts = (REPOSITORY_DIRECTORY / "deploy/prometheus/alerts.yaml").read_text()
+    (pattern,) = re.findall(r'outcome=~"(.+?)"', alerts)
+    page = (REPOSITORY_DIRECTORY / "docs/http-api.md").read_text()
+    codes = re.findall(r"^\| 410 \| `(\w+)`", page, re.MULTILINE)
+    assert [code for code in codes if not re.fullmatch(pattern, code)] == ["session_expired"]

@@ -22,6 +22,7 @@ FINGERPRINTS = {
     4: "d4a1e53b15a199aa",
     5: "122179afdf1bbf32",
     6: "a90f9545716d0bd6",
+    7: "f6f799cf3cea555f",
 }
 OTHER_MODULES = (
     "format.chunk_table",

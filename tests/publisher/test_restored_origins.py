@@ -139,3 +139,17 @@ def test_new_publisher_with_an_earlier_clock_fences_a_survivor_without_a_commit(
         assert new_publisher.publish(create_weights(3)).version == 2
         with pytest.raises(weightcast.PublisherFencedError):
             survivor.publish(create_weights(4))
+
+
+def test_new_publisher_with_an_earlier_clock_fences_the_survivor_before_its_first_commit(
+    cluster, restore_origins, monkeypatch
+):
+    (entry,) = json.loads(cluster.run_command("versions", "--json").stdout)
+    with Publisher() as survivor, Publisher() as new_publisher:
+        survivor.publish(create_weights(2))
+        restore_origins()
+        monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
+        assert new_publisher.publish(create_weights(1), request_id=entry["request_id"]).version == 1
+        with pytest.raises(weightcast.PublisherFencedError):
+            survivor.publish(create_weights(3))
+        assert new_publisher.publish(create_weights(4)).version == 2

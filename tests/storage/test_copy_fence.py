@@ -12,9 +12,14 @@ from weightcast.archive.objects import ownership
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.archive.objects.log import ArchivedLog, LogRecord
-from weightcast.errors import ConfigurationError, InsufficientSpaceError, StorageUnavailableError
+from weightcast.errors import (
+    ConfigurationError,
+    InsufficientSpaceError,
+    PublisherFencedError,
+    StorageUnavailableError,
+)
 from weightcast.log.messages import LeaseRecord
-from weightcast.origin import copy_fence
+from weightcast.origin import copy_fence, log_archiver
 from weightcast.origin.copy_fence import CopyFence
 from weightcast.origin.log_archiver import LogArchiver
 
@@ -24,6 +29,7 @@ def bucket(tmp_path, monkeypatch):
     """That of the origins a, b and c."""
     monkeypatch.setattr(copy_fence, "asyncio", Mock(wraps=asyncio, sleep=AsyncMock()))
     bucket = Bucket(tmp_path.as_uri())
+    bucket.create_directory()
     ownership.register_cluster(bucket, "cluster")
     ownership.claim_archive(bucket, "cluster")
     write_heartbeat(bucket)
@@ -202,3 +208,14 @@ async def test_starting_origin_restores_a_corrupt_last_claim_of_a_copy(bucket):
     bucket.write_object("log/000000000002", [b"corrupt"])
     await create_archiver(bucket, "def", Mock(chosen_version=0)).import_log()
     assert ArchivedLog(bucket).read_record(2) == LogRecord(2, "cluster", 0, None)
+
+
+async def test_copy_does_not_take_the_claim_of_a_new_cluster_for_its_own(bucket, monkeypatch):
+    def append_after_new_cluster(*arguments):
+        ownership.register_cluster(bucket, "new")
+        ownership.claim_archive(bucket, "new")
+        return ownership.append_copy_claim(*arguments)
+
+    monkeypatch.setattr(log_archiver, "append_copy_claim", append_after_new_cluster)
+    with pytest.raises(PublisherFencedError):
+        await create_archiver(bucket, "def", Mock(chosen_version=0)).append_claim()

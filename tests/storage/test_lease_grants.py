@@ -1,18 +1,24 @@
 """An origin grants no lease that a cluster which continues its archive could miss."""
 
 import time
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from tests.storage.test_archive_consistency import read_cluster_id
 from tests.support.cluster import wait_until
 from weightcast.archive.objects.ownership import (
+    HEARTBEAT_TIMEOUT_SECONDS,
     claim_archive,
     read_previous_leases,
     register_cluster,
 )
 from weightcast.errors import NotReadyError
+from weightcast.log.entry import ClusterSettings
+from weightcast.log.lease_holder import LeaseHolder
 from weightcast.log.messages import AcquireLease, Outcome, Vote
+from weightcast.log.rounds import Quorum
+from weightcast.origin import pause_fence
 
 SLOW_HEARTBEAT_PROGRAM = """
 from weightcast.origin import object_archive
@@ -79,3 +85,36 @@ def test_resumed_origin_checks_the_owner_before_it_grants_a_lease(
         assert not try_acquiring_lease(archive, request)
     else:
         wait_until(lambda: try_acquiring_lease(archive, request))
+
+
+def test_resumed_origin_renews_leases_at_once_if_its_storage_has_just_stalled(start_archive):
+    archive = start_archive("--lease-seconds=600", origin_count=1)
+    (origin,), marker_path = archive.origins, archive.directory / "stall"
+    program = STALL_PROGRAM.format(
+        marker_path=str(marker_path), timeout_seconds=600, read_age_seconds=600
+    )
+    archive.restart_with_program(origin, SLOW_HEARTBEAT_PROGRAM + program)
+    request = AcquireLease(read_cluster_id(archive), "host", 1, 1, 600.0)
+    wait_until(lambda: "wrote a heartbeat" in origin.read_log())
+    wait_until(lambda: try_acquiring_lease(archive, request))
+    marker_path.touch()
+    origin.pause()
+    time.sleep(1.5)
+    origin.resume()
+    vote = archive.call_origin(origin, request, Vote)
+    assert (vote.outcome, vote.max_lease_seconds) == (Outcome.GRANTED, 5.0)
+
+
+def test_unchecked_lease_ends_before_those_that_a_successor_assumes(monkeypatch):
+    monkeypatch.setattr(pause_fence, "get_boot_seconds", clock := Mock(return_value=0.0))
+    fence = pause_fence.PauseFence(AsyncMock(), lease_seconds=8.0)
+    fence.lease_heartbeat_seconds, clock.return_value = 0.0, 12.0
+    quorum, on_admission = Quorum(ClusterSettings("cluster", 8.0, 900.0, 1)), Mock()
+    holder = LeaseHolder(quorum, "host", 1, clock, on_admission)
+    holder.set_serving_version(1)
+    vote = Vote(Outcome.GRANTED, "origin", 1, 1, max_lease_seconds=fence.get_max_lease_seconds())
+    next(renewal := holder.renew_lease(8.0))
+    renewal.send({0: vote})
+    with pytest.raises(StopIteration, match="False"):
+        renewal.send({0: vote})
+    assert 14.5 < on_admission.call_args.args[0] < HEARTBEAT_TIMEOUT_SECONDS + 8.0

@@ -1,5 +1,7 @@
 """The origins find damaged objects, and repair them from a host or from a later full copy."""
 
+import random
+
 import numpy as np
 import pytest
 
@@ -106,7 +108,8 @@ def test_an_object_whose_reads_fail_is_repaired(start_archive, origin_proxy, pre
     archive.add_host()
     archive.publish({"w": np.arange(8)})
     archive.wait_for_hosts(1)
-    fail_reads(origin_proxy, name := max(archive.list_objects(prefix)))
+    name = max(item for item in archive.list_objects(prefix) if not item.endswith(".index"))
+    fail_reads(origin_proxy, name)
     if prefix == "segments":
         wait_until(lambda: f"{name}.raw" in archive.list_objects(prefix))
     else:
@@ -189,6 +192,34 @@ def test_a_starting_origin_derives_the_index_of_a_full_copy(start_archive, damag
     archive.damage_object(index_name, damage)
     archive.origins[0].start()
     archive.wait_until_fetchable(2, 4)
+
+
+@pytest.mark.parametrize("damage", ["missing", "corrupt"])
+def test_an_upload_outlasts_damage_to_its_index_while_no_origin_runs(start_archive, damage):
+    archive = start_archive(origin_count=1)
+    archive.publish_dense()
+    archive.publish_sparse()
+    archive.kill_cluster()
+    damage_first_object(archive, "indexes", None, damage)
+    archive.origins[0].start()
+    archive.wait_until_fetchable()
+
+
+def test_rollback_is_refused_if_only_a_minority_has_not_found_the_damage(
+    start_archive, monkeypatch
+):
+    archive = start_archive()
+    archive.publish_dense(2)
+    archive.publisher.close()
+    damage_first_object(archive, "segments", 1, "corrupt")
+    program = "from weightcast.origin import object_scrubber as s; s.HISTORY_INTERVAL_SECONDS = 0\n"
+    for origin in archive.origins[1:]:
+        archive.restart_with_program(origin, program + "s.HISTORY_BYTES_PER_SECOND = 1 << 26\n")
+    wait_until(lambda: all("corrupt pack" in origin.read_log() for origin in archive.origins[1:]))
+    monkeypatch.setattr(random, "sample", lambda origins, count: origins)
+    with pytest.raises(weightcast.VersionUnavailableError, match="no longer archived intact"):
+        weightcast.roll_back_to(1, timeout_seconds=20)
+    assert weightcast.roll_back_to(2).version == 3
 
 
 def test_a_repaired_pack_is_removed_whole(start_archive):

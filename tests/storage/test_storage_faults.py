@@ -54,7 +54,7 @@ def test_throttling_cut_uploads_and_lost_replies_are_retried(start_archive, prox
     archive.publish({"w": np.random.default_rng(0).integers(0, 1 << 16, 20 * MIB, np.uint16)})
     archive.publish_sparse()
     proxy.fault = origin_proxy.fault = s3.forward_request
-    assert len(archive.list_objects("segments", 1)) == 3
+    assert len(archive.list_objects("segments", 1)) == 4  # With the copy of the index.
     assert not [path for _, path in attempt_counts if "uploads" in path], "a multipart upload began"
     archive.assert_fetchable()
 

@@ -4,17 +4,19 @@ import json
 import os
 import threading
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 import weightcast
+from tests.storage.test_lease_grants import STALL_PROGRAM
 from tests.support import s3
 from tests.support.cluster import wait_until
-from tests.support.operations import read_metrics
+from tests.support.operations import read_metrics, send_request
 from tests.support.storage import call_origin
 from tests.support.weights import perturb_words
-from weightcast.archive.messages import HoldUpload
+from weightcast.archive.messages import ArchiveState, HoldUpload, ReadArchiveState
 from weightcast.archive.objects import holds
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.packs import parse_pack_names
@@ -23,6 +25,7 @@ from weightcast.errors import (
     InsufficientSpaceError,
     NotReadyError,
     OperationTimeoutError,
+    StorageUnavailableError,
     VersionUnavailableError,
 )
 from weightcast.transport.connection import Empty
@@ -46,6 +49,7 @@ def test_a_file_gets_its_name_only_after_its_fsync(tmp_path, monkeypatch, method
             states.append((path.read_bytes(), bucket.list_objects("log")))
 
     bucket, states = Bucket(tmp_path.as_uri()), []
+    bucket.create_directory()
     monkeypatch.setattr(os, "fsync", record_fsync)
     getattr(bucket, method)("log/1", b"record" if method == "create_object" else [b"rec", b"ord"])
     assert states == [(b"record", {})]
@@ -183,6 +187,90 @@ def test_only_a_full_storage_is_reported_as_out_of_space(start_archive, origin_p
     wait_until(lambda: read_report() == ("storage_error", ["storage_error"]))
     origin_proxy.fault = refuse_every_write
     wait_until(lambda: read_report() == ("out_of_space", ["out_of_space"]))
+
+
+def test_an_upload_that_does_not_fit_is_reported_until_another_does(start_archive, proxy):
+    def is_out_of_space():
+        return read_metrics(archive.cluster, archive.origins[0])["weightcast_origin_out_of_space"]
+
+    archive = start_archive("--max-pin-seconds=0.2", origin_count=1)
+    proxy.fault = refuse_every_write
+    with pytest.raises(InsufficientSpaceError):
+        archive.publish_dense()
+    wait_until(is_out_of_space)
+    proxy.fault = s3.forward_request
+    archive.publish_dense()
+    wait_until(lambda: not is_out_of_space())
+
+
+def test_a_scan_does_not_clear_the_error_of_failing_writes(start_archive, origin_proxy):
+    def record_request(request, forward):
+        paths.append(request.path)
+        return refuse_every_write(request, forward)
+
+    def has_error():
+        return "storage_error" in send_request(archive.cluster, archive.origins[0], "/health")[1]
+
+    archive, paths = start_archive("--max-pin-seconds=0.2", origin_count=1), []
+    origin_proxy.fault = record_request
+    wait_until(has_error)
+    paths.clear()
+    wait_until(lambda: sum("revocations" in path for path in paths) >= 2)
+    assert has_error()
+    origin_proxy.fault = s3.forward_request
+    wait_until(lambda: not has_error())
+
+
+def test_a_stalled_storage_is_reported(start_archive):
+    archive = start_archive(origin_count=1)
+    (origin,), marker_path = archive.origins, archive.directory / "stall"
+    program = STALL_PROGRAM.format(
+        marker_path=str(marker_path), timeout_seconds=1, read_age_seconds=1
+    )
+    program += "from weightcast.system import tasks; tasks.WRITE_STALL_SECONDS = 0.1\n"
+    archive.restart_with_program(origin, program)
+    marker_path.touch()
+    wait_until(lambda: read_metrics(archive.cluster, origin)["weightcast_origin_storage_error"])
+    marker_path.unlink()
+    wait_until(lambda: not read_metrics(archive.cluster, origin)["weightcast_origin_storage_error"])
+
+
+def test_the_library_opens_no_directory_before_its_file_system_answers(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "statvfs", Mock(side_effect=TimeoutError))
+    monkeypatch.setattr("obstore.store.LocalStore", open_store := Mock())
+    with pytest.raises(ConfigurationError):
+        Bucket(tmp_path.as_uri()).write_object("log/1", [b"record"])
+    assert not open_store.called
+
+
+def test_an_unmounted_archive_is_neither_empty_nor_created_again(tmp_path):
+    bucket = Bucket((mount_point := tmp_path / "mount").as_uri())
+    bucket.create_directory()
+    bucket.write_object("log/1", [b"record"])
+    mount_point.rename(tmp_path / "device")
+    mount_point.mkdir()
+    for call in (bucket.read_object, bucket.list_objects, lambda n: bucket.create_object(n, b"")):
+        with pytest.raises(StorageUnavailableError):
+            call("log/1")
+    with pytest.raises(ConfigurationError):
+        Bucket(bucket.url).write_object("log/2", [b"record"])
+    assert not any(mount_point.iterdir())
+    (tmp_path / "device").rename(mount_point)
+    assert bucket.read_object("log/1") == b"record"
+
+
+def test_a_new_cluster_keeps_the_ages_of_the_versions(start_archive):
+    def read_first_protected_version(archive):
+        return call_origin(archive, 0, ReadArchiveState(), ArchiveState).first_protected_version
+
+    old = start_archive("--max-pin-seconds=0.2", origin_count=1)
+    old.publish_dense(5)
+    wait_until(lambda: read_first_protected_version(old) == 2)
+    old.publish_dense()
+    wait_until(lambda: b'"head_version":6' in (old.bucket.read_object("retention.json") or b""))
+    old.kill_cluster()
+    old.bucket.remove_objects("heartbeats", ["0"])
+    assert read_first_protected_version(start_archive(origin_count=1)) in (2, 3)
 
 
 def test_an_expired_token_is_a_configuration_error(proxy, archive_url):

@@ -28,7 +28,7 @@ from weightcast.log.bootstrap import initialize_cluster
 from weightcast.log.entry import ClusterSettings, LogEntry, get_version
 from weightcast.log.lease_holder import LeaseHolder
 from weightcast.log.messages import AcceptorState
-from weightcast.log.recovery import Recovery, catch_up, resolve_next_version
+from weightcast.log.recovery import Recovery, catch_up, record_checkpoint, resolve_next_version
 from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
 from weightcast.log.rounds import Quorum
 
@@ -62,9 +62,16 @@ class Host:
 
 
 class Simulation(Scheduler):
-    def __init__(self, seed: int, origin_count: int, has_stuck_host: bool = False) -> None:
+    def __init__(
+        self,
+        seed: int,
+        origin_count: int,
+        has_stuck_host: bool = False,
+        has_checkpoints: bool = False,
+    ) -> None:
         super().__init__(seed)
         self.seed = seed
+        self._has_checkpoints = has_checkpoints
         self.settings = ClusterSettings("cluster", LEASE_SECONDS, 900.0, origin_count)
         self.quorum = Quorum(self.settings)
         self.counts: Counter[str] = Counter()
@@ -157,6 +164,7 @@ class Simulation(Scheduler):
         origin = self.origins[index]
         if origin.replica is None:
             return
+        self._require(not origin.replica.is_abandoned, f"origin{index} has abandoned its log")
         origin.replica, origin.actor.is_stopped = None, True
         other_lost_count = sum(other.is_lost for other in self.origins if other is not origin)
         if other_lost_count < len(self.origins) // 2 and self.random.random() < 0.7:
@@ -194,6 +202,10 @@ class Simulation(Scheduler):
                 resolution = resolve_next_version(replica, self.quorum, proposer_id)
                 yield from self._limit_time(resolution, 2.0)
             self._observe_chosen(replica.head)
+            if self._has_checkpoints:
+                recording = record_checkpoint(replica, self.quorum, len(origin.disks[-1][1]))
+                yield from self._limit_time(recording, 0.2)
+                self.counts["checkpoint"] += replica.acceptor.checkpoint.version > 0
 
     def _send_request(self, sender: str, index: int, request: Any, on_reply: Callable) -> None:
         origin, receiver = self.origins[index], f"origin{index}"

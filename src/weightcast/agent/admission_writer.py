@@ -40,13 +40,14 @@ class AdmissionWriter:
         self._on_change = on_change
         self.reset()
 
-    def reset(self, refusal_cause: str = "", revoked_versions: tuple[int, ...] = ()) -> None:
+    def reset(self, refusal_cause: str = "") -> None:
         """Close admission and take a new `agent_id`. Removes the lease callbacks."""
         self.record = replace(
             self._initial_record,
             agent_id=uuid.uuid4().hex,
             refusal_cause=refusal_cause,
-            revoked_versions=revoked_versions,
+            revoked_versions=self.record.revoked_versions,
+            is_generation_disabled=self.record.is_generation_disabled,
         )
         self.lease_callbacks: list[Callable[[int], None]] = []
         self._refusal_code: str = ErrorCode.NOT_READY  # As last announced.
@@ -76,6 +77,8 @@ class AdmissionWriter:
         previous = self.record
         self._update_fallback_versions()
         record = replace(previous, **changes, lease_version=self._select_lease_version())
+        if record.deadline_boot_seconds:
+            record = replace(record, is_generation_disabled=False)
         if record != previous:
             record = replace(record, sequence_number=previous.sequence_number + 1)
             write_admission_record(self.descriptor, record)

@@ -116,12 +116,11 @@ class Host:
                 raise ConfigurationError(
                     f"{path} was not created by an agent, which would delete its content"
                 )
-        revoked_versions: tuple[int, ...] = ()
         with contextlib.suppress(ConfigurationError):  # The record has another format.
-            revoked_versions = read_admission_record(self._directory).revoked_versions
+            self._admission.record = read_admission_record(self._directory)
         try:
             self._admission.descriptor = open_admission_file(self._directory)
-            self._admission.reset(revoked_versions=revoked_versions)
+            self._admission.reset()
             versions = await asyncio.to_thread(self._pool.recover_versions)
             pinned_versions = {entry.version for slot, entry, _ in versions if slot.has_pins()}
             self._open_link()
@@ -149,7 +148,7 @@ class Host:
         """
         self._change_callbacks.clear()
         self._update_error = ""
-        self._admission.reset(truncate_cause(cause), self._admission.record.revoked_versions)
+        self._admission.reset(truncate_cause(cause))
         self._open_link()
         for version, resident in list(self._residents.items()):
             resident.is_adopted = False
@@ -385,6 +384,12 @@ class Host:
         self._admission.update(
             deadline_boot_seconds=deadline_boot_seconds, refusal_code=refusal_code
         )
+
+    def try_disabling_generation(self) -> bool:
+        """Unless a worker is connected, discard every token until the next lease."""
+        if not self.has_workers():
+            self._admission.update(is_generation_disabled=True)
+        return self._admission.record.is_generation_disabled
 
     def apply_revocations(self, versions: set[int], is_complete: bool) -> None:
         """Unless `is_complete`, the versions that an earlier agent recorded stay revoked."""

@@ -13,7 +13,13 @@ from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest
 from weightcast.log.lease_duration import LeaseDurationPolicy
 from weightcast.log.lease_holder import LeaseHolder
 from weightcast.log.lease_table import MAX_HOLDER_ID_LENGTH, exceeds_lag
-from weightcast.log.messages import ConfirmRevocations, LogNotice, ReleaseLease, WatchLog
+from weightcast.log.messages import (
+    ConfirmRevocations,
+    LogNotice,
+    ReleaseLease,
+    RemoveHost,
+    WatchLog,
+)
 from weightcast.log.rounds import Quorum
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.system.tasks import run_all
@@ -42,7 +48,8 @@ class LogFollower:
     can no longer admit a request, or an empty string. `on_revocations(versions, is_complete)`
     must take effect before it returns; the set is complete once a majority has granted a lease.
 
-    Followers with equal `host_id` write the same admission record.
+    Followers with equal `host_id` write the same admission record. `try_disabling_generation` is
+    called when `run` ends, and returns whether no worker generates before the host's next lease.
 
     Entries form a hash chain, so a log that has `head` has every earlier entry too. An origin's log
     can lose entries only while it is stopped, and its notice precedes its votes on each connection.
@@ -59,6 +66,7 @@ class LogFollower:
         exchange_holder_id: Callable[[str], str] = lambda holder_id: "",
         on_revocations: Callable[[set[int], bool], None] = lambda versions, is_complete: None,
         host_id: str = "",
+        try_disabling_generation: Callable[[], bool] = lambda: False,
     ) -> None:
         self.settings: ClusterSettings | None = None
         self.head: LogEntry | None = None
@@ -68,6 +76,7 @@ class LogFollower:
         self._on_admission = on_admission
         self._on_version = on_version
         self._on_revocations = on_revocations
+        self._try_disabling_generation = try_disabling_generation
         self._revoked_versions: set[int] = set()
         self._holder_id = f"{secrets.token_hex(5)}.{host_id or secrets.token_hex(5)}@{address}"[
             :MAX_HOLDER_ID_LENGTH
@@ -104,6 +113,7 @@ class LogFollower:
             get_boot_seconds,
             self._set_admission,
             self._can_trust_votes,
+            initial_sequence=int(1e6 * get_boot_seconds()),  # Above those of earlier agents.
         )
         holder.set_serving_version(self._serving_version)
         self._advance_head(head)
@@ -116,7 +126,11 @@ class LogFollower:
             )
         finally:
             self._holder = None
-            self._send_release(holder.release_lease(ErrorCode.NOT_READY))
+            self._send_release(release := holder.release_lease(ErrorCode.NOT_READY))
+            if self._try_disabling_generation():
+                self._send_release(
+                    RemoveHost(settings.cluster_id, self._holder_id, release.sequence)
+                )
 
     async def _read_first_head(self) -> tuple[ClusterSettings, LogEntry | None]:
         while True:
@@ -249,7 +263,7 @@ class LogFollower:
             self.head = head
             self._on_head(head)
 
-    def _send_release(self, release: ReleaseLease | None) -> None:
+    def _send_release(self, release: ReleaseLease | RemoveHost | None) -> None:
         if release is not None:
             for origin in self._origins:
                 origin.send(release)

@@ -99,6 +99,7 @@ async def serve_agent(
             functools.partial(exchange_holder_id, data_directory, advertised_address),
             host.apply_revocations,
             compute_host_id(data_directory, advertised_address),
+            lambda: stop.is_set() and host.try_disabling_generation(),
         )
         host.add_lease_callback(
             lambda version: follower.set_serving_version(version, host.highest_activated_version)

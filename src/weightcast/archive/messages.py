@@ -44,6 +44,10 @@ class AbortUpload(Struct, frozen=True):
     update_id: str
 
 
+class ReportFullStorage(Struct, frozen=True):
+    """Publisher to origin: the storage has refused an upload, which no origin can see."""
+
+
 class HoldUpload(Struct, frozen=True):
     """Rollback to origin: raise unless the committed upload can also become `version`."""
 

@@ -3,8 +3,12 @@
 import logging
 import zlib
 from pathlib import Path
+from typing import Self
 
 import msgspec
+
+from weightcast.archive.retention import PinHorizon
+from weightcast.config import MAX_VERSION_LAG
 
 logger = logging.getLogger(__name__)
 
@@ -26,21 +30,50 @@ class RetentionMarks(msgspec.Struct, frozen=True):
     format_version: int = 1
     checksum: int = 0
 
+    def add_ages(self, horizon: PinHorizon, boot_id: str, now_seconds: float) -> Self:
+        ages = horizon.list_head_ages(now_seconds)
+        return msgspec.structs.replace(
+            self, head_ages=ages, boot_id=boot_id, boot_seconds=now_seconds
+        )
+
+    def matches_log(self, head_version: int) -> bool:
+        """Higher marks are damaged or newer than a restored log, and would unprotect the head."""
+        return (
+            self.first_protected_version <= max(1, head_version - MAX_VERSION_LAG)
+            and self.head_version <= head_version
+        )
+
+    def restore_horizon(self, horizon: PinHorizon, boot_id: str, now_seconds: float) -> None:
+        horizon.raise_to(self.first_protected_version)
+        saved_seconds = self.boot_seconds if self.boot_id == boot_id else now_seconds
+        horizon.merge_head_ages(self.head_ages, min(saved_seconds, now_seconds))
+
 
 def _add_checksum(marks: RetentionMarks) -> RetentionMarks:
     marks = msgspec.structs.replace(marks, format_version=MARKS_FORMAT_VERSION, checksum=0)
     return msgspec.structs.replace(marks, checksum=zlib.crc32(msgspec.json.encode(marks)))
 
 
-def read_marks(directory: Path) -> RetentionMarks:
-    """Return the defaults if the file is missing or damaged."""
+def encode_marks(marks: RetentionMarks) -> bytes:
+    return msgspec.json.encode(_add_checksum(marks))
+
+
+def decode_marks(content: bytes) -> RetentionMarks:
+    """Return the defaults if `content` is damaged."""
     try:
-        marks = msgspec.json.decode((directory / MARKS_FILE_NAME).read_bytes(), type=RetentionMarks)
-    except (OSError, ValueError, msgspec.DecodeError):
+        marks = msgspec.json.decode(content, type=RetentionMarks)
+    except (ValueError, msgspec.DecodeError):
         return RetentionMarks()
     if marks.format_version == 1:
         return RetentionMarks(marks.cluster_id, marks.first_protected_version)
     return marks if marks == _add_checksum(marks) else RetentionMarks()
+
+
+def read_marks(directory: Path) -> RetentionMarks:
+    try:
+        return decode_marks((directory / MARKS_FILE_NAME).read_bytes())
+    except OSError:
+        return RetentionMarks()
 
 
 def write_marks(directory: Path, marks: RetentionMarks) -> None:
@@ -49,7 +82,7 @@ def write_marks(directory: Path, marks: RetentionMarks) -> None:
     temporary_path = path.with_suffix(".json.new")
     try:
         temporary_path.touch(mode=0o600)
-        temporary_path.write_bytes(msgspec.json.encode(_add_checksum(marks)))
+        temporary_path.write_bytes(encode_marks(marks))
         temporary_path.replace(path)
     except OSError as error:
         logger.warning("cannot save marks: path=%s error=%r", path, error.strerror)

@@ -25,9 +25,14 @@ def _may_hold_version(holder_id: str, version: int) -> bool:
     return suffix == holder_id or not suffix.isdecimal() or version <= int(suffix)
 
 
+def _get_host_key(holder_id: str) -> str:
+    return (holder_id.partition(".")[2] or holder_id)[:MAX_HOLDER_ID_LENGTH]
+
+
 class _Host(NamedTuple):
     deadline_seconds: float = 0.0
     applied_versions: tuple[int, ...] = ()
+    sequence: int = 0  # Of its last lease.
 
 
 class HostTable:
@@ -42,22 +47,36 @@ class HostTable:
         self._hosts: dict[str, _Host] = {}
 
     def record_host(
-        self, holder_id: str, duration_seconds: float, applied_versions: tuple[int, ...] = ()
+        self,
+        holder_id: str,
+        duration_seconds: float,
+        applied_versions: tuple[int, ...] = (),
+        sequence: int = 0,
     ) -> None:
-        key = (holder_id.partition(".")[2] or holder_id)[:MAX_HOLDER_ID_LENGTH]
+        key = _get_host_key(holder_id)
         if key and key not in self._hosts and len(self._hosts) >= MAX_LEASE_COUNT:
             raise LimitExceededError(f"the origin already knows {MAX_LEASE_COUNT} hosts")
-        self._extend_deadline(key, duration_seconds, applied_versions)
+        self._extend_deadline(key, duration_seconds, applied_versions, sequence)
+
+    def remove_host(self, holder_id: str, sequence: int) -> None:
+        """A key without an address stands for hosts that this origin does not know."""
+        key = _get_host_key(holder_id)
+        if "@" in key and key in self._hosts and self._hosts[key].sequence <= sequence:
+            del self._hosts[key]
 
     def merge_records(self, records: Iterable[LeaseRecord]) -> None:
         for record in records:
             if record.version == HOST_RECORD_VERSION:
-                self._extend_deadline(record.holder_id, record.remaining_seconds, ())
+                self._extend_deadline(
+                    record.holder_id, record.remaining_seconds, (), record.sequence
+                )
 
     def get_records(self) -> tuple[LeaseRecord, ...]:
         now_seconds = self._clock()
         return tuple(
-            LeaseRecord(key, 0, HOST_RECORD_VERSION, host.deadline_seconds - now_seconds)
+            LeaseRecord(
+                key, host.sequence, HOST_RECORD_VERSION, host.deadline_seconds - now_seconds
+            )
             for key, host in self._hosts.items()
             if now_seconds < host.deadline_seconds
         )
@@ -85,7 +104,11 @@ class HostTable:
         now_seconds = self._clock()
         self._hosts = {k: v for k, v in self._hosts.items() if now_seconds < v.deadline_seconds}
 
-    def _extend_deadline(self, key: str, seconds: float, versions: tuple[int, ...]) -> None:
+    def _extend_deadline(
+        self, key: str, seconds: float, versions: tuple[int, ...], sequence: int
+    ) -> None:
         host = self._hosts.get(key, _Host())
         deadline_seconds = max(host.deadline_seconds, self._clock() + seconds)
-        self._hosts[key] = _Host(deadline_seconds, versions or host.applied_versions)
+        self._hosts[key] = _Host(
+            deadline_seconds, versions or host.applied_versions, max(sequence, host.sequence)
+        )

@@ -27,6 +27,7 @@ class LeaseHolder:
         clock: Callable[[], float],
         on_admission: Callable[[float, str], None],
         can_trust_votes: Callable[[], bool] = lambda: True,
+        initial_sequence: int = 0,
     ) -> None:
         self._quorum = quorum
         self._holder_id = holder_id
@@ -34,7 +35,7 @@ class LeaseHolder:
         self._clock = clock
         self._on_admission = on_admission
         self._can_trust_votes = can_trust_votes
-        self._sequence = 0
+        self._sequence = initial_sequence
         self._deadline_seconds = 0.0
         self.host_count = 0  # How many leases the origins last reported.
         self.serving_version = 0
@@ -55,6 +56,7 @@ class LeaseHolder:
         return release
 
     def renew_lease(self, duration_seconds: float) -> Operation[bool]:
+        """Return whether a majority has granted the whole of `duration_seconds`."""
         if not self.has_reached_floor:
             return False
         self._sequence += 1
@@ -74,9 +76,13 @@ class LeaseHolder:
         is_granted = yield from self._quorum.confirm_votes(request, votes)
         if not is_granted or request.sequence != self._sequence:  # Released in the meantime.
             return False
+        excess_seconds = max(0.0, *(duration_seconds - v.max_lease_seconds for v in votes.values()))
+        deadline_seconds = max(
+            deadline_seconds - excess_seconds * USABLE_LEASE_FRACTION, self._deadline_seconds
+        )
         if self._can_trust_votes():
             self._set_deadline(deadline_seconds, ErrorCode.LEASE_EXPIRED)
-        return True
+        return not excess_seconds
 
     def observe_version(self, version: int) -> ReleaseLease | None:
         """Give the lease up if `version`, chosen or requested, is too far ahead."""

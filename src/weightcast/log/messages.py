@@ -1,5 +1,6 @@
 """The messages of the manifest log and of the lag leases."""
 
+import math
 from collections.abc import Collection
 from enum import Enum
 
@@ -12,6 +13,7 @@ from weightcast.log.entry import MAX_ENTRY_BYTES, ClusterSettings, LogEntry
 MAX_PAGE_BYTES = 8 * MIB  # A quarter of a frame.
 MAX_PAGE_ENTRY_COUNT = MAX_PAGE_BYTES // MAX_ENTRY_BYTES
 MAX_REVOKED_VERSION_COUNT = 4096  # A host's admission record has space for twice as many.
+MAX_LOG_AGE_SECONDS = 3.0  # An origin that may lack an older entry or revocation is unhealthy.
 
 
 def check_revocation_count(revoked_versions: Collection[int], version: int) -> None:
@@ -32,6 +34,13 @@ class Proposal(msgspec.Struct, frozen=True):
     entry: LogEntry
 
 
+class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
+    """The process of each origin that answered after `version` was chosen."""
+
+    version: int = 0
+    incarnations: tuple[str, ...] = ()
+
+
 class AcceptorState(msgspec.Struct, frozen=True):
     """What a replica stores besides its chosen entries. Only `head + 1` can be undecided."""
 
@@ -41,6 +50,7 @@ class AcceptorState(msgspec.Struct, frozen=True):
     accepted: Proposal | None = None
     revoked_versions: tuple[int, ...] = ()  # Ascending.
     discarded: Ballot = Ballot()  # No proposal with a lower ballot is ever chosen.
+    checkpoint: Checkpoint = Checkpoint()  # Its version is stored on the same disk.
 
 
 class LeaseRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -68,6 +78,7 @@ class Vote(msgspec.Struct, frozen=True, omit_defaults=True):
     chosen: LogEntry | None = None
     reason: str = ""
     lease_count: int = 0  # Of all holders; only in the reply to AcquireLease.
+    max_lease_seconds: float = math.inf  # The holder may use no more of the requested duration.
     # Those of AcceptorState; only in the reply to Prepare.
     discarded: Ballot = Ballot()
     revoked_versions: tuple[int, ...] = ()
@@ -112,12 +123,19 @@ class ConfirmIncarnation(ClusterRequest, frozen=True):
 
 class AcquireLease(ClusterRequest, frozen=True):
     holder_id: str
-    sequence: int  # Orders the messages of one holder.
+    sequence: int  # Orders the messages of one holder, and of the holders of one host.
     version: int  # From now on the holder serves this version or a later one.
     duration_seconds: float  # Replaces the holder's earlier lease, even if that ends later.
 
 
 class ReleaseLease(ClusterRequest, frozen=True):
+    holder_id: str
+    sequence: int
+
+
+class RemoveHost(ClusterRequest, frozen=True):
+    """No worker of the host generates until it has a lease with a higher `sequence`."""
+
     holder_id: str
     sequence: int
 
@@ -143,6 +161,7 @@ class LogTail(msgspec.Struct, frozen=True):
     head: LogEntry | None
     accepted_version: int
     revoked_versions: tuple[int, ...] = ()
+    has_granted_epoch: bool = False  # Since the start of the replica's process.
 
 
 class ReadEntries(ClusterRequest, frozen=True):

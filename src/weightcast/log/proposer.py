@@ -103,6 +103,11 @@ class Proposer:
         # One round trip without a disk write, after which fencing is a certain failure.
         tails = yield from read_majority_tails(self._quorum)
         log_epoch = max(tail.epoch for tail in tails)
+        if log_epoch < self._epoch and any(tail.has_granted_epoch for tail in tails):
+            raise PublisherFencedError(
+                f"a newer publisher with epoch={log_epoch} has taken over since a restore of the "
+                f"origins; this one has epoch={self._epoch}"
+            )
         self._highest_epoch = max(self._epoch, log_epoch)
         self._observe_accepted_versions(tail.accepted_version for tail in tails)
         # Restored origins may also lack the epoch.

@@ -2,8 +2,18 @@
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from weightcast.log.entry import ClusterSettings, LogEntry, get_version
-from weightcast.log.messages import LogTail, ReadReplicaState, ReadTail, ReplicaState
+from weightcast.log.messages import (
+    Checkpoint,
+    ConfirmIncarnation,
+    LogTail,
+    ReadReplicaState,
+    ReadTail,
+    ReplicaState,
+    Vote,
+)
 from weightcast.log.proposer import Proposer
 from weightcast.log.reads import get_highest_head, read_page
 from weightcast.log.replica import UNINITIALIZED_REASON, Replica
@@ -30,6 +40,16 @@ def _have_conflicting_pages(states: Iterable[ReplicaState]) -> bool:
         entries.setdefault(entry.version, entry) != entry
         for state in states
         for entry in state.page.entries
+    )
+
+
+def _is_checkpoint_lost(checkpoint: Checkpoint, peers: Iterable[ReplicaState]) -> bool:
+    """Recovery finds every version that was chosen before it began, unless a restore lost it."""
+    return any(
+        peer.is_active
+        and peer.incarnation not in checkpoint.incarnations
+        and peer.page.head_version + (peer.acceptor.accepted is not None) < checkpoint.version
+        for peer in peers
     )
 
 
@@ -69,6 +89,9 @@ class Recovery:
                 replica.inactive_reason = _describe_conflict(replica)
                 yield Backoff(replica.inactive_reason)
                 continue
+            if any(_is_checkpoint_lost(peer.acceptor.checkpoint, peers) for peer in peers):
+                yield Backoff("a peer has not yet found that its log is from before a restore")
+                continue
             for peer in peers:
                 for entry in peer.page.entries:
                     replica.learn_entry(entry)
@@ -82,6 +105,8 @@ class Recovery:
     def _is_own_log_abandoned(self, peers: list[ReplicaState]) -> bool:
         """After a restore, a disk can return with chosen entries that the cluster has lost."""
         replica = self._replica
+        if _is_checkpoint_lost(replica.acceptor.checkpoint, peers):
+            return True
         conflict_count = sum(map(replica.conflicts_with, peers))
         if not self._has_active_quorum(peers):
             return conflict_count >= self._majority_count
@@ -191,6 +216,17 @@ def catch_up(replica: Replica, quorum: Quorum) -> Operation[bool]:
     replica.learn_revocations(v for tail in tails.values() for v in tail.revoked_versions)
     accepted_versions = [replica.accepted_version, *(t.accepted_version for t in tails.values())]
     return max(accepted_versions) > replica.head_version
+
+
+def record_checkpoint(replica: Replica, quorum: Quorum, version: int) -> Operation[None]:
+    """`version` must be chosen and stored. Nothing changes unless every origin answers."""
+    request = ConfirmIncarnation(quorum.cluster_id)
+    votes: dict[int, Vote] = {}
+    for index in quorum.indexes:  # A common round would end soon after a majority's replies.
+        votes |= yield from run_round(request, Vote, [index], bool)
+    incarnations = tuple(sorted({vote.incarnation for vote in votes.values()}))
+    if len(incarnations) == replica.origin_count:
+        replica.acceptor = replace(replica.acceptor, checkpoint=Checkpoint(version, incarnations))
 
 
 def resolve_next_version(replica: Replica, quorum: Quorum, proposer_id: str) -> Operation[None]:

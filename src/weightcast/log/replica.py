@@ -58,6 +58,7 @@ class Replica:
         # Its log is one that the cluster gave up in a restore. Peers then see an empty disk.
         self.is_abandoned = False
         self._highest_chosen_version = 0
+        self._has_granted_epoch = False
         self._clock = clock
         self._can_accept = can_accept
         self._evicted = evicted
@@ -206,6 +207,7 @@ class Replica:
             accepted=max(proposals, key=lambda proposal: proposal.ballot, default=None),
             revoked_versions=self.acceptor.revoked_versions,
             discarded=max(acceptor.discarded for acceptor in acceptors),
+            checkpoint=self.acceptor.checkpoint,
         )
         own_leases = self.leases.get_records()
         self.leases = LeaseTable(settings.lease_seconds, self._clock)
@@ -221,11 +223,13 @@ class Replica:
         self.leases.assume_unknown_leases()
         self._record_host(UNKNOWN_HOLDER_ID)
 
-    def _record_host(self, holder_id: str, applied_versions: tuple[int, ...] = ()) -> None:
+    def _record_host(
+        self, holder_id: str, applied_versions: tuple[int, ...] = (), sequence: int = 0
+    ) -> None:
         settings = self.acceptor.settings
         assert settings is not None, "only an initialized replica has hosts"
         seconds = (settings.lease_seconds + settings.max_pin_seconds) / USABLE_LEASE_FRACTION
-        self.hosts.record_host(holder_id, seconds, applied_versions)
+        self.hosts.record_host(holder_id, seconds, applied_versions, sequence)
 
     def _revoke_version(self, version: int, awaits_hosts: bool) -> Vote:
         messages.check_revocation_count(self.acceptor.revoked_versions, version)
@@ -241,11 +245,14 @@ class Replica:
                 record = messages.LeaseRecord(holder_id, sequence, version, duration_seconds)
                 is_granted = self.leases.grant(record, self.accepted_version)
                 if is_granted:
-                    self._record_host(holder_id)
+                    self._record_host(holder_id, sequence=sequence)
                 vote = self._create_vote(Outcome.GRANTED if is_granted else Outcome.DEFERRED)
                 return replace(vote, lease_count=len(self.leases))
             case messages.ReleaseLease(_, holder_id, sequence):
                 self.leases.release(holder_id, sequence)
+                return None
+            case messages.RemoveHost(_, holder_id, sequence):
+                self.hosts.remove_host(holder_id, sequence)
                 return None
             case messages.RevokeVersion(_, version, awaits_hosts):
                 return self._check_caught_up(version + 1) or self._revoke_version(
@@ -280,6 +287,7 @@ class Replica:
                     self.head,
                     self.accepted_version,
                     self.acceptor.revoked_versions,
+                    self._has_granted_epoch,
                 )
             case messages.ReadEntries(_, first_version, last_version):
                 return self._get_page(first_version, last_version)
@@ -306,6 +314,7 @@ class Replica:
         if epoch <= self.acceptor.epoch:
             return self._create_vote(Outcome.PREEMPTED)
         self.acceptor = replace(self.acceptor, epoch=epoch)
+        self._has_granted_epoch = True
         return self._create_vote(Outcome.GRANTED)
 
     def _check_ballot(self, ballot: Ballot, parent: LogEntry | None) -> Vote | None:

@@ -1,15 +1,16 @@
 """Relates the archive's packs to the log's entries, and keeps the archive within its limit."""
 
+import contextlib
+import itertools
 import logging
+import time
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
-
-from msgspec.structs import replace
 
 from weightcast.archive.retention import PinHorizon, find_required_packs, select_packs_to_drop
 from weightcast.archive.retention_marks import RetentionMarks, read_marks, write_marks
 from weightcast.archive.store import ArchiveStore
-from weightcast.config import MAX_VERSION_LAG
+from weightcast.errors import ChecksumMismatchError
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.origin.log_service import LogService
 from weightcast.origin.messages import OriginProgress
@@ -244,20 +245,36 @@ class ArchiveRetention:
         store = self._store
         marks = await run_in_thread(store.executor, partial(read_marks, store.directory))
         self._saved_marks, now_seconds = marks, get_boot_seconds()
-        # Higher marks are damaged or newer than a restored log, and would let the head be dropped.
-        head_version = get_version(self._log.head)
-        if (
-            marks.cluster_id == cluster_id
-            and marks.first_protected_version <= max(1, head_version - MAX_VERSION_LAG)
-            and marks.head_version <= head_version
-        ):
+        if marks.cluster_id == cluster_id and marks.matches_log(get_version(self._log.head)):
             store.restore_peak(marks.peak_bytes)
-            self.horizon.raise_to(marks.first_protected_version)
+            marks.restore_horizon(self.horizon, read_boot_id(), now_seconds)
             old_versions = [v for v in marks.pinned_versions if v < marks.first_protected_version]
             self.horizon.record_pins(old_versions, now_seconds, EVALUATION_GRACE_SECONDS)
-            is_same_boot = marks.boot_id == read_boot_id()
-            saved_seconds = min(marks.boot_seconds, now_seconds) if is_same_boot else now_seconds
-            self.horizon.merge_head_ages(marks.head_ages, saved_seconds)
+            if marks.format_version == 1 and (head := self._log.head):
+                self.horizon.merge_head_ages(await self._estimate_ages(head), get_boot_seconds())
+
+    async def _estimate_ages(self, head: LogEntry) -> list[tuple[float, int]]:
+        """An earlier release has saved no ages, so they come from one wall clock."""
+        timestamps: list[tuple[float, int]] = []
+        for version in range(self.horizon.first_protected_version, head.version + 1):
+            with contextlib.suppress(ChecksumMismatchError, OSError):
+                if seconds := await self._read_timestamp(await self._log.read_entry(version), head):
+                    timestamps.append((seconds, version))
+        # The first term holds after a later step of the clock, the second after a slow commit.
+        return [
+            (min(timestamps[-1][0] - seconds, time.time() - next_seconds), version)
+            for (seconds, version), (next_seconds, _) in itertools.pairwise(timestamps)
+        ]
+
+    async def _read_timestamp(self, entry: LogEntry, head: LogEntry) -> float | None:
+        """The clock is this disk's or, with an archive URL, the last publisher's."""
+        if entry.rollback_version:
+            return None
+        if self._log.settings and self._log.settings.archive_url:
+            is_same_clock = entry.publisher_epoch == head.publisher_epoch
+            return entry.published_unix_seconds if is_same_clock else None
+        read = partial(self._store.read_modification_seconds, entry.update_id)
+        return await run_in_thread(self._store.executor, read)
 
     async def _save_marks(self, cluster_id: str) -> None:
         now_seconds, store = get_boot_seconds(), self._store
@@ -270,9 +287,6 @@ class ArchiveRetention:
         )
         if marks == self._saved_marks:
             return
-        head_ages = self.horizon.list_head_ages(now_seconds)
-        dated_marks = replace(
-            marks, head_ages=head_ages, boot_id=read_boot_id(), boot_seconds=now_seconds
-        )
+        dated_marks = marks.add_ages(self.horizon, read_boot_id(), now_seconds)
         await run_in_thread(store.executor, partial(write_marks, store.directory, dated_marks))
         self._saved_marks = marks

@@ -209,6 +209,7 @@ class ContentService:
             if message.includes_head_ages
             else [],
             pinned_versions=sorted(self._retention.get_pinned_versions()),
+            revoked_versions=self._log.revoked_versions,
         )
 
     def get_state(self) -> messages.ArchiveState:

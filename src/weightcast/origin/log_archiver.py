@@ -72,7 +72,7 @@ class LogArchiver:
             await self.import_log()
             assert self._last is not None, "import_log has read no record"
             record = await self._catalog.call_storage(append_copy_claim, self._bucket, self._last)
-            if record.entry is None:
+            if (await self._check_record(record)).entry is None:
                 return
 
     async def import_revocations(self) -> set[int]:

@@ -7,6 +7,7 @@ hosts and readers see a chosen entry as undecided until the storage has it.
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import secrets
 from collections.abc import Awaitable, Callable, Iterable
@@ -29,11 +30,12 @@ from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT, EvictedEntriesE
 from weightcast.log.lease_file import consume_leases, save_leases
 from weightcast.log.lease_holder import USABLE_LEASE_FRACTION
 from weightcast.log.reads import read_page
-from weightcast.log.recovery import Recovery, catch_up, resolve_next_version
+from weightcast.log.recovery import Recovery, catch_up, record_checkpoint, resolve_next_version
 from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
 from weightcast.log.rounds import Backoff, Operation, Quorum, ResultT, run_round
 from weightcast.log.storage import LogStorage
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
+from weightcast.system.tasks import detect_write_stall, run_all
 from weightcast.system.threads import ThreadPool
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
@@ -59,6 +61,7 @@ _FLEET_REQUEST_TYPES = (
     messages.ReadEpochs,
     messages.ConfirmIncarnation,
     messages.ReleaseLease,
+    messages.RemoveHost,
     messages.ConfirmRevocations,
 )
 
@@ -85,8 +88,8 @@ class LogService:
         # With an archive URL: learns the archived entries and revocations, and calls
         # `set_archived_version`. The replica is inactive until that has succeeded.
         self.import_archive: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
-        # To a new cluster or a copy. After a pause it is true until the origin has checked.
-        self.has_lost_archive: Callable[[], bool] = lambda: False
+        # Finite while a new cluster or a copy may have taken over the archive, and 0 once one has.
+        self.get_max_lease_seconds: Callable[[], float] = lambda: math.inf
         self.heartbeat_requested = asyncio.Event()
         self.has_lease_heartbeat = asyncio.Event()  # A heartbeat without a lease clears it.
         self.has_lease_heartbeat.set()
@@ -129,6 +132,7 @@ class LogService:
         self._head_callbacks: list[Callable[[], object]] = []
         self._watchers: set[Connection] = set()
         self._repair_requested = asyncio.Event()
+        self._checkpoint_requested = asyncio.Event()
         self._logged_wait_cause = ""
         for fleet_type in _FLEET_REQUEST_TYPES:
             router.add(fleet_type, self._handle_read_request)
@@ -260,12 +264,14 @@ class LogService:
         self._head_callbacks.append(callback)
 
     async def run(self) -> None:
-        await self._repair_forever(Quorum(await self._recover()))
+        quorum = Quorum(await self._recover())
+        await run_all([self._repair_forever(quorum), self._record_checkpoints(quorum)])
 
     def close(self) -> None:
         self._storage_thread.shutdown()
         acceptor, new_entries = self._select_state_to_save()
-        if self.is_active and new_entries:  # Their weights have arrived since the last save.
+        # Weights may have arrived since the last save, or a revocation from the peers.
+        if self.is_active and (new_entries or acceptor != self._saved_acceptor):
             with contextlib.suppress(WeightcastError):
                 self._storage.save_state(acceptor, new_entries)
         self._storage.close()
@@ -292,10 +298,11 @@ class LogService:
     def _handle_lease_request(
         self, _: Connection, request: messages.AcquireLease
     ) -> Reply | Awaitable[Reply]:
-        if self.has_lost_archive():
+        if (max_lease_seconds := self.get_max_lease_seconds()) <= 0:
             raise NotReadyError("the cluster has lost its archive, or checks that after a pause")
         vote = self._replica.handle_request(request)
         assert isinstance(vote, messages.Vote), f"unexpected {vote=}"
+        vote = replace(vote, max_lease_seconds=max_lease_seconds)
         if vote.outcome is messages.Outcome.GRANTED and not self.has_lease_heartbeat.is_set():
             return self._reply_after_heartbeat(vote)
         return vote
@@ -344,15 +351,17 @@ class LogService:
     async def _handle_durable_request(self, _: Connection, request: msgspec.Struct) -> Reply:
         if isinstance(request, messages.Prepare | messages.DiscardProposals):
             await self._require_saved_entry(get_version(request.parent))
-        elif isinstance(request, messages.RevokeVersion):
-            await self._require_saved_entry(request.version + 1)
         reply = await self._handle_with_storage(request)
         self._announce_changes()  # A chosen entry is final, so its notice need not wait for fsync.
         if isinstance(request, messages.RevokeVersion) and isinstance(reply, messages.Vote):
             self._is_revocation_deferred = reply.outcome is messages.Outcome.DEFERRED
+            if request.version not in self.revoked_versions:  # The next entry is missing.
+                self._repair_requested.set()
         if self._replica.is_behind:
             self._repair_requested.set()
         await self._save_replica()
+        if isinstance(request, messages.RevokeVersion):  # Last, so that `/health` reports it.
+            await self._require_saved_entry(request.version + 1)
         return reply
 
     async def _require_saved_entry(self, version: int) -> None:
@@ -368,14 +377,19 @@ class LogService:
             acceptor, new_entries = self._select_state_to_save()
             if new_entries or acceptor != self._saved_acceptor:
                 try:
-                    await self._call_storage(self._storage.save_state, acceptor, new_entries)
+                    with detect_write_stall(self._record_stall):
+                        await self._call_storage(self._storage.save_state, acceptor, new_entries)
                 except WeightcastError as error:
                     self.write_error = str(error)
                     raise
                 self.write_error = ""
                 self._saved_acceptor = acceptor
                 self._saved_version += len(new_entries)
+                self._checkpoint_requested.set()
                 self._replica.evict_entries(self._saved_version - RESIDENT_ENTRY_COUNT)
+
+    def _record_stall(self) -> None:
+        self.write_error = f"a write of the log in {self._data_directory} has stalled"
 
     def _select_state_to_save(self) -> tuple[messages.AcceptorState, list[LogEntry]]:
         """Omit the last entries while their weights are missing, so that a backup has its head's.
@@ -503,6 +517,16 @@ class LogService:
                 self._notify_watchers(self._watchers)
             seconds = RESOLUTION_DELAY_SECONDS if undecided_version else REPAIR_INTERVAL_SECONDS
             await wait_for_event(self._repair_requested, seconds * random.uniform(0.5, 1.5))
+
+    async def _record_checkpoints(self, quorum: Quorum) -> None:
+        """The next vote, repair or stop stores each one."""
+        while True:
+            self._checkpoint_requested.clear()
+            if self._replica.acceptor.checkpoint.version < self._saved_version:
+                recording = record_checkpoint(self._replica, quorum, self._saved_version)
+                with contextlib.suppress(WeightcastError):
+                    await self._run_repair(recording, "record a checkpoint")
+            await wait_for_event(self._checkpoint_requested, REPAIR_INTERVAL_SECONDS)
 
     async def _run_repair(self, operation: Operation[ResultT], description: str) -> ResultT:
         return await run_operation(

@@ -16,3 +16,4 @@ class OriginProgress(Struct, frozen=True):
     first_protected_version: int
     head_ages: list[tuple[float, int]]  # See PinHorizon.
     pinned_versions: list[int]  # By the requests and sessions that this origin knows of.
+    revoked_versions: tuple[int, ...] = ()

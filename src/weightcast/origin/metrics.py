@@ -4,6 +4,7 @@ from weightcast.fleet.status import summarize_totals
 from weightcast.log.entry import get_version
 from weightcast.origin.content_service import ContentService
 from weightcast.origin.fleet_service import FleetService
+from weightcast.origin.health import get_health
 from weightcast.origin.log_service import LogService
 from weightcast.transport.metrics import METRICS_CONTENT_TYPE, Metric, format_metrics
 from weightcast.transport.server import HttpResponse
@@ -15,8 +16,10 @@ def report_metrics(log: LogService, content: ContentService, fleet: FleetService
     link_error_count = sum(bool(report.link_error) for report in fleet.roster.reports.values())
     is_publish_waiting = bool(log.describe_lease_wait())
     has_storage_error = bool(content.storage_error) and not content.is_out_of_space
+    recovery_cause = get_health(log, content, fleet).recovery_cause
     metrics = [
         Metric("active", "1 once the log replica has recovered.", int(log.is_active)),
+        Metric("healthy", "1 while /health is 200.", int(not recovery_cause)),
         Metric("head_version", "Newest committed version.", head_version),
         Metric("publisher_epoch", "Epoch of the newest publisher.", log.highest_epoch),
         Metric("leases", "Lag leases granted to hosts.", log.lease_count),

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -21,6 +22,12 @@ from weightcast.archive.objects.ownership import (
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.rebuild import PackSource
 from weightcast.archive.retention import PinHorizon, is_full_copy_due
+from weightcast.archive.retention_marks import (
+    MARKS_FILE_NAME,
+    RetentionMarks,
+    decode_marks,
+    encode_marks,
+)
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.config import MAX_VERSION_LAG
 from weightcast.errors import (
@@ -28,6 +35,7 @@ from weightcast.errors import (
     ConfigurationError,
     InsufficientSpaceError,
     NotReadyError,
+    StorageUnavailableError,
     VersionUnavailableError,
     WeightcastError,
 )
@@ -44,8 +52,8 @@ from weightcast.origin.object_scrubber import ObjectScrubber
 from weightcast.origin.pause_fence import PauseFence
 from weightcast.origin.upload_announcer import UploadAnnouncer
 from weightcast.origin.upload_receiver import STALL_TIMEOUT_SECONDS
-from weightcast.system.runtime import wait_for_event
-from weightcast.system.tasks import create_logged_task, run_all
+from weightcast.system.runtime import get_boot_seconds, read_boot_id, wait_for_event
+from weightcast.system.tasks import create_logged_task, detect_write_stall, run_all
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
 
@@ -78,7 +86,11 @@ class ObjectArchive:
         self._fence = CopyFence(
             self.catalog, settings.cluster_id, peers.config.origins, log.lease_table_id
         )
-        self._is_storage_reachable = True  # As of the last heartbeat.
+        self._is_storage_reachable = True  # As of the last heartbeat or successful scan.
+        self._heartbeat_error: WeightcastError | None = None  # Of the last one.
+        self._upload_error: WeightcastError | None = None  # If the last upload did not fit.
+        self._marked_version = 0  # The head as of this origin's last write of the marks.
+        self._horizon = horizon
         self._archiver = LogArchiver(log, self.catalog, settings.cluster_id, self._fence)
         self._retention = ObjectRetention(
             log,
@@ -96,9 +108,9 @@ class ObjectArchive:
         self._connection: Connection | None = None  # Of the latest upload's publisher.
         self._base_check: tuple[str, asyncio.Task[bool]] | None = None  # With that upload's ID.
         log.add_head_callback(self._scan_requested.set)
-        self._pause_fence = PauseFence(self._check_ownership)
-        log.has_lost_archive = lambda: (
-            self._archiver.is_superseded or self._pause_fence.is_check_due
+        self._pause_fence = PauseFence(self._check_ownership, settings.lease_seconds)
+        log.get_max_lease_seconds = lambda: (
+            0.0 if self._archiver.is_superseded else self._pause_fence.get_max_lease_seconds()
         )
 
     async def run(self) -> None:
@@ -112,9 +124,7 @@ class ObjectArchive:
         try:
             await run_all([self._pause_fence.run(), *map(self._repeat, steps)])
         finally:  # A cluster that continues the archive then waits for no released lease.
-            if self._log.is_active and (
-                self._is_storage_reachable or not self.catalog.storage_error
-            ):
+            if self._log.is_active and self._is_storage_reachable:
                 with contextlib.suppress(WeightcastError, TimeoutError):
                     await asyncio.wait_for(self._store_heartbeat(), LAST_HEARTBEAT_TIMEOUT_SECONDS)
 
@@ -124,6 +134,7 @@ class ObjectArchive:
                 self._log.assume_unknown_hosts()
             await self._archiver.import_log()
             await self._archiver.import_revocations()
+            await self._import_marks()
             if has_copy_run:  # Last, so that the retries of a failing step append no claims.
                 await self._archiver.append_claim()
         except WeightcastError as error:
@@ -189,6 +200,7 @@ class ObjectArchive:
             )
         if (digests := pack.summary.digests) != message.digests:
             raise ChecksumMismatchError(f"{update_id=} has {digests}, expected {message.digests}")
+        self._upload_error = None
         await self._notify_subscribers(update_id)
         if (base_update_id := pack.summary.base_update_id) is not None:
             check = self._base_check
@@ -199,6 +211,12 @@ class ObjectArchive:
         chain = [item.summary for item in catalog.get_chain(update_id) or ()]
         is_due = is_full_copy_due(get_version(self._log.head) + 1, chain)
         return messages.UploadStored(FullCopyNeed.AFTER_COMMIT if is_due else FullCopyNeed.NONE)
+
+    def record_full_storage(self) -> None:
+        self._upload_error = InsufficientSpaceError(
+            f"the last upload did not fit in the archive {self.catalog.bucket.url}"
+        )
+        self._record_error(self._upload_error)
 
     async def hold_upload(self, update_id: str, version: int) -> None:
         """Afterward no origin removes the upload's chain while `version` can be pinned."""
@@ -285,21 +303,33 @@ class ObjectArchive:
 
     async def _write_heartbeat(self) -> None:
         try:
-            await self._store_heartbeat()
+            with detect_write_stall(self._record_stall):
+                await self._store_heartbeat()
         except WeightcastError as error:
+            self._heartbeat_error = error
             self._is_storage_reachable = isinstance(error, InsufficientSpaceError)
             raise
         self._is_storage_reachable = True
+        if self._heartbeat_error:
+            self._heartbeat_error = None
+            self._scan_requested.set()
         self.catalog.last_chunks.clear()
         await wait_for_event(self._log.heartbeat_requested, HEARTBEAT_INTERVAL_SECONDS)
 
+    def _record_stall(self) -> None:
+        message = f"a request to the archive {self.catalog.bucket.url} has stalled"
+        self._heartbeat_error = StorageUnavailableError(message)
+        self._record_error(self._heartbeat_error)
+
     async def _store_heartbeat(self) -> None:
+        start_seconds = get_boot_seconds()
         await self._archiver.import_log()
         self._pause_fence.record_read()
         self._log.heartbeat_requested.clear()
         records = self._log.summarize_leases()
         if not (has_lease := any(record.version > 0 for record in records)):
             self._log.has_lease_heartbeat.clear()
+            self._pause_fence.lease_heartbeat_seconds = -math.inf
         await self.catalog.call_storage(
             write_heartbeat,
             self.catalog.bucket,
@@ -311,6 +341,32 @@ class ObjectArchive:
         )
         if has_lease:
             self._log.has_lease_heartbeat.set()
+            self._pause_fence.lease_heartbeat_seconds = start_seconds
+
+    async def _store_marks(self) -> None:
+        """A cluster that continues the archive adopts them. Outdated ones protect more."""
+        if (head_version := get_version(self._log.head)) > self._marked_version:
+            marks = RetentionMarks(
+                self._cluster_id, self._horizon.first_protected_version, head_version
+            )
+            content = encode_marks(
+                marks.add_ages(self._horizon, read_boot_id(), get_boot_seconds())
+            )
+            with contextlib.suppress(InsufficientSpaceError):
+                await self.catalog.call_storage(
+                    self.catalog.bucket.write_object, MARKS_FILE_NAME, [content]
+                )
+                self._marked_version = head_version
+
+    async def _import_marks(self) -> None:
+        with contextlib.suppress(ChecksumMismatchError):
+            content = await self.catalog.call_storage(
+                self.catalog.bucket.read_object, MARKS_FILE_NAME
+            )
+            marks = decode_marks(content or b"")
+            # This cluster's marks come from the origins' disks, together with the pinned versions.
+            if marks.cluster_id != self._cluster_id and marks.matches_log(self._log.chosen_version):
+                marks.restore_horizon(self._horizon, read_boot_id(), get_boot_seconds())
 
     async def _archive_chosen_entry(self) -> None:
         self._log.archiving_requested.clear()
@@ -332,6 +388,11 @@ class ObjectArchive:
         await self._archiver.synchronize_log()
         await self._archiver.synchronize_revocations()
         await self._archiver.verify_records()
-        self.catalog.storage_error = ""
+        await self._store_marks()
+        self._is_storage_reachable = True
+        if error := self._heartbeat_error or self._upload_error:  # A scan may write nothing.
+            self._record_error(error)
+        else:
+            self.catalog.storage_error = ""
         await asyncio.sleep(min(pause_seconds, self._scan_interval_seconds))
         await wait_for_event(self._scan_requested, self._scan_interval_seconds)

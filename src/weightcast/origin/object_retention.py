@@ -70,11 +70,16 @@ class ObjectRetention:
     async def plan_removals(self) -> Removals:
         """Bring the catalog up to date with the storage, and return what may leave both."""
         catalog, bucket = self._catalog, self._catalog.bucket
+        listed_version = get_version(self._log.head)
+
+        def is_committed(update_id: str) -> bool:
+            return 0 < (self._log.find_version(update_id) or 0) <= listed_version
+
         indexed_names, tombstones = await catalog.list_indexes()
         await catalog.load_packs(reversed(indexed_names))
         prefixes = await catalog.call_storage(bucket.list_prefixes, packs.SEGMENT_PREFIX)
         unfinished_names = set(packs.parse_pack_names(prefixes)).difference(indexed_names)
-        if await catalog.restore_full_copies([*indexed_names, *unfinished_names]):
+        if await catalog.restore_indexes([*indexed_names, *unfinished_names], is_committed):
             return Removals([], [])  # The listings are outdated.
         free_bytes = await catalog.call_storage(bucket.measure_free_bytes)
         # No suspension follows, so that every decision uses one state of the log.

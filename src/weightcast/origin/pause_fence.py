@@ -1,21 +1,31 @@
-"""Keeps an origin from granting leases between a pause and its next read of the archive's owner."""
+"""Limits an origin's leases between a pause and its next read of the archive's owner."""
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 
+from weightcast.archive.objects.ownership import HEARTBEAT_TIMEOUT_SECONDS
 from weightcast.errors import WeightcastError
+from weightcast.log.lease_holder import USABLE_LEASE_FRACTION
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import create_logged_task
 
 TICK_INTERVAL_SECONDS = 0.5
 MAX_PAUSE_SECONDS = 3.5  # A takeover needs a heartbeat that is 4 s late.
 CHECK_TIMEOUT_SECONDS = 2.5  # Hosts must keep serving if the storage stalls.
+MAX_UNCHECKED_LEASE_SECONDS = 5.0  # It outlasts the check and the host's next renewal.
 MAX_READ_AGE_SECONDS = 5.0  # Each heartbeat reads the owner, so an older read shows an outage.
 
 
 class PauseFence:
-    def __init__(self, check_ownership: Callable[[], Awaitable[None]]) -> None:
+    def __init__(
+        self, check_ownership: Callable[[], Awaitable[None]], lease_seconds: float
+    ) -> None:
+        # A successor watches the heartbeats, and then assumes leases of `lease_seconds`.
+        self._takeover_seconds = (HEARTBEAT_TIMEOUT_SECONDS + lease_seconds) * USABLE_LEASE_FRACTION
+        # When the last heartbeat began to read the owner, if that heartbeat names a lease.
+        self.lease_heartbeat_seconds = -math.inf
         self._check_ownership = check_ownership
         self._tick_seconds = self._read_seconds = get_boot_seconds()
 
@@ -24,6 +34,13 @@ class PauseFence:
         """False if the storage was already failing: the check would only delay renewals."""
         had_storage = self._tick_seconds - self._read_seconds <= MAX_READ_AGE_SECONDS
         return had_storage and get_boot_seconds() - self._tick_seconds > MAX_PAUSE_SECONDS
+
+    def get_max_lease_seconds(self) -> float:
+        """Until the check ends, a lease must end before those that a successor would assume."""
+        if not self.is_check_due:
+            return math.inf
+        deadline_seconds = self.lease_heartbeat_seconds + self._takeover_seconds
+        return min(deadline_seconds - get_boot_seconds(), MAX_UNCHECKED_LEASE_SECONDS)
 
     def record_read(self) -> None:
         self._read_seconds = get_boot_seconds()

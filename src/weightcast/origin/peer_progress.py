@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from weightcast.errors import WeightcastError
 from weightcast.log.entry import get_version
+from weightcast.log.messages import MAX_LOG_AGE_SECONDS
 from weightcast.origin.log_service import LogService
 from weightcast.origin.messages import OriginProgress, ReadProgress
 from weightcast.system.runtime import get_boot_seconds
@@ -16,7 +17,6 @@ from weightcast.transport.persistent import OriginConnections, PersistentConnect
 
 POLL_INTERVAL_SECONDS = 0.5
 POLL_TIMEOUT_SECONDS = 5.0
-MAX_LOG_AGE_SECONDS = 3.0
 _REPLY_COUNT = round(MAX_LOG_AGE_SECONDS / POLL_INTERVAL_SECONDS) + 1
 
 
@@ -37,11 +37,17 @@ class PeerProgress:
         await run_all([self._poll_forever(peer) for peer in self._replies])
 
     def is_log_current(self) -> bool:
-        """Return whether the log has every entry that a majority had MAX_LOG_AGE_SECONDS ago."""
+        """Return whether the log has everything that a majority had MAX_LOG_AGE_SECONDS ago."""
         start_seconds = get_boot_seconds() - MAX_LOG_AGE_SECONDS
         head_version = get_version(self._log.head)
+        revoked_versions = set(self._log.revoked_versions)
         peer_count = sum(
-            any(seconds > start_seconds and p.head_version <= head_version for seconds, p in items)
+            any(
+                seconds > start_seconds
+                and p.head_version <= head_version
+                and revoked_versions.issuperset(p.revoked_versions)
+                for seconds, p in items
+            )
             for items in self._replies.values()
         )
         return peer_count >= self._required_peer_count

@@ -29,6 +29,7 @@ from weightcast.sessions.messages import (
 )
 from weightcast.sessions.store import TOMBSTONE_GRACE_SECONDS, SessionStore
 from weightcast.system.runtime import get_boot_seconds, read_boot_id, wait_for_event
+from weightcast.system.tasks import detect_write_stall
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import PersistentConnection
 from weightcast.transport.router import Role, Router
@@ -165,15 +166,20 @@ class SessionService:
             result, self._save_result = self._save_result, asyncio.Future()
             try:
                 try:
-                    await self._save_sessions(session_ids)
+                    cause = "a write of the sessions has stalled"
+                    with detect_write_stall(partial(self._record_failure, session_ids, cause)):
+                        await self._save_sessions(session_ids)
                 except ChecksumMismatchError:  # The corrupt file has been removed.
                     await self._save_sessions(session_ids)
                 self._failed_ids.difference_update(session_ids)
                 result.set_result(None)
             except WeightcastError as error:
-                self._failed_ids.update(session_ids)
-                self._save_error = str(error)
+                self._record_failure(session_ids, str(error))
                 result.set_result(error)
+
+    def _record_failure(self, session_ids: list[str], cause: str) -> None:
+        self._failed_ids.update(session_ids)
+        self._save_error = cause
 
     async def _retry_failed_saves(self) -> None:
         """The records are in memory, so no peer's copy would queue them again."""

@@ -40,6 +40,7 @@ class StorageService:
         router.add(messages.PrepareStorage, self._prepare_storage, Role.PUBLISH)
         router.add(messages.BeginObjectUpload, self._begin_upload, Role.PUBLISH)
         router.add(messages.FinishObjectUpload, self._finish_upload, Role.PUBLISH)
+        router.add(messages.ReportFullStorage, self._record_full_storage, Role.PUBLISH)
         router.add(messages.ArchiveRevocation, self._archive_revocation, Role.PUBLISH)
         router.add(messages.ArchiveEntries, self._archive_entries, Role.PUBLISH)
 
@@ -77,6 +78,9 @@ class StorageService:
         self, connection: Connection, message: messages.FinishObjectUpload
     ) -> messages.UploadStored:
         return await self._require_archive().finish_upload(message)
+
+    def _record_full_storage(self, connection: Connection, _: messages.ReportFullStorage) -> None:
+        self._require_archive().record_full_storage()
 
     async def _archive_entries(
         self, connection: Connection, message: messages.ArchiveEntries

@@ -11,7 +11,7 @@ from functools import partial
 
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import ArchiveEntries
-from weightcast.archive.objects.bucket import Bucket, retry_until
+from weightcast.archive.objects.bucket import Bucket, ResultT, retry_until
 from weightcast.archive.objects.full_copy import write_own_files
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.objects.reader import ObjectReader
@@ -37,14 +37,16 @@ FULL_COPY_DELAY_SECONDS = 3.0  # Until then the hosts need the link for the vers
 FULL_COPY_RETRY_SECONDS = 30.0  # For each request. A failed copy is repeated for a later version.
 
 
-def run_storage_request(operation: Callable[[], None], url: str, request: PublishRequest) -> None:
+def run_storage_request(
+    operation: Callable[[], ResultT], url: str, request: PublishRequest
+) -> ResultT:
     """Repeat `operation` through an outage. After the timeout, a stalled call may still run."""
-    result: Future[None] = Future()
+    result: Future[ResultT] = Future()
     causes = [f"the archive {url} has not completed a request"]
 
-    def call_operation() -> None:
+    def call_operation() -> ResultT:
         try:
-            operation()
+            return operation()
         except StorageUnavailableError as error:
             causes[0] = str(error)
             raise
@@ -57,7 +59,7 @@ def run_storage_request(operation: Callable[[], None], url: str, request: Publis
 
     start_daemon_thread(repeat_operation, "weightcast-storage-request")
     try:
-        result.result(request.remaining_seconds)
+        return result.result(request.remaining_seconds)
     except (TimeoutError, StorageUnavailableError) as error:
         raise request.create_timeout_error(causes[0]) from error
 

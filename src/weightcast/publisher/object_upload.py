@@ -11,6 +11,7 @@ from weightcast.archive.messages import (
     BeginObjectUpload,
     FinishObjectUpload,
     FullCopyNeed,
+    ReportFullStorage,
     UploadStored,
 )
 from weightcast.archive.objects.bucket import Bucket
@@ -20,7 +21,7 @@ from weightcast.archive.rebuild import MAX_REPLACED_DELTA_SHARE
 from weightcast.archive.retention import MAX_KEPT_DELTAS_SHARE
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.codec.base_ranges import copy_bytes
-from weightcast.errors import ChecksumMismatchError
+from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError
 from weightcast.format.chunk_table import ChunkTable, UploadDigests
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
@@ -112,15 +113,23 @@ class ObjectUpload(OriginUpload):
         write = partial(write_index, self._bucket, self._name, self._manifest, records, table)
         request = self._request
         try:
-            run_storage_request(write, self._bucket.url, request)
+            index = run_storage_request(write, self._bucket.url, request)
             request.end_phase("index")
             loop.call_soon(self.set_digests, digests)
+            write_copy = partial(self._bucket.write_object, self._name.index_copy_name, [index])
+            run_storage_request(write_copy, self._bucket.url, request)
             while not loop.run(self.wait_until_durable(request, request.remaining_seconds)):
                 pass
-        except BaseException:
-            loop.call_soon(self.abort)
+        except BaseException as error:
+            loop.call_soon(self.abort, error)
             raise
         request.end_phase("origins")
+
+    def abort(self, cause: BaseException) -> None:
+        super().abort(cause)
+        if isinstance(cause, InsufficientSpaceError):
+            for origin in self._origins:
+                origin.send(ReportFullStorage())
 
     async def close(self) -> None:
         self._segments.close()

@@ -106,7 +106,7 @@ class OriginUpload:
         self.raise_if_failed(request)
         return self._is_decided.is_set()
 
-    def abort(self) -> None:
+    def abort(self, cause: BaseException) -> None:
         """Tell the origins that no entry will ever name this upload."""
         for task in self._tasks:
             task.cancel()

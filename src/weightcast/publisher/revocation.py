@@ -9,17 +9,25 @@ from weightcast.archive.messages import ArchiveRevocation
 from weightcast.config import ClusterConfig, TlsConfig, load_config
 from weightcast.errors import (
     ConfigurationError,
+    NotReadyError,
     OperationTimeoutError,
     PublisherFencedError,
     WeightcastError,
 )
 from weightcast.log.client import LogClient
-from weightcast.log.messages import check_revocation_count
+from weightcast.log.messages import (
+    MAX_LOG_AGE_SECONDS,
+    Outcome,
+    RevokeVersion,
+    Vote,
+    check_revocation_count,
+)
 from weightcast.publisher.object_storage import RETRY_DELAY_SECONDS
 from weightcast.publisher.request import PublishRequest
 from weightcast.system.loop_thread import LoopThread
+from weightcast.system.tasks import run_all
 from weightcast.transport.connection import Empty
-from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.persistent import OriginConnections, PersistentConnection
 from weightcast.transport.router import Role
 from weightcast.versions.admission import REVOCATION_CACHE_SECONDS
 
@@ -56,7 +64,7 @@ async def commit_revocation(config: ClusterConfig, version: int, timeout_seconds
         versions = await log.read_revoked_versions(timeout_seconds=request.remaining_seconds)
         check_revocation_count(versions, version)
         await log.store_revocation(version, request.remaining_seconds, awaits_hosts=False)
-        if (await log.read_settings()).archive_url:
+        if (settings := await log.read_settings()).archive_url:
             await _archive_revocation(ArchiveClient(origins), version, request)
         try:
             await log.resolve_rollbacks(request.remaining_seconds)
@@ -66,7 +74,24 @@ async def commit_revocation(config: ClusterConfig, version: int, timeout_seconds
                 f"version {version} is revoked, and connected hosts have been told, but: {error}. "
                 "Repeat the call to keep waiting"
             ) from error
+        # Afterward an origin has the revocation or is unhealthy, so no backup lacks it.
+        message = RevokeVersion(settings.cluster_id, version, awaits_hosts=False)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(min(MAX_LOG_AGE_SECONDS, request.remaining_seconds)):
+                await run_all(_notify_origin(origin, message) for origin in origins)
     await asyncio.sleep(2 * REVOCATION_CACHE_SECONDS)
+
+
+async def _notify_origin(origin: PersistentConnection, message: RevokeVersion) -> None:
+    while True:
+        try:
+            vote = await origin.call(message, Vote, timeout_seconds=MAX_LOG_AGE_SECONDS)
+            if vote.outcome is Outcome.GRANTED:
+                return
+        except WeightcastError as error:
+            if isinstance(error, NotReadyError):  # Its `/health` is 503.
+                return
+        await asyncio.sleep(RETRY_DELAY_SECONDS)
 
 
 async def _archive_revocation(client: ArchiveClient, version: int, request: PublishRequest) -> None:

@@ -18,7 +18,6 @@ from weightcast.errors import (
 )
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
-from weightcast.log.rounds import get_majority_count
 from weightcast.publisher.log_writer import check_retry_digest
 from weightcast.publisher.object_storage import RETRY_DELAY_SECONDS, ObjectStorage
 from weightcast.publisher.request import PublishedVersion, PublishRequest
@@ -92,8 +91,7 @@ async def _prepare_rollback(
             f"serves version {head.version} with partition_count={head.partition_count}"
         )
     # An entry that only a minority can accept would stay undecided, and block the log.
-    settings = await log.read_settings(timeout_seconds=request.read_timeout_seconds)
-    holder_count = 1 if settings.archive_url else get_majority_count(settings.origin_count)
+    holder_count = origins.config.majority_count
     await _hold_upload(ArchiveClient(origins), target, head.version + 1, request, holder_count)
     return head
 

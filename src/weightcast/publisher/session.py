@@ -288,9 +288,9 @@ class PublishSession:
                 while not all(self._group.run_on_all(wait_until_durable, bool, request)):
                     pass
                 request.end_phase("origins")
-        except BaseException:
+        except BaseException as error:
             if self._group.rank == 0:  # Only the leader knows that it will not commit.
-                self._loop.call_soon(upload.abort)
+                self._loop.call_soon(upload.abort, error)
             raise
         return digests
 

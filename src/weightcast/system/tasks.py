@@ -4,13 +4,25 @@ import asyncio
 import contextlib
 import logging
 import os
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import Executor
 from typing import Any, TypeVar
 
 logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
+
+WRITE_STALL_SECONDS = 30.0
+
+
+@contextlib.contextmanager
+def detect_write_stall(on_stall: Callable[[], object]) -> Iterator[None]:
+    """Call `on_stall` if the block lasts too long: a stalled file system raises no error."""
+    timer = asyncio.get_running_loop().call_later(WRITE_STALL_SECONDS, on_stall)
+    try:
+        yield
+    finally:
+        timer.cancel()
 
 
 def lower_thread_priority(niceness: int) -> None:

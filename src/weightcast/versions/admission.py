@@ -48,6 +48,7 @@ class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
     revoked_versions: tuple[int, ...] = ()  # They outlast a restart of the agent.
     progress_boot_seconds: int = 0  # When an update last progressed. Set only for a member.
     clock_offsets: dict[bytes, float] = {}  # A majority of origins' clocks minus this host's.
+    is_generation_disabled: bool = False  # Until the next lease, `revoke` ignores this host.
 
     def get_refusal_code(self, now_boot_seconds: float) -> str:
         """Return why the host refuses new requests, or an empty string if it admits them."""

@@ -78,6 +78,8 @@ class RevocationCheck:
                 if record.deadline_boot_seconds:
                     pin_seconds = record.max_pin_seconds or 0.0
                     self._generation_deadline_seconds = record.deadline_boot_seconds + pin_seconds
+                elif record.is_generation_disabled:
+                    self._generation_deadline_seconds = 0.0
                 self._read_error = ""
             self._cache_deadline_seconds = min(
                 now_seconds + REVOCATION_CACHE_SECONDS, self._generation_deadline_seconds
@@ -94,6 +96,7 @@ class RevocationCheck:
     def _read_file(self) -> AdmissionRecord:
         if self._descriptor < 0 or self._is_outdated():
             self._close_file()
+            self._generation_deadline_seconds = 0.0  # A deleted file may have disabled generation.
             self._descriptor = os.open(self._path, os.O_RDONLY)
         for delay_seconds in _RETRY_DELAYS_SECONDS:
             if (record := read_admission_file(self._descriptor)) is not None:

@@ -102,6 +102,8 @@ class Bucket:
 
         with self._convert_errors("open"):
             if self._directory is not None:
+                # The library resolves the path with the GIL held, so a stall must block here first.
+                os.statvfs(self._directory.resolve())
                 return LocalStore(self._directory)
             timeout = timedelta(seconds=self._timeout_seconds)
             return from_url(
@@ -241,9 +243,10 @@ class Bucket:
         assign_name: Callable[[Path, Path], None],
     ) -> None:
         """The library gives a file its name before any fsync. It does not list `NAME#DIGITS`."""
-        _ = self._store  # It raises if `directory` does not exist.
+        _ = self._store  # It raises ConfigurationError if `directory` has no archive.
         path = directory / ROOT_PREFIX / name
-        path.parent.mkdir(parents=True, exist_ok=True)
+        for parent in reversed(path.parents[: name.count("/")]):  # Never the root.
+            parent.mkdir(exist_ok=True)
         temporary_path = path.with_name(f"{path.name}#{secrets.randbits(64)}")
         try:
             with temporary_path.open("xb") as file:
@@ -261,6 +264,8 @@ class Bucket:
 
         try:
             yield
+            if self._directory is not None:  # After an unmount, every object seems to be missing.
+                (self._directory / ROOT_PREFIX).stat()
         except (BaseError, OSError, ValueError, NotImplementedError) as error:
             cause = " ".join(str(error).partition("Debug source:")[0].split())
             cause = _CREDENTIAL_ELEMENT.sub("", cause)

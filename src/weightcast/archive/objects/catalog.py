@@ -103,15 +103,16 @@ class ObjectCatalog(PackCatalog):
         if await self.call_storage(self._has_index, name):
             await self.load_packs([name])
 
-    async def restore_full_copies(self, names: Iterable[PackName]) -> bool:
+    async def restore_indexes(
+        self, names: Iterable[PackName], is_committed: Callable[[str], bool]
+    ) -> bool:
         """Index and load the unreadable ones that their version needs. Return whether any was."""
         has_restored = False
         for name in names:
-            is_unloaded_copy = name.is_full_copy and name not in self.stored_packs
             if (
-                is_unloaded_copy
-                and name.update_id in self.packs
+                name not in self.stored_packs
                 and self.get_chain(name.update_id) is None
+                and is_committed(name.update_id)
                 and await self.call_storage(self._restore_index, name)
             ):
                 await self.load_packs([name])
@@ -265,7 +266,7 @@ class ObjectCatalog(PackCatalog):
             raise ChecksumMismatchError(f"{name.index_name} is missing, truncated or corrupt")
 
     def _recover_index(self, name: PackName) -> _StoredIndex:
-        """Take it from the cache. A full copy's also follows from its upload's."""
+        """Take it from the cache or its copy. A full copy's also follows from its upload's."""
         with contextlib.suppress(ChecksumMismatchError):
             return self._read_index(name)
         if not name.is_full_copy:
@@ -345,12 +346,20 @@ class ObjectCatalog(PackCatalog):
 
     def _download_index(self, name: PackName) -> _StoredIndex:
         """Only an index that is intact in every part is cached."""
-        if not (content := self.bucket.read_object(name.index_name)):
-            raise ChecksumMismatchError(f"{name.index_name} is missing")
-        index = _StoredIndex(name.index_name, content)
+        try:
+            return self._read_index_object(name, name.index_name)
+        except ChecksumMismatchError:
+            with contextlib.suppress(ChecksumMismatchError):
+                return self._read_index_object(name, name.index_copy_name)
+            raise
+
+    def _read_index_object(self, name: PackName, object_name: str) -> _StoredIndex:
+        if not (content := self.bucket.read_object(object_name)):
+            raise ChecksumMismatchError(f"{object_name} is missing")
+        index = _StoredIndex(object_name, content)
         validate_manifest(manifest := index.read_summary().manifest)
         if manifest.update_id != name.update_id:
-            raise ChecksumMismatchError(f"{name.index_name} holds update_id={manifest.update_id}")
+            raise ChecksumMismatchError(f"{object_name} holds update_id={manifest.update_id}")
         index.read_table()
         index.read_records()
         return index

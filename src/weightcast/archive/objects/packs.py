@@ -26,7 +26,7 @@ SEGMENT_STRIDE = 1 << 32  # A record's offset is this times its segment's number
 _PACK_NAME = re.compile(
     rf"([0-9]{{20}})-([0-9]{{10}})-([0-9a-f]{{{UPDATE_ID_LENGTH}}})\.(upload|full)"
 )
-_SEGMENT_NAME = re.compile(r"([0-9]{8})(\.raw|\.base)?")
+_SEGMENT_NAME = re.compile(r"([0-9]{8})(\.raw|\.base|\.index)?")
 
 
 class PackName(NamedTuple):
@@ -52,6 +52,11 @@ class PackName(NamedTuple):
     @property
     def segment_prefix(self) -> str:
         return f"{SEGMENT_PREFIX}/{self}"
+
+    @property
+    def index_copy_name(self) -> str:
+        """Only an upload has that object, which is written after its index."""
+        return f"{self.get_segment_name(0)}.index"
 
     def get_segment_name(self, number: int) -> str:
         return f"{self.segment_prefix}/{number:08d}"
@@ -101,11 +106,12 @@ def write_index(
     manifest: Manifest,
     records: Sequence[ChunkRecord],
     table: ChunkTable,
-) -> None:
-    """Complete a pack whose segments are durable. Idempotent."""
+) -> bytes:
+    """Complete a pack whose segments are durable, and return its index. Idempotent."""
     content = encode_index(summarize_pack(manifest, records, table), records, table, 0)
     if bucket.create_object(name.index_name, content) != content:
         raise PublisherFencedError(f"a later upload superseded update_id={name.update_id}")
+    return content
 
 
 def remove_pack(bucket: Bucket, name: PackName) -> None:
