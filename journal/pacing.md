@@ -171,4 +171,35 @@ Three runs of `benchmarks/consecutive_updates.py` with steps of 4 MiB and a dead
 All 180 kept the 85% of P7: the three minima were 89.9, 88.0 and 88.7%, and steal time was at most 0.3%.
 
 With 2 MiB and 1 s, which lower the simulated peaks, the [measured minima](../docs/performance.md#inference-that-saturates-every-core) are about 3 points lower, and the medians 1 to 2.
-The two sets did not alternate on one machine, and other code differs too, so the cause is not established.
+Those two sets did not alternate on one machine. **Short runs that alternate show no regression** from `83abad4` (4 MiB, 2 s) to `d92ab57` (2 MiB, 1 s).
+
+They used that script's options on quiet 32-core AMD EPYC virtual machines, while we sampled the processes' CPU clocks every 50 ms. Each has an incompressible and two sparse updates,
+and on the first machine two dense ones too. A virtual machine's first use of a page costs 2.4-3.2 s per GiB, and a later one 0.1 s. So normally only a machine's first run
+still allocates slots during its updates. On the second machine, a process occupied the used pages, so that every run did. No run was dropped.
+
+| Pages | Commit | Worst second of each run | Agents' highest share of a second | Slowest update |
+|---|---|---|---|---|
+| Used | `83abad4` | 86.8, 91.4, 91.9% | 4.8, 4.7, 4.8% | 18.2 s |
+| Used | `d92ab57` | 90.1, 89.4, 92.8, 92.6% | 4.6, 4.6, 4.8, 4.7% | 18.0 s |
+| New | `83abad4` | **81.3** (first machine), **77.6**, 90.5, **80.0%** | 9.2, 7.0, 6.7, 7.4% | 19.9 s |
+| New | `d92ab57` | 87.4, 90.4, 93.1% | 10.3, 7.1, 6.5% | 20.6 s |
+
+On the second machine, 45 s of load without a publish followed each run's last baseline. Their worst seconds had 101.3, 92.9, 95.5, **85.4**, 95.5 and 94.2%.
+After the run with 87.4%, those 45 s averaged 104.9% of the baseline. **Against that level, `d92ab57` missed P7 with 83.3%.**
+
+The lowest seconds, in percent. The control is over its value in the higher baseline, and no host was idle.
+
+| Second | Throughput | Workers' CPU time | Steps per CPU second | Agents | Steal time | Control |
+|---|---|---|---|---|---|---|
+| Steady state | 100 | 98.8 | 100 | 1.2 | 0.0 | 100 |
+| `83abad4`, first update | 77.6 | 92.4 | 83 | 5.7 | 1.8 | 85 |
+| `83abad4`, second update | 80.0 | 94.1 | 84 | 5.4 | 0.5 | 89 |
+| `83abad4`, first update | 81.3 | 94.1 | 85 | 5.5 | 0.1 | 90 |
+| `83abad4`, second update | 82.4 | 91.5 | 89 | 8.3 | 0.1 | 93 |
+| `83abad4`, no publish | 85.4 | 98.5 | 86 | 1.5 | 0.1 | 90 |
+| `d92ab57`, second update | 87.4 | 89.8 | 96 | 10.3 | 0.0 | 98 |
+| `d92ab57`, dense, used pages | 89.4 | 96.3 | 92 | 3.6 | 0.1 | 102 |
+
+- **Most of a low second is slower steps,** which the control mostly shares, and which also occur without an update. We did not separate other tenants, sibling hyperthreads and the clock rate.
+- **The agents add at most 3.6 points on used pages, and 5 to 9 on new ones,** where the second update allocates the third slot. [An attempt to lower that peak](bugs/p7-margin-on-saturated-hosts.md) gained nothing measurable.
+- **`d92ab57` had more left to allocate:** 3.4-3.9 of 6.3 GiB existed when the first baseline began, against 4.0-4.6. Both then allocated 44-59 MiB a second. We did not find the cause.

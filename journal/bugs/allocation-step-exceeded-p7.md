@@ -7,5 +7,5 @@
 - **Tried:** a six times larger advance charge gave 16 to 26%. A margin of 0.5 s raised the peak of six synthetic updates with late costs by 1.1 to 2.3 points; at 1 s they moved by -1.1 to +0.4.
 - **`returning_inference`:** its 6 s were for a minimum rate of 5%, which [missed P7](../pacing.md). At 3% the update's CPU time alone takes 6 s. The timeout is now 7.5 s, which detects a rate that is 20% too low. By calculation, the original detected 40%.
 - **Still open:** an update that needs 12% of a core has a second above 15%. That is now the workload of `costly_update`.
-- **Cost:** twice as many allocation calls. Allocating 256 MiB took at best 94 ms of CPU time instead of 88 ms, with medians of 151 and 115 ms in nine very noisy runs each. The benchmark of saturated hosts was not repeated.
+- **Cost:** twice as many allocation calls. Allocating 256 MiB took at best 94 ms of CPU time instead of 88 ms, with medians of 151 and 115 ms in nine very noisy runs each. [Alternating runs on saturated hosts](../pacing.md#before-and-after-the-smaller-allocation-steps) show no lower throughput.
 - **Tests:** the schedules `even_rate` and `returning_inference`, and the test above. `test_update_takes_less_of_a_saturated_core_than_p7_permits` bounds a real agent's mean share in every run of the suite; throughput itself still needs an idle machine.
