@@ -3,6 +3,7 @@
 import asyncio
 import math
 import shutil
+import time
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
@@ -84,6 +85,7 @@ async def test_download_outlasts_the_remembered_entries(tmp_path):
             start_seconds=0.0,
             progress_seconds=math.inf,
             supplied_seconds=math.inf,
+            origin_arrival_seconds=-math.inf,
         )
         task = asyncio.create_task(updater._wait_for_content_and_commit(download, MagicMock()))
         await asyncio.sleep(0)
@@ -91,6 +93,30 @@ async def test_download_outlasts_the_remembered_entries(tmp_path):
             updater.set_head(create_entry(version))
         download.ended.set()
         assert await task == create_entry(1)
+
+
+@pytest.mark.parametrize(
+    ("abandoned_count", "origin_arrival_seconds", "should_yield"),
+    [(1, -math.inf, True), (2, -math.inf, False), (0, math.inf, False)],
+)
+async def test_outdated_download_yields_twice_unless_an_origin_is_sending(
+    tmp_path, monkeypatch, abandoned_count, origin_arrival_seconds, should_yield
+):
+    monkeypatch.setattr("weightcast.agent.updater.ORIGIN_TIMEOUT_SECONDS", 3600.0)
+    async with open_host(tmp_path) as host:
+        updater = create_updater(host)
+        updater._abandoned_download_count = abandoned_count
+        for version in (1, 2):
+            updater.set_head(LogEntry(version, "", f"update-{version}", "", 1, "", {}))
+        monkeypatch.setattr("weightcast.agent.updater.OUTDATED_IDLE_SECONDS", -1.0)
+        download = MagicMock(update_id="update-1", ended=asyncio.Event(), verified_share=0.0)
+        download.start_seconds = download.progress_seconds = time.monotonic()
+        download.supplied_seconds = math.inf
+        download.origin_arrival_seconds = origin_arrival_seconds
+        entry = await updater._wait_for_content_and_commit(
+            download, lambda *_: download.ended.set()
+        )
+        assert (entry is None) == should_yield
 
 
 def test_staged_upload_is_dismissed_when_the_head_skips_it():

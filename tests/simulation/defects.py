@@ -206,7 +206,13 @@ SIMULATED_DEFECTS = {
     "outpaced_host_never_finishes": SimulatedDefect(
         "outpaced_host",
         "P4",
-        [Defect(Updater._wait_for_content_and_commit, "< MAX_ABANDONED_DOWNLOAD_COUNT", ">= 0")],
+        [
+            Defect(
+                Updater._wait_for_content_and_commit,
+                "OUTDATED_IDLE_SECONDS if may_yield",
+                "OUTDATED_IDLE_SECONDS if True",
+            )
+        ],
     ),
     "staging_evicts_a_version": SimulatedDefect(
         "staging",

@@ -88,6 +88,12 @@ def test_nodes_converge_while_publishing_continues(seed: int, scenarios: list[st
     assert get_violations(results) == {}
 
 
+@pytest.mark.parametrize("seed", [5, 233])
+def test_slow_host_catches_up_although_its_relays_evict_the_version(seed: int):
+    (result,) = run_simulations("host_recovery", f"--seed={seed}").values()
+    assert (result.violations, result.counts.get("rejected_chunk", 0)) == ({}, 0)
+
+
 @pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
 def test_simulation_detects_each_injected_defect(shard_index: int):
     defects = list(SIMULATED_DEFECTS.items())[shard_index::SHARD_COUNT]

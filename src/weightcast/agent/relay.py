@@ -14,6 +14,9 @@ from weightcast.store.deltas import PayloadCache
 from weightcast.system.tasks import call_on_loop
 
 IDLE_SECONDS = 5.0  # Without traffic for this long, compressed payloads are freed.
+# After a download has begun to refill a slot, a chunk that is being sent from it arrives corrupt.
+# A link that finishes the chunk within this time is cheaper to keep than to dial again.
+WITHDRAWN_SEND_TIMEOUT_SECONDS = 0.1
 
 
 class Relay:
@@ -71,6 +74,7 @@ class Relay:
         download = self._downloads[store] = self.node.start_download(
             store, data.compute_chunk_mask(), lag
         )
+        self._loop.call_later(WITHDRAWN_SEND_TIMEOUT_SECONDS, self.node.interrupt_withdrawn_sends)
         return download
 
     async def withdraw_version(self, data: VersionData) -> None:

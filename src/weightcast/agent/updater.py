@@ -331,6 +331,8 @@ class Updater:
                 elif may_yield and self._find_target_entry() is not None:
                     self._abandoned_download_count += 1
                     return None
+                # An origin would finish its chunk, on the same slow link as the next download.
+                may_yield &= now_seconds - download.origin_arrival_seconds > OUTDATED_IDLE_SECONDS
                 outdated_seconds = OUTDATED_IDLE_SECONDS if may_yield else ORIGIN_TIMEOUT_SECONDS
                 if download.verified_share:  # Yielding discards that much work.
                     outdated_seconds += min(active_seconds, FALLBACK_IDLE_SECONDS)
