@@ -1,8 +1,10 @@
 """The planner and `status` see the hosts of a replica as one holder."""
 
+import pytest
 from msgspec.structs import replace
 
 from weightcast.fleet.messages import HostReport, RetentionPlan
+from weightcast.fleet.readiness import compute_readiness
 from weightcast.fleet.replica_status import summarize_replicas
 from weightcast.fleet.replicas import ReplicaPlanner
 from weightcast.format.partition import Partition
@@ -96,6 +98,65 @@ def test_standby_does_not_preempt_the_leader_that_members_are_linked_to():
         planner = create_planner(standby, *serving_reports)
         planner.update_plans(())
         assert planner.get_leader_address("a1:1") == "a0y:2"
+
+
+def link_report(report, leader_address):
+    return replace(report, state=replace(report.state, linked_leader_addresses=(leader_address,)))
+
+
+def create_replica_with_standby():
+    """Return the reports of the leader's host, the member's, and a standby leader's."""
+    leader, member = (link_report(create_report("a", i, {1: 0, 2: 0}), "a0:2") for i in range(2))
+    standby = create_report("a", 0, {1: 0, 2: 0}, suffix="x")
+    state = replace(standby.state, workers=(WorkerState("a0x:2", refusal_code="not_ready"),))
+    return leader, member, replace(standby, state=state)
+
+
+@pytest.mark.parametrize("event", ["agent returns", "link ends", "timeout"])
+def test_members_keep_their_link_to_a_leader_whose_agent_has_left(event):
+    leader, member, standby = create_replica_with_standby()
+    planner = create_planner(leader, member, standby)
+    planner.update_plans((), now_seconds=100.0)
+    planner.remove_host(leader.address)
+    assert planner.update_plans((), now_seconds=200.0).next_planning_seconds == 210.0
+    assert planner.get_leader_address(member.address) == ""
+    if event == "agent returns":
+        planner.update_host(leader, is_follower=True, adopts_plan=True)
+    elif event == "link ends":
+        planner.update_host(create_report("a", 1, {2: 0}), is_follower=True, adopts_plan=False)
+    result = planner.update_plans((), now_seconds=210.0 if event == "timeout" else 201.0)
+    assert member.address in result.changed_addresses
+    assert result.next_planning_seconds == float("inf")
+    expected_address = "a0:2" if event == "agent returns" else "a0x:2"
+    assert planner.get_leader_address(member.address) == expected_address
+
+
+def test_origin_that_resumes_planning_sends_nothing_from_its_last_round():
+    leader, member, _ = create_replica_with_standby()
+    planner = create_planner(leader, member)
+    planner.update_plans([1])
+    planner.update_host(member, is_follower=True, adopts_plan=True)
+    assert planner.get_leader_address(member.address) == ""
+    assert planner.get_plan(member.address) == member.plan
+    assert member.address in planner.update_plans([1]).changed_addresses
+    assert planner.get_leader_address(member.address) == "a0:2"
+    assert planner.get_plan(member.address).retained_versions == (1,)
+
+
+def test_standby_worker_on_the_leaders_host_gets_no_assignment():
+    leader, member, standby = create_replica_with_standby()
+    workers = leader.state.workers + standby.state.workers
+    workers = tuple(replace(worker, is_single_version=True) for worker in workers)
+    planner = create_planner(replace(leader, state=replace(leader.state, workers=workers)), member)
+    planner.update_plans([1])
+    assert list(planner.get_plan(leader.address).engine_assignments) == ["a0:2"]
+
+
+def test_readiness_ignores_a_standby_leader_but_not_another_replicas_unlinked_leader():
+    reports = create_replica_with_standby()
+    assert compute_readiness(reports, 2).describe() == "1 of 1 workers admit it"
+    unlinked = replace(reports[2], state=replace(reports[2].state, replica="b"))
+    assert compute_readiness([*reports[:2], unlinked], 2).worker_count == 2
 
 
 def test_status_names_each_misconfiguration():

@@ -4,12 +4,13 @@ import asyncio
 import math
 import time
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
 from weightcast.config import ClusterConfig
 from weightcast.errors import ConfigurationError, OperationTimeoutError, VersionLoadError
 from weightcast.fleet.messages import HostReport
+from weightcast.fleet.replicas import find_standby_addresses
 from weightcast.fleet.timing import compute_silence_timeout
 from weightcast.fleet.view import FleetView
 from weightcast.log.client import LogClient
@@ -33,12 +34,13 @@ class FleetReadiness:
         return f"{self.ready_count} of {self.worker_count} workers admit it" + "".join(causes)
 
 
-def compute_readiness(reports: Iterable[HostReport], version: int) -> FleetReadiness:
+def compute_readiness(reports: Collection[HostReport], version: int) -> FleetReadiness:
     """A replica counts as its leader. Draining workers and keepers take no new requests."""
-    readiness = FleetReadiness()
+    readiness, standby_addresses = FleetReadiness(), find_standby_addresses(reports)
     for host in (report.state for report in reports if report.state.partition.index == 0):
         for worker in host.workers:
-            if worker.is_draining or 0 < worker.kept_version < version:
+            is_keeper = 0 < worker.kept_version < version
+            if worker.is_draining or is_keeper or worker.address in standby_addresses:
                 continue
             readiness.worker_count += 1
             refusal_code = host.get_worker_refusal_code(worker)
@@ -72,7 +74,7 @@ class ReadinessTracker:
         expiry_seconds = now_seconds + compute_silence_timeout(len(hosts))
         self._recent_reports = departures | {a: (r, expiry_seconds) for a, r in hosts.items()}
         readiness = compute_readiness(hosts.values(), self._version)
-        departed = compute_readiness((report for report, _ in departures.values()), self._version)
+        departed = compute_readiness([report for report, _ in departures.values()], self._version)
         readiness.worker_count += departed.worker_count - departed.ready_count
         readiness.causes += departed.causes
         return readiness

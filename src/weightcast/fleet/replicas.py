@@ -1,5 +1,6 @@
 """Folds the hosts of each replica into one holder for the planner, and finds its leader. No I/O."""
 
+import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
@@ -13,6 +14,8 @@ from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.planner import PlanningResult, RetentionPlanner
 from weightcast.format.partition import Partition
 
+# For which members keep a working link to a leader that no agent reports, as during its restart.
+UNREPORTED_LEADER_TIMEOUT_SECONDS = 10.0
 _UNACKNOWLEDGED_SEQUENCE = -1
 
 
@@ -71,6 +74,27 @@ def find_leader_address(hosts: Mapping[Partition, HostReport]) -> str:
     return min(ranks, key=ranks.__getitem__, default="")
 
 
+def find_standby_addresses(reports: Collection[HostReport]) -> set[str]:
+    """Return the idle workers with partition 0 whose replica is linked to another leader."""
+    link_counts = _count_links(reports)
+    replicas = {item.state.replica for item in reports if item.state.linked_leader_addresses}
+    return {
+        worker.address
+        for state in (report.state for report in reports)
+        if state.replica in replicas and not (state.partition.is_whole or state.partition.index)
+        for worker in state.workers
+        if not (link_counts[worker.address] or worker.active_count)
+    }
+
+
+def _has_unreported_leader(members: Collection[HostReport], reports: Iterable[HostReport]) -> bool:
+    """Return whether the members' only links are to a process that is in none of `reports`."""
+    link_counts = _count_links(members)
+    return bool(link_counts) and all(
+        link_counts.keys().isdisjoint(_rank_processes(report, link_counts)) for report in reports
+    )
+
+
 def _has_linked_worker(member: HostReport) -> bool:
     """A member's worker repeats the leader's versions for as long as it has a link."""
     return any(
@@ -85,6 +109,8 @@ def fold_reports(leader: HostReport, members: Collection[HostReport]) -> HostRep
     reports = [leader, *members]
     states = [report.state for report in reports]
     residents = [{item.version: item for item in state.versions} for state in states]
+    standby_addresses = find_standby_addresses(reports)
+    workers = tuple(w for w in leader.state.workers if w.address not in standby_addresses)
     state = replace(
         leader.state,
         current_version=min(state.current_version for state in states),
@@ -94,7 +120,7 @@ def fold_reports(leader: HostReport, members: Collection[HostReport]) -> HostRep
             for item in leader.state.versions
             if all(item.version in other for other in residents)
         ),
-        workers=leader.state.workers if all(map(_has_linked_worker, members)) else (),
+        workers=workers if all(map(_has_linked_worker, members)) else (),
     )
     failed_versions = {version for report in reports for version in report.failed_reload_versions}
     deferred_versions = {v for report in reports for v in report.deferred_reload_versions}
@@ -113,7 +139,8 @@ class _Replica:
     adopting_addresses: set[str] = field(default_factory=set)  # Since the last planning round.
     is_planned: bool = False  # Only while it has a host for every partition.
     plan: RetentionPlan | None = None
-    leader_address: str = ""
+    leader_address: str = ""  # While it is empty, the members keep their links.
+    takeover_seconds: float = math.inf  # Finite while their leader is unreported.
 
 
 class ReplicaPlanner:
@@ -156,12 +183,16 @@ class ReplicaPlanner:
 
     def get_plan(self, address: str) -> RetentionPlan:
         if replica := self._replicas.get(self._keys[address]):
-            return replica.plan or replica.reports[address].plan
+            is_current = address not in replica.adopting_addresses
+            return replica.plan if replica.plan and is_current else replica.reports[address].plan
         return self._planner.get_plan(address)
 
     def get_leader_address(self, address: str) -> str:
+        """A new follower gets none until the next round: the last one may be from long ago."""
         replica = self._replicas.get(self._keys[address])
-        return replica.leader_address if replica else ""
+        if replica is None or address in replica.adopting_addresses:
+            return ""
+        return replica.leader_address
 
     def update_plans(
         self,
@@ -174,8 +205,13 @@ class ReplicaPlanner:
         is_roster_complete: bool = True,
         now_seconds: float = 0.0,
     ) -> PlanningResult:
-        changed_keys = [key for key in self._changed_keys if self._fold_replica(key)]
-        self._changed_keys.clear()
+        changed_keys = [key for key in self._changed_keys if self._fold_replica(key, now_seconds)]
+        takeover_times = {
+            key: replica.takeover_seconds
+            for key, replica in self._replicas.items()
+            if now_seconds < replica.takeover_seconds < math.inf
+        }
+        self._changed_keys = dict.fromkeys(takeover_times)
         result = self._planner.update_plans(
             awaited_versions,
             awaited_engines=awaited_engines,
@@ -193,9 +229,12 @@ class ReplicaPlanner:
             if replica.is_planned:
                 replica.plan = self._planner.get_plan(key)
             changed_addresses += replica.reports
-        return result._replace(changed_addresses=changed_addresses)
+        return result._replace(
+            changed_addresses=changed_addresses,
+            next_planning_seconds=min([result.next_planning_seconds, *takeover_times.values()]),
+        )
 
-    def _fold_replica(self, key: str) -> bool:
+    def _fold_replica(self, key: str, now_seconds: float) -> bool:
         """Pass the replica to the planner; return whether its hosts' assignment has changed."""
         replica = self._replicas[key]
         previous = replica.plan, replica.leader_address
@@ -203,6 +242,12 @@ class ReplicaPlanner:
         leader = find_leader(hosts)
         count = leader.state.partition.count if leader else 0
         members = [report for p, report in hosts.items() if p.index and p.count == count]
+        if _has_unreported_leader(members, replica.reports.values()):
+            deadline_seconds = now_seconds + UNREPORTED_LEADER_TIMEOUT_SECONDS
+            replica.takeover_seconds = min(replica.takeover_seconds, deadline_seconds)
+            leader = leader if now_seconds >= replica.takeover_seconds else None
+        else:
+            replica.takeover_seconds = math.inf
         if leader is not None and len(members) == count - 1:
             is_follower = leader.address in replica.follower_addresses
             adopts_plan = leader.address in replica.adopting_addresses or not replica.is_planned
@@ -217,9 +262,10 @@ class ReplicaPlanner:
         elif replica.is_planned:
             self._planner.remove_host(key)
             replica.is_planned, replica.plan = False, None
+        has_new_follower = bool(replica.adopting_addresses)
         replica.adopting_addresses.clear()
-        replica.leader_address = find_leader_address(hosts)
+        replica.leader_address = find_leader_address(hosts) if leader else ""
         if not replica.reports:
             del self._replicas[key]
             return False
-        return previous != (replica.plan, replica.leader_address)
+        return has_new_follower or previous != (replica.plan, replica.leader_address)
