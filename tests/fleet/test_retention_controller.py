@@ -1,6 +1,6 @@
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
@@ -246,3 +246,24 @@ async def test_reload_that_fails_for_lack_of_space_is_reported_as_deferred(start
     reload_version.assert_awaited()
     assert controller.get_deferred_reload_versions() == (1,)
     assert controller.get_failed_reload_versions() == ()
+
+
+@pytest.mark.parametrize(
+    ("awaited_versions", "is_reloading", "expected_versions"),
+    [((), False, (1,)), ((1,), False, ()), ((), True, ())],
+)
+def test_reload_that_cannot_force_a_blocked_eviction_is_deferred(
+    awaited_versions, is_reloading, expected_versions
+):
+    host = SimulatedHost("host:1")
+    for version in (4, 5):
+        host.add_version(version, 1)
+    host.eviction_deadlines[4] = 0.0
+    controller = RetentionController(host, host.reload_version)
+    controller._run_reload = MagicMock()
+    controller._reload = 1, MagicMock(done=lambda: not is_reloading)
+    controller.set_plan(RetentionPlan(1, (1,), (4,), (1,), awaited_versions=awaited_versions))
+    for now_seconds, versions in ((100, ()), (104, ()), (106, expected_versions), (112, ())):
+        controller._update_reload(host.get_state(), now_seconds, tasks=MagicMock())
+        assert controller.get_deferred_reload_versions() == versions
+        assert controller.get_failed_reload_versions() == ()

@@ -86,3 +86,12 @@ def test_gateway_reports_only_a_lasting_outage_of_a_registered_worker(monkeypatc
     assert table.list_unreachable_addresses(1) == ("h0:1",)
     table.update_host(host.address, None)
     assert table.list_unreachable_addresses(1) == ()
+
+
+def test_session_turn_moves_to_another_engine_if_its_holders_are_unreachable():
+    fleet = test_planner.Fleet({1: 0, HEAD_VERSION: 0}, {HEAD_VERSION: 0})
+    fleet.hosts[0].engine_fingerprint, fleet.hosts[1].engine_fingerprint = b"a", b"b"
+    fleet.converge([1], session_counts={1: 1})
+    assert fleet.get_retained() == [(1,), ()]
+    fleet.converge([1], session_counts={1: 1}, outages=create_outages({"h0:1"}, 1))
+    assert fleet.get_retained() == [(1,), (1,)]

@@ -45,6 +45,7 @@ RELOAD_HANDOFF_WINDOW_SECONDS = 0.5  # Requests are waiting for the reload.
 RELOAD_RETRY_SECONDS = 5.0
 # Then requests that cannot move lose the slot of a reload for which others wait.
 RELOAD_DRAIN_SECONDS = 10.0
+BLOCKED_RELOAD_TIMEOUT_SECONDS = 5.0  # Then another host gets a reload that may abort no request.
 TRANSIENT_ERRORS = (  # They are no evidence that another host would fail on the version.
     ConnectionFailedError,
     InsufficientSpaceError,
@@ -90,6 +91,7 @@ class RetentionController:
         self._reload_retry_times: dict[int, float] = {}
         self._deferred_versions: set[int] = set()  # Of those, the ones with a transient error.
         self._reload_drain_seconds = math.inf  # Finite while an awaited reload has no slot.
+        self._deferral_seconds = math.inf  # Finite while another reload waits for an eviction.
         self._reload: tuple[int, asyncio.Task[None]] | None = None
         self._has_changed = asyncio.Event()
         host.add_change_callback(self._has_changed.set)
@@ -239,16 +241,35 @@ class RetentionController:
             if retry_seconds <= now_seconds:
                 del self._reload_retry_times[version]
                 self._deferred_versions.discard(version)
+        missing_version = select_reload(state, self._plan)
+        has_slot = missing_version is not None or self._is_reloading()
+        self._defer_blocked_reloads(state, now_seconds, has_slot)
         if self._reload is not None and not self._reload[1].done():
             if self._reload[0] not in self._plan.retained_versions:
                 self._reload[1].cancel()
             return
-        missing_version = select_reload(state, self._plan)
         if missing_version is None or missing_version in self._reload_retry_times:
             return
         # Only an attempt shows whether there is space again. A failed one defers the reload.
         if self._host.has_free_slot or (self._host.is_space_limited and not self._evicted_versions):
             self._reload = missing_version, tasks.create_task(self._run_reload(missing_version))
+
+    def _defer_blocked_reloads(self, state: HostState, now_seconds: float, has_slot: bool) -> None:
+        """A direct request or a worker that hangs can block an eviction for as long as it lasts."""
+        versions = set(self._plan.reload_versions).difference(
+            self._plan.awaited_versions,
+            self._reload_retry_times,
+            (resident.version for resident in state.versions),
+        )
+        if has_slot or not (versions and any(item.is_evicting for item in state.versions)):
+            self._deferral_seconds = math.inf
+        elif self._deferral_seconds == math.inf:
+            self._deferral_seconds = now_seconds + BLOCKED_RELOAD_TIMEOUT_SECONDS
+        elif now_seconds >= self._deferral_seconds:
+            logger.info("an eviction blocks the reloads: versions=%r", sorted(versions))
+            self._deferral_seconds = math.inf
+            self._deferred_versions |= versions
+            self._reload_retry_times |= dict.fromkeys(versions, now_seconds + RELOAD_RETRY_SECONDS)
 
     async def _run_reload(self, version: int) -> None:
         logger.info("reloading from the archive: version=%d", version)

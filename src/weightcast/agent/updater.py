@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from weightcast.agent.host import Host
 from weightcast.agent.relay import Relay
+from weightcast.agent.reload_attempts import ReloadAttempts
 from weightcast.agent.reload_throttle import ReloadThrottle
 from weightcast.agent.retention import RetentionController
 from weightcast.agent.staging import StagedUploads
@@ -19,6 +20,7 @@ from weightcast.broadcast.state.pacing import MAX_UPDATE_SECONDS, compute_deadli
 from weightcast.errors import (
     ChecksumMismatchError,
     InsufficientSpaceError,
+    NotReadyError,
     VersionUnavailableError,
     WeightcastError,
 )
@@ -60,7 +62,7 @@ class Updater:
     def __init__(self, origins: OriginConnections, relay: Relay, host: Host) -> None:
         self.retention = RetentionController(host, self._reload_version)
         self.activation_durations = DurationHistogram()
-        self.reloaded_bytes = 0  # Of the latest reload.
+        self._reload_attempts = ReloadAttempts()
         self._relay = relay
         self._node = relay.node
         self._host = host
@@ -80,6 +82,10 @@ class Updater:
             lambda: self._is_behind() and not (self._update_error or self._is_deferred())
         )
         host.add_change_callback(self._changed.set)
+
+    @property
+    def reloaded_bytes(self) -> int:
+        return self._reload_attempts.reported_bytes
 
     def set_head(self, entry: LogEntry) -> None:
         if entry != self._head:
@@ -388,10 +394,13 @@ class Updater:
         try:
             deadline_seconds = time.monotonic() + MAX_UPDATE_SECONDS
             (throttle := self._reload_throttle).start_reload(data.manifest.chunk_size)
-            with self._node.pacer.track_update(data.size) as report_progress:
+            with (
+                self._node.pacer.track_update(data.size) as report_progress,
+                self._reload_attempts.track_attempt(entry.version) as record_bytes,
+            ):
 
                 def handle_progress(done_bytes: int, total_bytes: int) -> None:
-                    self.reloaded_bytes = done_bytes
+                    record_bytes(done_bytes)
                     done_share = done_bytes / max(total_bytes, 1)
                     report_progress(done_share, deadline_seconds + throttle.paused_seconds)
 
@@ -403,8 +412,9 @@ class Updater:
             if self._node.has_version(entry.update_id) and not self._host.find_upload(
                 entry.update_id
             ):
-                raise VersionUnavailableError(f"version={entry.version} is still being staged")
+                raise NotReadyError(f"version={entry.version} is still being staged")
             self._host.commit(data, entry)
+            self._reload_attempts.forget_version(entry.version)
             self._relay.serve_version(data)
         finally:
             await self._host.discard_download(data)

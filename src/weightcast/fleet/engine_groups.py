@@ -21,6 +21,8 @@ class GroupedHost(Protocol):
     pin_counts: dict[int, int]
     retained_versions: set[int]
 
+    def can_start_requests(self, version: int) -> bool: ...
+
 
 HostT = TypeVar("HostT", bound=GroupedHost)
 
@@ -43,12 +45,13 @@ class _GroupUsage(Generic[HostT]):
         self._held_versions = {version for host in hosts for version in host.pin_counts}
         self._retained_versions = {version for host in hosts for version in host.retained_versions}
 
-    def rank_for_version(self, version: int) -> tuple[int, ...]:
+    def rank_for_version(self, version: int, *, is_awaited: bool) -> tuple[int, ...]:
         """Return a key that is highest for the group that should keep `version`."""
         others = [v for v in self.needed_versions if v < self._newest_version and v != version]
         free_count = self._slot_count - len(others)
         return (
             free_count > 0,
+            is_awaited and any(host.can_start_requests(version) for host in self.group.hosts),
             version in self.needed_versions,
             version in self._retained_versions,
             version in self._held_versions,
@@ -77,10 +80,17 @@ def group_hosts(
     ]
     unbound_versions = set(awaited_versions).difference(*(u.group.awaited_versions for u in usages))
     for version in sorted({*unbound_versions, *session_counts}):
-        usage = max(usages, key=lambda usage: usage.rank_for_version(version))
-        usage.needed_versions.add(version)
+        if version in session_counts:  # Their copy stays, because another group's reload may fail.
+            group = _assign_group(usages, version, is_awaited=False)
+            group.session_counts[version] = session_counts[version]
         if version in unbound_versions:
-            usage.group.awaited_versions.add(version)
-        if version in session_counts:
-            usage.group.session_counts[version] = session_counts[version]
+            _assign_group(usages, version, is_awaited=True).awaited_versions.add(version)
     return [usage.group for usage in usages]
+
+
+def _assign_group(
+    usages: list[_GroupUsage[HostT]], version: int, *, is_awaited: bool
+) -> EngineGroup[HostT]:
+    usage = max(usages, key=lambda item: item.rank_for_version(version, is_awaited=is_awaited))
+    usage.needed_versions.add(version)
+    return usage.group

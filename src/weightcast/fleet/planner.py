@@ -132,6 +132,11 @@ class _Host:
         """Higher if it can start more of the waiting requests of the gateway with `outage`."""
         return self.admits_evaluations, outage not in self.outages
 
+    def can_start_requests(self, version: int) -> bool:
+        is_reachable = all(outage.version != version for outage in self.outages)
+        is_deferred = version in self.report.deferred_reload_versions
+        return self.admits_evaluations and is_reachable and not is_deferred
+
     def update_outages(self, outages: Collection[LinkOutage]) -> None:
         self.outages = [o for o in outages if o.worker_addresses.issuperset(self._worker_addresses)]
         for engine in self.engines:
