@@ -5,7 +5,7 @@ import pytest
 from tests.fleet import test_engine_planner, test_planner
 from tests.fleet.test_engine_planner import HEAD_VERSION
 from tests.fleet.test_lagging_holders import report_lag_refusals  # noqa: F401
-from weightcast.fleet.keepers import LinkOutage
+from weightcast.fleet.substitutes import LinkOutage
 from weightcast.gateway import worker_table
 
 

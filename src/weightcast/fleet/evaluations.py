@@ -3,13 +3,12 @@
 from collections import Counter
 from collections.abc import Collection, Iterable
 
-from weightcast.errors import ErrorCode
 from weightcast.fleet.messages import HostReport
 from weightcast.versions.state import WorkerState
 
 
 def _list_responsive_workers(report: HostReport) -> list[WorkerState]:
-    return [w for w in report.state.workers if w.refusal_code != ErrorCode.WORKER_LOST]
+    return [w for w in report.state.workers if not w.is_silent]
 
 
 def find_evaluation_versions(

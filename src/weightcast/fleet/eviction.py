@@ -4,7 +4,6 @@ import math
 from collections import deque
 from enum import IntEnum
 
-from weightcast.errors import ErrorCode
 from weightcast.fleet.engine_planner import IDLE_KEEPER_DEADLINE_SECONDS, RESERVED_SLOT_COUNT
 from weightcast.fleet.messages import RetentionPlan
 from weightcast.fleet.timing import compute_late_load_seconds
@@ -239,7 +238,7 @@ class LoadTimes:
         keys = [
             (worker.address, worker.loading_version or state.current_version)
             for worker in workers
-            if not worker.is_draining and worker.refusal_code != ErrorCode.WORKER_LOST
+            if not (worker.is_draining or worker.is_silent)
             # Just after an activation, it has not reported its load yet.
             if worker.loading_version
             or max(worker.loaded_version, worker.error_version) < state.current_version

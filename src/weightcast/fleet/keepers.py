@@ -22,6 +22,7 @@ from typing import NamedTuple
 
 from weightcast.fleet.engine_groups import EngineVersion
 from weightcast.fleet.messages import HostReport
+from weightcast.fleet.substitutes import LinkOutage, list_outages, list_substitutes
 from weightcast.log.lease_table import exceeds_lag
 from weightcast.versions.state import EngineAction, EngineAssignment, WorkerState
 
@@ -41,13 +42,6 @@ MAX_FAILED_RELOAD_COUNT = 3  # Hosts that may fail on a version before it is giv
 _WAIT = EngineAssignment()
 
 
-class LinkOutage(NamedTuple):
-    """A gateway that needs `version` cannot reach these workers."""
-
-    version: int
-    worker_addresses: frozenset[str]
-
-
 @dataclass(eq=False, slots=True)
 class PlannedEngine:
     """A worker whose engine holds one version. Only a follower's `assignment` is changed."""
@@ -60,9 +54,9 @@ class PlannedEngine:
     failure_numbers: Mapping[int, int] = field(default_factory=dict)
     outages: tuple[LinkOutage, ...] = ()  # Those that name this worker.
 
-    def get_availability(self, outage: LinkOutage | None) -> tuple[bool, bool]:
-        """Higher if it can start more of the waiting requests of the gateway with `outage`."""
-        return self.host.state.is_admitting, outage not in self.outages
+    @property
+    def admits_evaluations(self) -> bool:
+        return self.host.state.is_admitting
 
     @property
     def is_waiting(self) -> bool:
@@ -253,16 +247,13 @@ class KeeperSelection:
     ) -> None:
         """Add a keeper for each gateway that cannot use the first. A round starts one load."""
         keeper = holders[0]
-        outages: list[LinkOutage | None] = [o for o in keeper.outages if o.version == version]
-        for outage in outages or [None]:
-            if all(keeper.get_availability(outage)):
-                continue
-            if substitutes := _list_substitutes(keeper, holders, outage):
+        for outage in list_outages(keeper.outages, version):
+            if substitutes := list_substitutes([keeper], holders, outage):
                 self._add_keeper(substitutes[0], version)
             elif can_load:
-                spare = [e for e in self._engines if not e.assignment.kept_version]
+                spare = (e for e in self._engines if not e.assignment.kept_version)
                 keeper_count = len(self._keepers)
-                self._assign_loader(version, fingerprint, _list_substitutes(keeper, spare, outage))
+                self._assign_loader(version, fingerprint, list_substitutes([keeper], spare, outage))
                 can_load = len(self._keepers) == keeper_count
 
     def _list_demands(self, version: int) -> list[_Demand]:
@@ -384,18 +375,6 @@ class KeeperSelection:
                 self.released_keepers.append(engine)
             else:
                 engine.assignment = _WAIT
-
-
-def _list_substitutes(
-    keeper: PlannedEngine, engines: list[PlannedEngine], outage: LinkOutage | None
-) -> list[PlannedEngine]:
-    """Return the `engines` on admitting hosts that have a higher availability than `keeper`."""
-    availability = keeper.get_availability(outage)
-    return [
-        e
-        for e in engines
-        if e.host.state.is_admitting and e.get_availability(outage) > availability
-    ]
 
 
 def _rank_keeper(engine: PlannedEngine) -> tuple[object, ...]:

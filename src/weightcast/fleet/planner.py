@@ -35,11 +35,16 @@ from weightcast.fleet.engine_planner import RESERVED_SLOT_COUNT, EnginePlanner
 from weightcast.fleet.evaluations import find_evaluation_versions
 from weightcast.fleet.keepers import (
     MAX_FAILED_RELOAD_COUNT,
-    LinkOutage,
     PlannedEngine,
     find_newest_loaded_version,
 )
 from weightcast.fleet.messages import HostReport, RetentionPlan
+from weightcast.fleet.substitutes import (
+    LinkOutage,
+    get_availability,
+    list_outages,
+    list_substitutes,
+)
 from weightcast.fleet.timing import compute_heartbeat_interval
 from weightcast.versions.state import EngineAssignment
 
@@ -57,6 +62,10 @@ class PlanningResult(NamedTuple):
 
 class _Host:
     """A host's last report, indexed for planning, and what the planner has assigned to it."""
+
+    slot_count: (
+        int  # For one round: `total_slot_count`, less what `_EngineFailures` reserves.
+    )
 
     def __init__(self, report: HostReport) -> None:
         self.plan = report.plan
@@ -83,9 +92,9 @@ class _Host:
         self.is_follower = is_follower
         workers = [worker for worker in state.workers if not worker.is_draining]
         # A worker that hangs may continue, so its host's versions are not declared unplaceable.
-        is_silent = any(worker.refusal_code == ErrorCode.WORKER_LOST for worker in workers)
+        is_silent = any(worker.is_silent for worker in workers)
         self.silent_versions = {resident.version for resident in state.versions if is_silent}
-        workers = [worker for worker in workers if worker.refusal_code != ErrorCode.WORKER_LOST]
+        workers = [worker for worker in workers if not worker.is_silent]
         self._worker_addresses = [w.address for w in workers if not w.is_single_version]
         self.workers = workers
         fingerprints = frozenset(worker.engine_fingerprint for worker in workers) - {b""}
@@ -96,8 +105,8 @@ class _Host:
             for worker in workers
             if not worker.is_single_version
         )
-        self.slot_count = max(state.max_resident_versions - RESERVED_SLOT_COUNT, 0) * can_retain
-        self.total_slot_count = self.slot_count  # With those of training's `failing_versions`.
+        slot_count = max(state.max_resident_versions - RESERVED_SLOT_COUNT, 0)
+        self.total_slot_count = slot_count if can_retain else 0
         # Of the versions on which a request can resume here.
         self.pin_counts = {
             resident.version: resident.pin_count
@@ -128,9 +137,9 @@ class _Host:
             if worker.is_single_version
         ]
 
-    def get_availability(self, outage: LinkOutage | None) -> tuple[bool, bool]:
-        """Higher if it can start more of the waiting requests of the gateway with `outage`."""
-        return self.admits_evaluations, outage not in self.outages
+    def release_version(self, version: int) -> None:
+        self.retained_versions.remove(version)
+        self.confirmed_versions.discard(version)
 
     def can_start_requests(self, version: int) -> bool:
         is_reachable = all(outage.version != version for outage in self.outages)
@@ -199,26 +208,15 @@ class RetentionPlanner:
             evaluation_versions,
             {*awaited_versions, *session_counts}.difference(evaluation_versions),
         )
-        failed_hosts = _find_failed_hosts(self._hosts.values())
-        hosts = [host for host in self._hosts.values() if host not in failed_hosts]
-        awaited_versions = set(awaited_versions).union(  # Those requests wait for a load.
-            v for host in failed_hosts for v, count in host.pin_counts.items() if count
+        failures = _EngineFailures(
+            self._hosts.values(), awaited_versions, session_counts, evaluation_versions
         )
-        needed_versions = {*awaited_versions, *session_counts}
-        for host in hosts:
-            reserved_count = len(
-                host.failing_versions.intersection(needed_versions) - evaluation_versions
-            )
-            host.slot_count = max(host.total_slot_count - reserved_count, 0)
+        failures.reserve_slots()
+        hosts, awaited_versions = failures.working_hosts, failures.awaited_versions
         groups = group_hosts(hosts, awaited_versions, awaited_engines, session_counts)
         unplaceable_versions, releasable_versions = _assign_retainers(
             groups, evaluation_versions, is_roster_complete
         )
-        for host in failed_hosts:  # Its engines may recover.
-            host.retained_versions.intersection_update(host.pin_counts)
-            releasable_versions[host] = set()
-            for version in host.pin_counts:
-                unplaceable_versions.pop(version, None)
         if self._has_version_drained(awaited_versions, session_counts):
             # Slots are becoming free, so the wait for one starts again.
             causes = unplaceable_versions
@@ -243,7 +241,7 @@ class RetentionPlanner:
         loadable_version = find_newest_loaded_version(engines)
         engine_hosts = [host for host in self._hosts.values() if host.engines]
         standby_versions = _assign_standby_versions(engine_hosts, session_counts)
-        for version in _retain_last_copies(hosts, needed_versions, evaluation_versions):
+        for version in failures.retain_copies():
             unplaceable_versions.pop(version, None)
         changed_addresses = []
         for address, host in self._hosts.items():
@@ -251,7 +249,7 @@ class RetentionPlanner:
                 continue
             plan = host.plan
             retained = tuple(sorted(host.retained_versions))
-            releasable = releasable_versions[host]
+            releasable = releasable_versions.get(host, ())
             released = tuple([v for v in host.pin_counts if v in releasable and v not in retained])
             reloads = tuple(
                 [v for v in retained if v not in host.pin_counts and v not in host.failing_versions]
@@ -300,44 +298,74 @@ def _remove_local_pins(report: HostReport) -> HostReport:
     return replace(report, state=replace(state, versions=versions))
 
 
-def _find_failed_hosts(hosts: Collection[_Host]) -> set[_Host]:
-    """Return the hosts whose workers all have no version, after failing on one that others load."""
-    loaded_version = max((w.loaded_version for host in hosts for w in host.workers), default=0)
-    return {
-        host
-        for host in hosts
-        if host.workers
-        and all(0 == w.loaded_version < w.error_version <= loaded_version for w in host.workers)
-    }
+def _needs_retainer(version: int, newest_version: int) -> bool:
+    """The newest version needs none until the next activation, so any other may take its slot."""
+    return version < newest_version
 
 
-def _retain_last_copies(
-    hosts: list[_Host], needed_versions: set[int], evaluation_versions: set[int]
-) -> set[int]:
-    """Keep and return the failing versions that no host has confirmed: their reload may fail.
+class _EngineFailures:
+    """Keeps, outside a planning round, the copies on which engines fail.
 
-    Unless training needs one, it gets only a slot that no other old version has.
+    No request can continue on them, but the engine may recover, and a reload elsewhere may fail.
     """
-    versions = {version for host in hosts for version in host.failing_versions}
-    if not versions:
-        return versions
-    for host in hosts:
-        versions -= host.confirmed_versions
-    newest_version = max(host.report.state.current_version for host in hosts)
-    kept_versions = set()
-    for host in hosts:
-        for version in sorted(
-            host.failing_versions & versions,
-            key=lambda v: (v not in needed_versions, v in evaluation_versions),
-        ):
-            if len(host.retained_versions) >= host.total_slot_count:
-                # The newest version needs no retainer until the next activation.
-                host.retained_versions.discard(newest_version)
-                host.confirmed_versions.discard(newest_version)
-            if len(host.retained_versions) < host.total_slot_count:
-                host.retained_versions.add(version)
-                kept_versions.add(version)
-    return kept_versions
+
+    def __init__(
+        self,
+        hosts: Collection[_Host],
+        awaited_versions: Collection[int],
+        session_versions: Collection[int],
+        evaluation_versions: set[int],
+    ) -> None:
+        self.working_hosts: list[_Host] = []
+        # Their workers all have no version, after failing on one that others load.
+        self._failed_hosts: list[_Host] = []
+        loaded_version = max((w.loaded_version for h in hosts for w in h.workers), default=0)
+        for host in hosts:
+            has_failed = host.workers and all(
+                0 == w.loaded_version < w.error_version <= loaded_version for w in host.workers
+            )
+            (self._failed_hosts if has_failed else self.working_hosts).append(host)
+        self.awaited_versions = set(awaited_versions).union(  # Those requests wait for a load.
+            v for host in self._failed_hosts for v, count in host.pin_counts.items() if count
+        )
+        self._needed_versions = {*self.awaited_versions, *session_versions}
+        self._evaluation_versions = evaluation_versions
+
+    def reserve_slots(self) -> None:
+        """Before the round: withhold the slots of training's failing copies from it."""
+        training_versions = self._needed_versions - self._evaluation_versions
+        for host in self.working_hosts:
+            reserved_count = len(host.failing_versions & training_versions)
+            host.slot_count = max(host.total_slot_count - reserved_count, 0)
+        for host in self._failed_hosts:
+            host.slot_count = host.total_slot_count
+            host.retained_versions.intersection_update(host.pin_counts)
+
+    def retain_copies(self) -> set[int]:
+        """After the round: give its free slots to the failing versions that no host has confirmed.
+
+        Return those that got one, and the versions of the failed hosts.
+        """
+        kept_versions = {version for host in self._failed_hosts for version in host.pin_counts}
+        versions = {version for host in self.working_hosts for version in host.failing_versions}
+        if not versions:
+            return kept_versions
+        for host in self.working_hosts:
+            versions -= host.confirmed_versions
+        newest_version = max(host.report.state.current_version for host in self.working_hosts)
+        for host in self.working_hosts:
+            for version in sorted(
+                host.failing_versions & versions,
+                key=lambda v: (v not in self._needed_versions, v in self._evaluation_versions),
+            ):
+                if len(host.retained_versions) >= host.total_slot_count:
+                    for other in tuple(host.retained_versions):
+                        if not _needs_retainer(other, newest_version):
+                            host.release_version(other)
+                if len(host.retained_versions) < host.total_slot_count:
+                    host.retained_versions.add(version)
+                    kept_versions.add(version)
+        return kept_versions
 
 
 def _assign_retainers(
@@ -473,10 +501,7 @@ class _PlanningRound:
             self._fill_quota(version, self._holders[version], self._quotas[version])
         for version in held_versions:
             if version in self._awaited_versions and self._is_roster_complete:
-                outages: list[LinkOutage | None] = [
-                    o for o in self._outages if o.version == version
-                ]
-                for outage in outages or [None]:
+                for outage in list_outages(self._outages, version):
                     self._add_admitting_retainer(version, outage)
         for host in self._hosts:
             if host.is_follower and len(host.retained_versions) < host.slot_count:
@@ -519,8 +544,7 @@ class _PlanningRound:
                 self._retainer_counts[version] += 1
                 self._count_confirmation(host, version, 1)
             else:
-                host.retained_versions.discard(version)
-                host.confirmed_versions.discard(version)
+                host.release_version(version)
 
     def _count_confirmation(self, host: _Host, version: int, increment: int) -> None:
         if version in host.confirmed_versions:
@@ -570,21 +594,18 @@ class _PlanningRound:
 
     def _add_admitting_retainer(self, version: int, outage: LinkOutage | None) -> None:
         """Add a host with a spare slot and a higher availability than every retainer."""
-        retainers = [host for host in self._hosts if version in host.retained_versions]
-        availability = max((host.get_availability(outage) for host in retainers), default=())
-        if all(availability) or version >= self._newest_version:
+        if not _needs_retainer(version, self._newest_version):
             return
+        retainers = (host for host in self._hosts if version in host.retained_versions)
         candidates = [
             host
-            for host in self._hosts
-            if host.is_follower and host.admits_evaluations
-            if host.get_availability(outage) > availability
-            if version in host.pin_counts or host.can_reload(version)
+            for host in list_substitutes(retainers, self._hosts, outage)
+            if host.is_follower and (version in host.pin_counts or host.can_reload(version))
         ]
         # Each round drops the reload of a held version, so this one repeats the last choice.
         candidates.sort(
             key=lambda h: (
-                not all(h.get_availability(outage)),
+                not all(get_availability(h, outage)),
                 version not in h.pin_counts,
                 version not in h.plan.retained_versions,
             )
@@ -602,8 +623,7 @@ class _PlanningRound:
         for version in sorted(host.retained_versions, key=lambda v: host.pin_counts.get(v, 0)):
             is_kept_elsewhere = self._is_kept_elsewhere(host, version)
             is_surplus = self._retainer_counts[version] > self._quotas[version]
-            # The newest version needs no retainer until the next activation.
-            is_newest = version >= self._newest_version
+            is_newest = not _needs_retainer(version, self._newest_version)
             is_outranked = (
                 is_first_copy
                 and version in self._evaluation_versions
@@ -668,8 +688,7 @@ class _PlanningRound:
     def _unassign(self, host: _Host, version: int) -> None:
         self._retainer_counts[version] -= 1
         self._count_confirmation(host, version, -1)
-        host.retained_versions.remove(version)
-        host.confirmed_versions.discard(version)
+        host.release_version(version)
 
     def _lacks_retainer(self, version: int) -> bool:
         return version in self._active_versions and not self._retainer_counts[version]

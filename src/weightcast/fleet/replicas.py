@@ -7,11 +7,10 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from weightcast.errors import ErrorCode
 from weightcast.fleet.engine_groups import EngineVersion
-from weightcast.fleet.keepers import LinkOutage
 from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.planner import PlanningResult, RetentionPlanner
+from weightcast.fleet.substitutes import LinkOutage
 from weightcast.format.partition import Partition
 
 # For which members keep a working link to a leader that no agent reports, as during its restart.
@@ -39,7 +38,7 @@ def _rank_processes(report: HostReport, link_counts: Counter[str]) -> dict[str, 
 
     ranks = {
         worker.address: (
-            worker.is_draining or worker.refusal_code == ErrorCode.WORKER_LOST,
+            worker.is_draining or worker.is_silent,
             -get_link_count(worker.address),
             not worker.loaded_version,
         )
@@ -99,7 +98,7 @@ def _has_linked_worker(member: HostReport) -> bool:
     """A member's worker repeats the leader's versions for as long as it has a link."""
     return any(
         (worker.serving_version or worker.loaded_version or worker.loading_version)
-        and worker.refusal_code != ErrorCode.WORKER_LOST
+        and not worker.is_silent
         for worker in member.state.workers
     )
 

@@ -19,7 +19,6 @@ from weightcast.broadcast.state.topology import Topology
 from weightcast.config import ClusterConfig, parse_address
 from weightcast.errors import LimitExceededError, WeightcastError
 from weightcast.fleet.engine_groups import EngineVersion
-from weightcast.fleet.keepers import LinkOutage
 from weightcast.fleet.messages import (
     Heartbeat,
     HostAssignment,
@@ -35,6 +34,7 @@ from weightcast.fleet.messages import (
 from weightcast.fleet.origin_selection import is_other_cluster
 from weightcast.fleet.replicas import ReplicaPlanner
 from weightcast.fleet.roster import Roster
+from weightcast.fleet.substitutes import LinkOutage
 from weightcast.fleet.timing import compute_heartbeat_interval, compute_silence_timeout
 from weightcast.log.entry import get_version
 from weightcast.origin.log_service import LogService

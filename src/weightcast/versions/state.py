@@ -94,6 +94,11 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     engine_fingerprint: bytes = b""
 
     @property
+    def is_silent(self) -> bool:
+        """Whether it has stopped reporting to its agent, as when it is paused or hangs."""
+        return self.refusal_code == ErrorCode.WORKER_LOST
+
+    @property
     def demand_count(self) -> int:
         """The number of requests for which the planner keeps `engine_version`."""
         return self.active_count - self.late_request_count
