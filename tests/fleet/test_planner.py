@@ -5,7 +5,7 @@ from collections import Counter, deque
 
 import pytest
 
-from weightcast.fleet.eviction import select_early_evictions
+from weightcast.fleet.eviction import select_cancelled_evictions, select_early_evictions
 from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.planner import RetentionPlanner
 from weightcast.versions.state import HostState, ResidentVersion, WorkerState
@@ -118,6 +118,15 @@ def test_host_that_started_to_evict_before_its_plan_arrived_is_replaced():
     fleet.hosts[0].evicting_versions.add(1)
     fleet.converge()
     assert fleet.get_retained() == [(), (1,)]
+
+
+def test_blocked_eviction_of_an_idle_version_is_cancelled_for_a_request():
+    fleet = Fleet({1: 0, 2: 0})
+    (host,) = fleet.hosts
+    host.evicting_versions = {1}
+    for awaited_versions in ([], [1]):
+        fleet.converge(awaited_versions)
+        assert select_cancelled_evictions(host.get_state(), host.plan) == awaited_versions
 
 
 def test_distinct_versions_outrank_second_copies():

@@ -1,12 +1,14 @@
 """A version gets another holder while a gateway that needs it cannot reach the first."""
 
+from unittest.mock import AsyncMock, MagicMock
+
 import pytest
 
 from tests.fleet import test_engine_planner, test_planner
 from tests.fleet.test_engine_planner import HEAD_VERSION
 from tests.fleet.test_lagging_holders import report_lag_refusals  # noqa: F401
 from weightcast.fleet.substitutes import LinkOutage
-from weightcast.gateway import worker_table
+from weightcast.gateway import placement, worker_table
 
 
 def create_outages(worker_addresses, *versions):
@@ -95,3 +97,32 @@ def test_session_turn_moves_to_another_engine_if_its_holders_are_unreachable():
     assert fleet.get_retained() == [(1,), ()]
     fleet.converge([1], session_counts={1: 1}, outages=create_outages({"h0:1"}, 1))
     assert fleet.get_retained() == [(1,), (1,)]
+
+
+def test_training_displaces_a_running_evaluation_from_the_only_reachable_slot():
+    fleet = test_planner.Fleet({2: 0, HEAD_VERSION: 0}, {1: 0, HEAD_VERSION: 0})
+    options = {"evaluation_versions": {1}, "session_counts": {1: 1}}
+    fleet.converge([2], **options)
+    assert fleet.get_retained() == [(2,), (1,)]
+    for _ in range(2):  # Before and after the eviction.
+        fleet.converge([1, 2], outages=create_outages({"h0:1"}, 2), **options)
+        assert fleet.get_retained() == [(2,), (2,)]
+        fleet.hosts[1].pin_counts.pop(1, None)
+
+
+@pytest.mark.parametrize(("unreachable_versions", "expected"), [({HEAD_VERSION}, [1]), (set(), [])])
+async def test_gateway_reports_an_outage_for_its_running_evaluation(
+    monkeypatch, unreachable_versions, expected
+):
+    sleep = AsyncMock(side_effect=[None, TimeoutError])
+    monkeypatch.setattr(placement, "asyncio", MagicMock(sleep=sleep))
+    table = MagicMock(find_unreachable_versions=lambda: unreachable_versions)
+    queries = placement.PlacementQueries(None, MagicMock(head_version=HEAD_VERSION), table)
+    queries.request_holder = MagicMock()
+    trajectories = [
+        MagicMock(pin=MagicMock(version=version), is_evaluation=is_evaluation)
+        for version, is_evaluation in ((1, True), (2, False), (HEAD_VERSION, True))
+    ]
+    with pytest.raises(TimeoutError):
+        await queries.renew_requests(trajectories)
+    assert [call.args[0].version for call in queries.request_holder.call_args_list] == expected

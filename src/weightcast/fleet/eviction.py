@@ -122,10 +122,16 @@ def _count_spare_slots(state: HostState, plan: RetentionPlan) -> int:
 
 
 def select_cancelled_evictions(state: HostState, plan: RetentionPlan) -> list[int]:
-    """Return the evicting versions that have requests, and whose slots are no longer needed."""
-    residents = [item for item in state.versions if item.is_evicting and item.pin_count]
+    """Return the evicting versions that have requests, and whose slots are no longer needed.
+
+    An idle one is included if the host would otherwise reload it.
+    """
+    evicting = [item for item in state.versions if item.is_evicting]
+    idle_versions = [item.version for item in evicting if not item.pin_count]
+    residents = [item for item in evicting if item.pin_count]
     residents.sort(key=lambda resident: resident.pin_count, reverse=True)
-    return [resident.version for resident in residents[: max(_count_spare_slots(state, plan), 0)]]
+    versions = [item.version for item in residents[: max(_count_spare_slots(state, plan), 0)]]
+    return versions + [version for version in idle_versions if version in plan.reload_versions]
 
 
 def _list_abandoned_versions(state: HostState, plan: RetentionPlan) -> list[int]:

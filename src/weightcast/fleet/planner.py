@@ -63,9 +63,7 @@ class PlanningResult(NamedTuple):
 class _Host:
     """A host's last report, indexed for planning, and what the planner has assigned to it."""
 
-    slot_count: (
-        int  # For one round: `total_slot_count`, less what `_EngineFailures` reserves.
-    )
+    slot_count: int  # For one round: `total_slot_count`, less what `_EngineFailures` reserves.
 
     def __init__(self, report: HostReport) -> None:
         self.plan = report.plan
@@ -152,12 +150,17 @@ class _Host:
             engine.outages = tuple(o for o in outages if engine.state.address in o.worker_addresses)
 
     def can_reload(self, version: int) -> bool:
+        """A worker that hangs blocks an idle version's eviction, which the host then cancels."""
         return (
             version < self.report.state.current_version
             and version not in self.report.failed_reload_versions
             and version not in self.report.deferred_reload_versions
             and any(worker.can_run_version(version) for worker in self.workers)
-            and all(resident.version != version for resident in self.report.state.versions)
+            and all(
+                resident.is_evicting and not resident.pin_count
+                for resident in self.report.state.versions
+                if resident.version == version
+            )
         )
 
 
@@ -596,7 +599,7 @@ class _PlanningRound:
         """Add a host with a spare slot and a higher availability than every retainer."""
         if not _needs_retainer(version, self._newest_version):
             return
-        retainers = (host for host in self._hosts if version in host.retained_versions)
+        retainers = [host for host in self._hosts if version in host.retained_versions]
         candidates = [
             host
             for host in list_substitutes(retainers, self._hosts, outage)
@@ -613,6 +616,16 @@ class _PlanningRound:
         for host in candidates:
             has_slot = len(host.retained_versions) < host.slot_count
             if has_slot or self._vacate_slot(host, version, is_required=True):
+                self._assign(host, version)
+                return
+        if all(outage in host.outages for host in retainers):
+            self._displace_evaluation(version, (h for h in candidates if outage not in h.outages))
+
+    def _displace_evaluation(self, version: int, hosts: Iterable[_Host]) -> None:
+        """Give one evaluation's slot to `version`, unless that is an evaluation's too."""
+        for host in () if version in self._evaluation_versions else hosts:
+            if others := host.retained_versions & self._evaluation_versions:
+                self._unassign(host, min(others))
                 self._assign(host, version)
                 return
 

@@ -44,13 +44,18 @@ class PlacementQueries:
         return self._poll_query(key, send_request)
 
     async def renew_requests(self, trajectories: Collection[Trajectory]) -> None:
-        """The planner would otherwise release a holder that replaces an unreachable one."""
+        """The planner would otherwise release a holder that replaces an unreachable one.
+
+        It would also leave the last reachable worker to a running evaluation.
+        """
         while True:
             await asyncio.sleep(QUERY_INTERVAL_SECONDS / 2)
-            versions = self._table.find_unreachable_versions() - {self._view.head_version}
+            versions = self._table.find_unreachable_versions()
             for trajectory in trajectories if versions else ():
-                if trajectory.pin is not None and trajectory.pin.version in versions:
-                    self.request_holder(trajectory.pin, trajectory.is_evaluation)
+                if (pin := trajectory.pin) is None or pin.version == self._view.head_version:
+                    continue
+                if trajectory.is_evaluation or pin.version in versions:
+                    self.request_holder(pin, trajectory.is_evaluation)
 
     def check_log(self, pin: TrajectoryPin) -> str:
         """Return why the log lacks the pinned weights, as after a restore of the origins."""

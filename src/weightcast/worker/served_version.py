@@ -15,7 +15,7 @@ from weightcast.versions.pin import VersionPin
 from weightcast.versions.revocation_check import RevocationCheck
 from weightcast.versions.state import truncate_cause
 from weightcast.worker.generation import Generation, GenerationCounters
-from weightcast.worker.load_failures import LoadFailures
+from weightcast.worker.load_failures import MAX_RETRY_DELAY_SECONDS, LoadFailures
 
 logger = logging.getLogger(__name__)
 
@@ -179,6 +179,9 @@ class ServedVersion:
         except Exception as error:
             cause = f"the engine failed on version={self.version}: {str(error) or repr(error)}"
             message = truncate_cause(cause)
+            service_seconds = get_boot_seconds() - self.open_boot_seconds - self.load_seconds
+            if self.is_loaded and service_seconds >= MAX_RETRY_DELAY_SECONDS:
+                self._failures.forget_failure(self.version)  # It is not in a crash loop.
             if self.pin.is_valid():  # Otherwise the number can return with other files.
                 self._failures.record_failure(self.version, message, self.load_seconds)
             self._on_change()

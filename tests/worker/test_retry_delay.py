@@ -1,0 +1,28 @@
+"""The delay before a worker loads a version again after its model has stopped."""
+
+import pytest
+
+from tests.support.cluster import wait_until_async
+from tests.support.host import install_version, open_host, run_executor, wait_for_serving_version
+from tests.worker.test_executor_slow_engine import GatedEngine
+from weightcast.worker.load_failures import MAX_RETRY_DELAY_SECONDS
+
+
+@pytest.mark.parametrize(
+    ("service_seconds", "expected_seconds"), [(MAX_RETRY_DELAY_SECONDS, 0.5), (-3600.0, 1.0)]
+)
+async def test_delay_doubles_only_if_the_model_stops_soon_after_its_load(
+    tmp_path, service_seconds, expected_seconds
+):
+    engine = GatedEngine()
+    engine.load_gates[1].set()
+    async with open_host(tmp_path) as host, run_executor(tmp_path, engine) as executor:
+        await install_version(host, 1)
+        failures = executor._failures
+        for _ in range(2):
+            await wait_for_serving_version(executor, 1)
+            executor._get_serving_version().open_boot_seconds -= service_seconds
+            previous = failures.get_failure(1)
+            engine.models[1].has_failed.set()
+            await wait_until_async(lambda previous=previous: failures.get_failure(1) != previous)
+        assert failures.get_failure(1).retry_delay_seconds == expected_seconds
