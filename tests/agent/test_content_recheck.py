@@ -7,6 +7,7 @@ import pytest
 import weightcast
 from tests.support.cluster import wait_until_async
 from tests.support.engine_assignments import assign_engine
+from tests.support.forgery import create_checksum_collision
 from tests.support.host import (
     RecordingSink,
     install_version,
@@ -19,6 +20,7 @@ from weightcast.agent import slot_monitor
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.standin import StandinEngine
 from weightcast.format.chunk_table import ChunkRow
+from weightcast.store.content import ContentStore
 from weightcast.system.tasks import cancel_tasks
 
 
@@ -42,12 +44,48 @@ async def test_recheck_revokes_only_the_changed_version(
         await cancel_tasks([task])
 
 
+def flip_last_bit(data):
+    data.files[0].view[-1] ^= 1
+
+
+def write_checksum_collision(data, index=-1):
+    chunk = data.get_chunk(index % data.layout.chunk_count)
+    chunk[:] = create_checksum_collision(chunk)
+
+
+@pytest.mark.parametrize("index", [0, 1])
+async def test_recheck_finds_a_change_that_keeps_the_checksum(tmp_path, monkeypatch, index):
+    monkeypatch.setattr(slot_monitor, "MIN_RECHECK_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr(slot_monitor, "RECHECK_CPU_SHARE", 1.0)
+    async with open_host(tmp_path) as host:
+        for version in (1, 2):
+            await install_version(host, version)
+        write_checksum_collision(host.get_data(1), index)
+        task = asyncio.create_task(host.run())
+        await wait_until_async(lambda: host.get_versions() == [2])
+        await cancel_tasks([task])
+
+
+async def test_relay_reports_a_rejected_chunk_that_keeps_its_checksum(tmp_path):
+    async with open_host(tmp_path) as host:
+        await install_version(host, 1)
+        corrupt_indexes = []
+        store = ContentStore(host.get_data(1), on_corruption=corrupt_indexes.append)
+        write_checksum_collision(store.data, 1)
+        for index in (0, 1):
+            store.check_chunk(index)
+        assert corrupt_indexes == [1]
+
+
+@pytest.mark.parametrize("change_content", [flip_last_bit, write_checksum_collision])
 @pytest.mark.parametrize("window_seconds", [0.0, 500.0])
-async def test_copy_of_changed_bytes_does_not_outlive_its_slot(tmp_path, window_seconds):
+async def test_copy_of_changed_bytes_does_not_outlive_its_slot(
+    tmp_path, window_seconds, change_content
+):
     engine = StandinEngine(0.005, max_loaded_versions=1)
     async with open_host(tmp_path) as host:
         await install_version(host, 1)
-        host.get_data(1).files[0].view[-1] ^= 1
+        change_content(host.get_data(1))
         async with run_executor(tmp_path, engine, reload_deadline_seconds=1e6) as executor:
             await wait_for_serving_version(executor, 1)
             executor.start(GenerationRequest("prompt", 1 << 20), sink := RecordingSink())

@@ -32,6 +32,7 @@ def disable_verification() -> None:
         (content, "hash_chunk", lambda _: mock.ANY),
         (rebuild, "hash_chunk", lambda _: mock.ANY),
         (ChunkRow, "matches_content", lambda *_: True),
+        (ChunkRow, "matches_digest", lambda *_: True),
         (UploadDigests, "__eq__", lambda *_: True),
         (UploadDigests, "__ne__", lambda *_: False),
         (VersionData, "compute_digest", lambda _: mock.ANY),

@@ -11,7 +11,7 @@ from weightcast.config import MIB
 from weightcast.format.chunk_table import ChunkRow
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="hosts check their bytes with XXH3")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rebuilt chunks get only XXH3")
 def test_host_detects_every_change_of_two_bytes():
     content = bytearray(random.Random(0).randbytes(4096))
     # These words equal those of XXH3's secret, so the words before them enter only through a sum.

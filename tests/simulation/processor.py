@@ -25,6 +25,7 @@ SEND_COST = 0.3e-3 / MIB
 REBUILD_COST = 0.2e-3 / MIB
 ALLOCATION_COST = 0.5e-3 / MIB
 CHECKSUM_COST = 0.04e-3 / MIB
+DIGEST_COST = 0.2e-3 / MIB
 WINDOW_SECONDS = 1.0
 MAX_CPU_SHARE = 0.15  # What P7 leaves to the agent.
 MAX_REQUIRED_SHARE = 0.075  # If a deadline requires more, P4 and P5 outrank P7.
@@ -59,6 +60,7 @@ class ProcessorModel:
         wrap_function(os, "sendfile", self._send_file)
         wrap_function(ContentStore, "rebuild_chunk", self._rebuild_chunk)
         wrap_function(ChunkRow, "matches_content", self._compare_checksum)
+        wrap_function(ChunkRow, "matches_digest", self._compare_digest)
         wrap_function(LazyMappedFile, "_reserve_step", self._reserve_step)
         wrap_function(Pacer, "set_spare_rate", self._record_sample)
         wrap_function(TokenBucket, "compute_delay", self._count_pause)
@@ -84,6 +86,10 @@ class ProcessorModel:
 
     def _compare_checksum(self, compare: Callable, row: ChunkRow, content: memoryview) -> bool:
         self._charge_process(len(content) * CHECKSUM_COST)
+        return compare(row, content)
+
+    def _compare_digest(self, compare: Callable, row: ChunkRow, content: memoryview) -> bool:
+        self._charge_process(len(content) * DIGEST_COST)
         return compare(row, content)
 
     def _reserve_step(self, reserve_step: Callable, file: LazyMappedFile, offset: int) -> None:

@@ -9,6 +9,7 @@ in memory, is found by comparing the content with its checksums.
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import os
 import time
@@ -30,7 +31,8 @@ FILE_CHECK_INTERVAL_SECONDS = 0.25
 MAPPING_CHECK_INTERVAL_SECONDS = 1.0
 MAX_CHECK_CPU_SHARE = 0.005  # Of one core. It lengthens the interval above about 50 files.
 MIN_RECHECK_INTERVAL_SECONDS = 5.0
-RECHECK_CPU_SHARE = 0.002  # Of one core: a pass over 1 GiB about every 25 s.
+RECHECK_CPU_SHARE = 0.003  # Of one core: a pass over 1 GiB about every 25 s.
+DIGEST_PASS_COUNT = 8  # A chunk is hashed with BLAKE3 instead of XXH3 once in this many passes.
 
 _Causes = dict[VersionData, str]
 
@@ -96,34 +98,44 @@ class SlotMonitor:
 
     async def _repeat_recheck(self) -> None:
         cpu_seconds = 0.0
-        while True:
+        for pass_index in itertools.cycle(range(DIGEST_PASS_COUNT)):
+            digest_chunks = slice(pass_index, None, DIGEST_PASS_COUNT)
             interval_seconds = max(MIN_RECHECK_INTERVAL_SECONDS, cpu_seconds / RECHECK_CPU_SHARE)
             await wait_for_event(self.is_recheck_due, interval_seconds)
             self.is_recheck_due.clear()
             cpu_seconds = 0.0
             for data in list(self._versions):
                 with contextlib.suppress(RuntimeError):  # No thread is free; the next pass retries.
-                    cause, seconds = await asyncio.to_thread(self._recheck_content, data)
+                    cause, seconds = await asyncio.to_thread(
+                        self._recheck_content, data, digest_chunks
+                    )
                     cpu_seconds += seconds
                     if cause:
                         self._on_corruption(data, cause)
 
     async def recheck_version(self, data: VersionData) -> None:
-        """Compare `data` with its checksums now, on several threads."""
+        """Compare `data` with its digests now, on several threads."""
         with contextlib.suppress(RuntimeError):  # No thread is free.
-            cause, _ = await asyncio.to_thread(self._recheck_content, data, MAX_THREAD_COUNT)
+            cause, _ = await asyncio.to_thread(
+                self._recheck_content, data, slice(None), MAX_THREAD_COUNT
+            )
             if cause:
                 self._on_corruption(data, cause)
 
-    def _recheck_content(self, data: VersionData, thread_count: int = 1) -> tuple[str, float]:
+    def _recheck_content(
+        self, data: VersionData, digest_chunks: slice, thread_count: int = 1
+    ) -> tuple[str, float]:
         """Return how `data` has changed, if it has, and the CPU time of the calling thread."""
         start_seconds = time.thread_time()
         causes: list[str] = []
+        digest_indexes = range(data.layout.chunk_count)[digest_chunks]
 
         def check_chunk(index: int) -> None:
             if not causes and data in self._versions:
                 self._wait_for_budget()
-                if not data.table.get_row(index).matches_content(data.get_chunk(index)):
+                row = data.table.get_row(index)
+                matches_row = row.matches_digest if index in digest_indexes else row.matches_content
+                if not matches_row(data.get_chunk(index)):
                     causes.append(f"chunk {index=} differs from its checksum")
 
         with contextlib.suppress(ValueError):  # The version was removed, and its files closed.

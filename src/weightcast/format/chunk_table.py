@@ -40,8 +40,12 @@ class ChunkRow(NamedTuple):
     def matches_content(self, content: memoryview) -> bool:
         """Detect accidental damage. Bytes from a peer need `digest` or `payload_digest` instead."""
         if self.checksum == _NO_CHECKSUM:
-            return hash_chunk(content) == self.digest
+            return self.matches_digest(content)
         return xxh3_128_digest(content) == self.checksum
+
+    def matches_digest(self, content: memoryview) -> bool:
+        """Also detect the changes of several words that keep `checksum`, in 3-5 times the time."""
+        return hash_chunk(content) == self.digest
 
 
 class UploadDigests(NamedTuple):

@@ -69,7 +69,7 @@ class ContentStore:
         if cache and held and hash_chunk(held.payload) != held.header.digest:
             cache.remove_payload(update_id, index)
         content = self.data.get_chunk(index)
-        if self._on_corruption and not self.table.get_row(index).matches_content(content):
+        if self._on_corruption and not self.table.get_row(index).matches_digest(content):
             self._on_corruption(index)
 
     def write_payload(self, index: int, header: PayloadHeader, payload: memoryview) -> bool:
@@ -98,7 +98,7 @@ class ContentStore:
             )
         else:
             decode_chunk(chunk, self.data, index, self.base)
-            is_intact = hash_chunk(self.data.get_chunk(index)) == row.digest
+            is_intact = row.matches_digest(self.data.get_chunk(index))
         if not is_intact:
             raise ChecksumMismatchError(
                 f"chunk {index=} does not rebuild to digest={row.digest.hex()} "
