@@ -110,13 +110,14 @@ def test_training_displaces_a_running_evaluation_from_the_only_reachable_slot():
         fleet.hosts[1].pin_counts.pop(1, None)
 
 
-@pytest.mark.parametrize(("unreachable_versions", "expected"), [({HEAD_VERSION}, [1]), (set(), [])])
+@pytest.mark.parametrize(("unreachable_addresses", "expected"), [(("h0:1",), [1]), ((), [])])
 async def test_gateway_reports_an_outage_for_its_running_evaluation(
-    monkeypatch, unreachable_versions, expected
+    monkeypatch, unreachable_addresses, expected
 ):
     sleep = AsyncMock(side_effect=[None, TimeoutError])
     monkeypatch.setattr(placement, "asyncio", MagicMock(sleep=sleep))
-    table = MagicMock(find_unreachable_versions=lambda: unreachable_versions)
+    table = MagicMock(find_unreachable_versions=set)
+    table.list_unreachable_addresses.return_value = unreachable_addresses
     queries = placement.PlacementQueries(None, MagicMock(head_version=HEAD_VERSION), table)
     queries.request_holder = MagicMock()
     trajectories = [

@@ -50,8 +50,10 @@ class PlacementQueries:
         """
         while True:
             await asyncio.sleep(QUERY_INTERVAL_SECONDS / 2)
+            if not self._table.list_unreachable_addresses(self._view.head_version):
+                continue
             versions = self._table.find_unreachable_versions()
-            for trajectory in trajectories if versions else ():
+            for trajectory in trajectories:
                 if (pin := trajectory.pin) is None or pin.version == self._view.head_version:
                     continue
                 if trajectory.is_evaluation or pin.version in versions:
