@@ -7,10 +7,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} counts as failed; its /health names the cause"
       - alert: WeightcastOriginUnreachable
-        expr: max(weightcast_agent_connected_origins) < 3 # The length of WEIGHTCAST_ORIGINS.
+        # 3 is the length of WEIGHTCAST_ORIGINS. A hung origin stays connected, but has no metrics.
+        expr: max(weightcast_agent_connected_origins) < 3 or (count(weightcast_origin_active) or vector(0)) < 3
         for: 1m
         annotations:
-          summary: "No agent reaches every origin; run `weightcast status`"
+          summary: "An origin is unreachable or hangs; run `weightcast status`"
       - alert: WeightcastOriginOutOfSpace
         expr: weightcast_origin_out_of_space == 1
         annotations:

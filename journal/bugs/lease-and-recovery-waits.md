@@ -8,9 +8,7 @@ Found by a model-run reader of the manual. Each has an expected failure in `test
 | A crash within a majority's restart delays publishing by a lease | The only copy of a lease may have been in the crashed origin, because another's saved table may predate a replacement |
 | A dead host delays a publish until its lease ends | A dead host looks like one that is cut off and still admits |
 | At a fast cadence, an outage of the origins ends admission after 5.8 s | The converse: a longer lease lengthens the previous wait. `--min-lease-seconds` selects the balance |
-| `revoke` waits 16 minutes for a lost or removed host | Its workers may generate for that long. A clean stop of the agent does not end them either |
-
-An origin also keeps about 100 bytes per version in memory, for request IDs and update IDs. Moving them to an index in SQLite needs a new log format, and a disk read in every vote.
+| `revoke` waits 16 minutes for a lost host | Its workers may generate for that long |
 
 ## Second examination
 
@@ -25,6 +23,7 @@ A model-run developer looked for a safe rule for each, again without code. In ea
 | A removed host has no worker | Its agent has stopped, and a worker still generates on the revoked version |
 
 Narrower cases could be fixed, and were not built. If the restarting origins stopped cleanly, their peers could confirm that no other incarnation has run since.
-An agent that stops after all its workers could tell the origins to forget its host. Both change the protocol that P2, P5 and revocation rest on.
+That changes the protocol that P2 and P5 rest on. A host that stops cleanly [no longer delays `revoke`](removed-host-delayed-revocation.md).
 
-The memory per version is 35 MB after a year at one version every 90 s, by calculation. Moving it to disk is possible, and was not tried.
+A crash within a majority's restart has a second design, also not built. Each origin would store a lower bound of its leased versions, and recovery would assume
+a lease on the lowest bound instead of version 1. Up to three publishes would then pass at once. But the grant to a lagging host would need an fsync, and would fail on a full disk.

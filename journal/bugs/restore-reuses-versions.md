@@ -9,3 +9,9 @@
   - Treating a missing lease marker as a restore. A crash or a reboot looks the same.
 - **What was fixed around it:** a rolled-back lease table is no longer trusted ([saved-leases.md](saved-leases.md)), so from version 5 on, no number is reused while a cut-off host still admits. A disk from before the restore cannot fork the log ([abandoned-disk-forks-log.md](abandoned-disk-forks-log.md)). State outside the origins prevents the loss of versions and revocations: use an archive URL.
 - **Tests:** `test_restore_of_every_origin_reuses_no_version_number`, `test_restore_of_every_origin_keeps_a_revocation` and `test_host_that_is_cut_off_stops_admitting_at_a_restore`, as expected failures.
+
+## Second examination
+
+Origins could sign each revocation with the publish token, so that a surviving host can return it without being trusted. That helps only if a host survives, and only after it
+has reconnected. If the revoked version is the restored head, the fleet would serve nothing, although the manual promises that it serves that head.
+A signed entry could return in the same way, but not the lost entries before it, nor weights that no host holds, and the log has no gaps. Neither was built.

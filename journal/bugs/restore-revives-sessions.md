@@ -7,3 +7,8 @@
   - Dropping the sessions of a directory that was copied, which its inode shows. It misses snapshots, and loses every session when all origins move to new disks.
   - Writing each deletion to the archive URL. It puts a storage write into every trajectory, and deletions would fail in an outage of the storage.
 - **Test:** `test_deleted_session_stays_deleted_after_a_restore_of_every_origin`, as an expected failure.
+
+## Second examination
+
+- Ending every earlier session at a restore contradicts `tests/faults/test_restore_faults.py`, which requires a session from before the backup to continue. It would abort open trajectories to refuse turns on deleted ones, which get their own version's weights.
+- Surviving gateways could send their deletions again. Each would keep them for `max_pin_seconds`, 600,000 in all at the brief's rate, and send them on every reconnection. Another gateway could still answer first, and a stopped one sends nothing. It was not built.

@@ -8,6 +8,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tests.support.cluster import wait_until
 from tests.support.http_api import publish_version
 from tests.support.operations import is_healthy, read_metrics, send_request
+from weightcast import roll_back_to
 from weightcast.errors import WeightcastError
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -86,3 +87,24 @@ def test_abort_alert_covers_every_abort_code():
     page = (REPOSITORY_DIRECTORY / "docs/http-api.md").read_text()
     codes = re.findall(r"^\| 410 \| `(\w+)`", page, re.MULTILINE)
     assert [code for code in codes if not re.fullmatch(pattern, code)] == ["session_expired"]
+
+
+@pytest.mark.parametrize("has_archive_url", [False, True])
+def test_rollback_does_not_raise_the_first_archived_version(
+    start_cluster, tmp_path, has_archive_url
+):
+    url = (tmp_path / "storage").as_uri() if has_archive_url else ""
+    cluster = start_cluster(origin_count=1, agent_count=0, gateway_count=0, archive_url=url)
+    (origin,) = cluster.origins
+    publish_version(1)
+    publish_version(2)
+    roll_back_to(roll_back_to(1).version)
+    origin.restart()
+    wait_until(lambda: is_healthy(cluster, origin))
+    assert read_metrics(cluster, origin)["weightcast_origin_archive_first_version"] == 1
+
+
+def test_alert_for_an_unreachable_origin_does_not_rely_only_on_connections():
+    alerts = (REPOSITORY_DIRECTORY / "deploy/prometheus/alerts.yaml").read_text()
+    (rule,) = (text for text in alerts.split("- alert: ") if "OriginUnreachable" in text)
+    assert "count(weightcast_origin_active)" in rule

@@ -46,6 +46,7 @@ class EvictedEntries:
         self._request_ids = _PackedStrings()
         self._update_ids = _PackedStrings()
         self.epochs = array("Q")  # Each publisher_epoch, without consecutive duplicates.
+        self.rollback_versions: dict[int, int] = {}  # By the version of each rollback.
 
     def __len__(self) -> int:
         return len(self._request_ids)
@@ -54,6 +55,8 @@ class EvictedEntries:
         assert entry.version == len(self) + 1, f"{entry.version=} does not follow {len(self)}"
         self._request_ids.append(entry.request_id)
         self._update_ids.append(entry.update_id)
+        if entry.rollback_version:
+            self.rollback_versions[entry.version] = entry.rollback_version
         if entry.publisher_epoch not in self.epochs[-1:]:
             self.epochs.append(entry.publisher_epoch)
 

@@ -135,6 +135,17 @@ class Replica:
             return self._evicted.get_update_id(version)
         return self._get_entry(version).update_id
 
+    def get_original_version(self, version: int) -> int:
+        """Return the lowest version that names the upload of `version`."""
+        while True:
+            if self._evicted and version <= len(self._evicted):
+                rollback_version = self._evicted.rollback_versions.get(version)
+            else:
+                rollback_version = self._get_entry(version).rollback_version
+            if not rollback_version:
+                return version
+            version = rollback_version
+
     def find_update_version(self, update_id: str) -> int | None:
         """Return the highest chosen version whose entry names `update_id`."""
         for entry in reversed(self.entries):

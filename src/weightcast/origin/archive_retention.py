@@ -68,6 +68,11 @@ class ArchiveRetention:
         """Return the oldest version with a pack here, or the one after the head if none has."""
         return min(self._find_stored_versions(), default=get_version(self._log.head) + 1)
 
+    def find_first_readable_version(self) -> int:
+        """Unlike in `find_first_stored_version`, a rollback's pack counts for its original too."""
+        versions = map(self._log.get_original_version, self._find_stored_versions())
+        return min(versions, default=get_version(self._log.head) + 1)
+
     def _find_stored_versions(self) -> Iterable[int]:
         for update_id in self._store.packs.keys() - self._versions.keys():
             self.get_version(update_id)

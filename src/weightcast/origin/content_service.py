@@ -219,7 +219,7 @@ class ContentService:
             used_bytes=self._store.used_bytes,
             limit_bytes=self._store.limit_bytes,
             pack_count=len(self._store.packs),
-            first_kept_version=self._retention.find_first_stored_version(),
+            first_kept_version=self._retention.find_first_readable_version(),
             first_protected_version=self._retention.horizon.first_protected_version,
             missing_version_count=self._count_missing_versions(awaits_silent_peers=False),
         )

@@ -227,6 +227,9 @@ class LogService:
         """`version` must be between 1 and the head's."""
         return self._replica.get_update_id(version)
 
+    def get_original_version(self, version: int) -> int:
+        return self._replica.get_original_version(version)
+
     def find_version(self, update_id: str) -> int | None:
         """Return the highest version that names `update_id`. It may scan every version."""
         return self._replica.find_update_version(update_id)

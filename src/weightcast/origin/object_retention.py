@@ -50,7 +50,7 @@ class ObjectRetention:
         self._peak_bytes = 0
         self._horizon = horizon  # The caller advances it.
         self._versions: dict[str, int] = {}  # Of the committed uploads that have objects.
-        self._first_kept_version = 1
+        self._original_versions: dict[str, int] = {}  # Of the readable ones, before any rollback.
         self._unread_version_bound = 1  # Earlier versions may go although their index is unread.
         self._held_versions: dict[str, int] = {}  # By update ID, as of the last removal.
         self._removal_token = removal_token
@@ -62,7 +62,7 @@ class ObjectRetention:
             used_bytes=self._count_used_bytes(),
             limit_bytes=self._limit_bytes,
             pack_count=len(self._catalog.packs),
-            first_kept_version=self._first_kept_version,
+            first_kept_version=min(self._original_versions.values(), default=1),
             first_protected_version=self._horizon.first_protected_version,
             missing_version_count=0,
         )
@@ -183,8 +183,15 @@ class ObjectRetention:
             for key, version in versions.items()
             if version
         }
-        kept_versions = filter(None, map(self._versions.get, self._catalog.packs))
-        self._first_kept_version = min(kept_versions, default=1)
+        self._original_versions = {
+            key: self._original_versions.get(key) or self._find_original_version(key)
+            for key in self._versions.keys() & self._catalog.packs
+        }
+
+    def _find_original_version(self, update_id: str) -> int:
+        version = self._log.find_version(update_id)
+        assert version is not None, f"{update_id=} is not committed"
+        return self._log.get_original_version(version)
 
     def _update_unread_version_bound(self, dropped_ids: set[str]) -> None:
         """An index may become readable again, and may name any other unread one as its base.
