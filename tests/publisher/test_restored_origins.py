@@ -19,6 +19,7 @@ from weightcast.archive.messages import BeginUpload
 from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
 from weightcast.log.client import LogClient
 from weightcast.publisher import log_writer
+from weightcast.system.randomness import private_random
 from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
@@ -89,7 +90,7 @@ def test_new_publisher_with_an_earlier_clock_fences_the_survivor(
 
 def test_publishers_with_earlier_clocks_take_different_epochs(restore_origins, monkeypatch):
     monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
-    monkeypatch.setattr(random, "randint", random.Random(0).randint)
+    monkeypatch.setattr(private_random, "randint", random.Random(0).randint)
     test_publisher_that_starts_after_the_restore_fences_the_survivor(restore_origins)
 
 

@@ -34,6 +34,7 @@ from weightcast.broadcast.state.topology import STRIPE_COUNT
 from weightcast.format.encoding import Encoding
 from weightcast.store.content import ContentStore
 from weightcast.store.interface import PayloadHeader
+from weightcast.system.randomness import private_random
 
 REAL_TIMEOUT_SECONDS = 280.0
 RESULT_FILE_NAME = "result.json"
@@ -93,7 +94,8 @@ def _count_payloads(counts: Counter[str]) -> None:
 def _simulate(run: Run, is_verbose: bool) -> Result:
     gc.disable()  # A collection runs finalizers, at a time that depends on earlier allocations.
     kernel.generator.seed(f"kernel-{run.seed}")
-    random.seed(f"processes-{run.seed}")
+    private_random.seed(f"processes-{run.seed}")
+    random.seed(f"libraries-{run.seed}")
     if run.defect is not None:
         inject_defect(run.defect, pytest.MonkeyPatch())
     scenario = (SCENARIOS | CONVERGENCE_SCENARIOS | IN_PLACE_SCENARIOS | REPLICA_SCENARIOS)[

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 import time
 from collections.abc import Callable
 from typing import Protocol
@@ -21,6 +20,7 @@ from weightcast.fleet.timing import (
     compute_heartbeat_interval,
     compute_min_heartbeat_interval,
 )
+from weightcast.system.randomness import private_random
 from weightcast.system.runtime import wait_for_event
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
@@ -103,7 +103,7 @@ class FleetReporter:
                     logger.debug("heartbeat failed: origin=%s error=%r", origin.address, error)
             self._record_summary(index, summary)
             interval_seconds = compute_heartbeat_interval(self._host_count)
-            await wait_for_event(is_due, interval_seconds * random.uniform(0.8, 1.0))
+            await wait_for_event(is_due, interval_seconds * private_random.uniform(0.8, 1.0))
 
     async def _report_changes(self) -> None:
         reported_key: object = None

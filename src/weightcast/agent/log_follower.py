@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 import secrets
 from collections.abc import Callable
 
@@ -21,6 +20,7 @@ from weightcast.log.messages import (
     WatchLog,
 )
 from weightcast.log.rounds import Quorum
+from weightcast.system.randomness import private_random
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.system.tasks import run_all
 from weightcast.transport.connection import Connection
@@ -164,7 +164,9 @@ class LogFollower:
                 durations.renewal_seconds = get_boot_seconds() - start_seconds
                 if not is_renewed:
                     delay_seconds = min(MAX_RETRY_SECONDS, interval_seconds / 4)
-            await wait_for_event(self._renewal_requested, delay_seconds * random.uniform(0.5, 1))
+            await wait_for_event(
+                self._renewal_requested, delay_seconds * private_random.uniform(0.5, 1)
+            )
 
     def _set_admission(self, deadline_boot_seconds: float, refusal_code: str) -> None:
         if deadline_boot_seconds:
@@ -187,7 +189,7 @@ class LogFollower:
             except WeightcastError as error:
                 logger.warning("cannot confirm the head, retrying: error=%r", str(error))
                 self._confirmation_requested.set()
-                await asyncio.sleep(MAX_RETRY_SECONDS * random.uniform(0.5, 1))
+                await asyncio.sleep(MAX_RETRY_SECONDS * private_random.uniform(0.5, 1))
                 continue
             self._confirmations |= {c: True for c in connections if c in self._confirmations}
             self._advance_head(head)

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 import time
 from typing import NamedTuple
 
@@ -29,6 +28,7 @@ from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry, get_version
+from weightcast.system.randomness import private_random
 from weightcast.system.runtime import wait_for_event
 from weightcast.transport.metrics import DurationHistogram
 from weightcast.transport.persistent import OriginConnections
@@ -119,7 +119,7 @@ class Updater:
                         logger.error("cannot update, retrying: error=%r", str(error))
                     self._update_error = str(error)
                     self._host.set_update_error(self._update_error)
-                    await asyncio.sleep(RETRY_SECONDS * random.uniform(0.5, 1.0))
+                    await asyncio.sleep(RETRY_SECONDS * private_random.uniform(0.5, 1.0))
 
     async def _adopt_versions(self, stored_versions: list[tuple[LogEntry, VersionData]]) -> None:
         """Keep what a previous agent left, if the log confirms it."""

@@ -1,7 +1,6 @@
 """Archive requests that fail over between origins."""
 
 import asyncio
-import random
 import time
 from collections.abc import Collection
 
@@ -24,6 +23,7 @@ from weightcast.errors import (
     VersionUnavailableError,
     WeightcastError,
 )
+from weightcast.system.randomness import private_random
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.connection import ReplyT
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
@@ -56,7 +56,7 @@ async def _call_origin(
 class ArchiveClient:
     def __init__(self, origins: OriginConnections) -> None:
         self._config = origins.config
-        self._origins = random.sample(list(origins), len(origins))  # Spreads readers' load.
+        self._origins = private_random.sample(list(origins), len(origins))  # Spreads readers' load.
 
     async def call_any(
         self,

@@ -6,7 +6,6 @@ The gateway and the Python `Client` are both thin layers over this class.
 import asyncio
 import logging
 import math
-import random
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager
@@ -42,6 +41,7 @@ from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 from weightcast.sessions.client import SessionClient
 from weightcast.sessions.messages import EVALUATION_ID_PREFIX, SessionRecord
 from weightcast.sessions.origin_clocks import OriginClocks
+from weightcast.system.randomness import private_random
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.persistent import OriginConnections
@@ -383,7 +383,7 @@ class Dispatcher:
         search.first_wait_seconds = min(search.first_wait_seconds, get_boot_seconds())
         self.waiting_count += 1
         try:
-            await asyncio.sleep(search.delay_seconds * random.uniform(0.5, 1.0))
+            await asyncio.sleep(search.delay_seconds * private_random.uniform(0.5, 1.0))
         finally:
             self.waiting_count -= 1
         search.delay_seconds = min(2 * search.delay_seconds, MAX_RETRY_DELAY_SECONDS)

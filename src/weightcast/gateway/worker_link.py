@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import logging
-import random
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -21,6 +20,7 @@ from weightcast.errors import (
     RequestRefusedError,
 )
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
+from weightcast.system.randomness import private_random
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import cancel_tasks, create_logged_task
 from weightcast.transport.http_connector import create_connector
@@ -157,7 +157,7 @@ class WorkerLink:
                     exc_info=None if isinstance(error, CONNECTION_ERRORS) else error,
                 )
             self._fail_attempts(f"worker {self._worker.address} was lost: {cause}", error is None)
-            await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
+            await asyncio.sleep(delay_seconds * private_random.uniform(0.5, 1.0))
             delay_seconds, previous_cause = min(2 * delay_seconds, MAX_REDIAL_DELAY_SECONDS), cause
 
     def _fail_attempts(self, message: str, is_silent: bool) -> None:

@@ -1,7 +1,6 @@
 """Runs the log's operations over the connections to the origins."""
 
 import asyncio
-import random
 import time
 from collections.abc import Awaitable, Callable
 from typing import cast
@@ -19,6 +18,7 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.log.rounds import Backoff, Operation, ResultT, Round
+from weightcast.system.randomness import private_random
 from weightcast.system.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
@@ -160,10 +160,10 @@ class _Execution:
             self._straggler_wait_seconds = min(2 * self._straggler_wait_seconds, max_seconds)
 
     def compute_backoff_seconds(self, backoff: Backoff) -> float:
-        delay_seconds = self._backoff_seconds * random.uniform(0.5, 1.5)
+        delay_seconds = self._backoff_seconds * private_random.uniform(0.5, 1.5)
         self._backoff_seconds = min(2 * self._backoff_seconds, MAX_BACKOFF_SECONDS)
         if backoff.is_contended:
-            round_count = random.uniform(0, MAX_CONTENTION_ROUND_COUNT)
+            round_count = private_random.uniform(0, MAX_CONTENTION_ROUND_COUNT)
             delay_seconds += round_count * self._slowest_reply_seconds
         self._slowest_reply_seconds = 0.0
         return delay_seconds

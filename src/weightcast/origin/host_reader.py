@@ -1,7 +1,6 @@
 """Reads chunks that the archive has lost from the hosts that still hold their version."""
 
 import contextlib
-import random
 import time
 
 import numpy
@@ -16,6 +15,7 @@ from weightcast.format.encoding import EncodedChunk
 from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
 from weightcast.origin.log_service import LogService
 from weightcast.store.interface import PayloadHeader
+from weightcast.system.randomness import private_random
 from weightcast.system.runtime import wait_for_event
 from weightcast.transport.persistent import OriginConnections
 
@@ -75,7 +75,7 @@ class HostReader:
             roster = await self._peers[self._origin_index].call(
                 ReadRoster(), RosterUpdate, timeout_seconds=ROSTER_TIMEOUT_SECONDS
             )
-            for report in random.sample(roster.reports, len(roster.reports)):
+            for report in private_random.sample(roster.reports, len(roster.reports)):
                 for resident in report.state.versions:
                     if 1 <= resident.version <= self._log.chosen_version:
                         update_id = self._log.get_update_id(resident.version)

@@ -1,9 +1,9 @@
 """The fleet as the archive needs it: the versions that it pins, and the hosts that hold them."""
 
 import math
-import random
 
 from weightcast.origin.fleet_service import FleetService
+from weightcast.system.randomness import private_random
 from weightcast.system.runtime import get_boot_seconds
 
 ROSTER_SCAN_INTERVAL_SECONDS = 0.25  # A scan takes time in proportion to the fleet's size.
@@ -32,7 +32,7 @@ class PinnedVersions:
     def find_holder_addresses(self, version: int) -> list[str]:
         """Return a random agent for each partition of `version` that any holds."""
         reports = list(self._fleet.roster.reports.values())
-        random.shuffle(reports)
+        private_random.shuffle(reports)
         addresses = {
             report.state.partition: report.address
             for report in reports

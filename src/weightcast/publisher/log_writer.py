@@ -1,7 +1,6 @@
 """A publisher's use of the manifest log: retries, the schema check, its epoch, and the commit."""
 
 import contextlib
-import random
 import time
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -14,6 +13,7 @@ from weightcast.log.entry import LogEntry
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.schema_check import SchemaCheck
 from weightcast.publisher.snapshot import Snapshot
+from weightcast.system.randomness import private_random
 from weightcast.transport.persistent import OriginConnections
 
 # Publishers whose clocks are behind the same restored epoch rarely take equal ones.
@@ -68,7 +68,7 @@ class LogWriter:
             # a new publisher still exceeds those, and never shares one with one that survived.
             self._epoch = await self._log.acquire_epoch(
                 min_epoch=int(1000 * time.time()),
-                increment=random.randint(1, MAX_EPOCH_INCREMENT),
+                increment=private_random.randint(1, MAX_EPOCH_INCREMENT),
                 timeout_seconds=request.remaining_seconds,
             )
             await self._read_previous_epochs(request)

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 import time
 from collections.abc import Callable, Iterator
 from typing import Self
@@ -11,6 +10,7 @@ import msgspec
 
 from weightcast.config import ClusterConfig
 from weightcast.errors import AuthenticationError, ConnectionFailedError, WeightcastError
+from weightcast.system.randomness import private_random
 from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import create_logged_task
 from weightcast.transport.connection import Connection, ReplyT, dial
@@ -122,7 +122,7 @@ class PersistentConnection:
                 self._disconnection_seconds = time.monotonic()
                 if time.monotonic() - connect_time > MAX_REDIAL_DELAY_SECONDS:
                     delay_seconds = MIN_REDIAL_DELAY_SECONDS
-            await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.0))
+            await asyncio.sleep(delay_seconds * private_random.uniform(0.5, 1.0))
             delay_seconds = min(2 * delay_seconds, MAX_REDIAL_DELAY_SECONDS)
 
 

@@ -4,10 +4,10 @@ The worker follows its assignment, but has its own deadline, so P4 does not depe
 """
 
 import math
-import random
 
 from weightcast.engines.registry import DEFAULT_RELOAD_DEADLINE_SECONDS
 from weightcast.errors import ConfigurationError
+from weightcast.system.randomness import private_random
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.link import EngineNotice
 from weightcast.versions.state import EngineAction, EngineAssignment
@@ -156,4 +156,6 @@ class ReloadSchedule:
         window_seconds = self._end_boot_seconds - self.reload_seconds - now
         if deadline == math.inf or self._assignment is None:
             window_seconds = min(window_seconds, FALLBACK_RELOAD_COUNT * self.reload_seconds)
-        self._start_boot_seconds = now + random.uniform(MIN_WINDOW_SHARE, 1.0) * window_seconds
+        self._start_boot_seconds = (
+            now + private_random.uniform(MIN_WINDOW_SHARE, 1.0) * window_seconds
+        )

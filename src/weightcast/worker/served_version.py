@@ -3,12 +3,12 @@
 import asyncio
 import logging
 import math
-import random
 from collections.abc import Callable
 
 from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
 from weightcast.engines.replica import open_model
 from weightcast.errors import ErrorCode, OperationTimeoutError, WeightcastError
+from weightcast.system.randomness import private_random
 from weightcast.system.runtime import get_boot_seconds, run_until_stopped
 from weightcast.system.tasks import create_logged_task
 from weightcast.versions.pin import VersionPin
@@ -145,7 +145,7 @@ class ServedVersion:
             # The longest go first: they have to move anyway, and the others may finish here.
             movable.sort(key=lambda item: item.remaining_token_count, reverse=True)
             for index, generation in enumerate(movable):
-                fraction = (index + random.random()) / len(movable)
+                fraction = (index + private_random.random()) / len(movable)
                 start = now + fraction * (handoff_boot_seconds - now)
                 start = max(start, start_boot_seconds)
                 generation.schedule_handoff(start, handoff_boot_seconds, code, message)

@@ -3,7 +3,6 @@
 import contextlib
 import logging
 import os
-import random
 import re
 import secrets
 import shutil
@@ -23,6 +22,7 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.system.directories import sync_directory
+from weightcast.system.randomness import private_random
 
 if TYPE_CHECKING:
     from obstore.store import ObjectStore
@@ -77,7 +77,7 @@ def retry_until(operation: Callable[[], ResultT], is_expired: Callable[[], bool]
             if is_expired():
                 raise
             logger.warning("retrying a storage request: error=%r", str(error))
-        time.sleep(delay_seconds * random.uniform(0.5, 1.0))
+        time.sleep(delay_seconds * private_random.uniform(0.5, 1.0))
         delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
 
 
