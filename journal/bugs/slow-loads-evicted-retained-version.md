@@ -9,3 +9,6 @@
 - **Cost:** on such a host, the next download follows the load instead of overlapping it, and the host relays nothing of it meanwhile.
 - **Not fixed:** a replica's load can itself wait for a member's download, and a `LocalVersions` process needs the head at once. Those hosts do not wait, and need a fourth slot.
 - **Tests:** `tests/agent/test_deferred_update.py`.
+- **Tried later:** waiting beside a `LocalVersions` process too (one run each). With loads of 7 s every 5 s, the request finished in 25 s instead of stalling, and that process was never refused.
+  With a publish every second, it stalled either way. Not adopted: that process would get each version up to one whole load later, and P4 ranks above P8. A limit to short loads may be a net gain, and was not tried.
+  The expected failure is `test_slow_load_evicts_no_retained_version_beside_a_process_with_pins`.

@@ -8,5 +8,5 @@
 - **A regression of the first version:** it applied any relayed report, also after a disconnect. A host that stopped just after its start then stayed for 3 s more,
   and `test_disconnected_and_silent_hosts_leave_the_topology` failed once.
 - **Cost:** a host that really stops during the call delays it by that timeout, 3 s up to 1,500 hosts.
-- **Not covered:** a call that starts between the close of a link and the next relayed heartbeat does not know the host until then.
+- **Fixed separately:** [a call that starts just after a link has closed](wait-for-fleet-started-after-reset.md).
 - **Tests:** `test_relayed_report_replaces_that_of_a_link_that_has_gone_silent`, `test_departed_worker_that_was_not_ready_counts_until_its_host_could_have_returned`.

@@ -1,7 +1,7 @@
 """Real origin processes, with simulated hosts that run the real reporter and controller."""
 
 import asyncio
-from unittest.mock import MagicMock
+from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
@@ -10,20 +10,21 @@ from tests.support.fleet import SimulatedHost
 from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.retention import RetentionController
 from weightcast.broadcast.state.topology import ORIGINS
-from weightcast.errors import ConnectionFailedError
+from weightcast.errors import ConnectionFailedError, OperationTimeoutError
 from weightcast.fleet.messages import (
     Heartbeat,
     HostReport,
     ReadRoster,
     RosterUpdate,
 )
+from weightcast.fleet.readiness import ReadinessTracker, wait_for_fleet
 from weightcast.fleet.view import FleetView
 from weightcast.origin import fleet_service
 from weightcast.sessions.client import SessionClient
 from weightcast.sessions.messages import SessionRecord, SessionRecords, WriteSession
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
-from weightcast.versions.state import HostState
+from weightcast.versions.state import HostState, WorkerState
 
 
 class SimulatedAgent:
@@ -220,6 +221,37 @@ async def test_relayed_report_replaces_that_of_a_link_that_has_gone_silent(tmp_p
     service._clock_seconds = 3.25
     service._remove_silent_hosts()
     assert service.roster.reports == {"cut-off:1": report}
+
+
+async def test_new_reader_counts_a_host_whose_link_has_just_closed(tmp_path, monkeypatch):
+    monkeypatch.setattr(fleet_service, "SessionService", MagicMock())
+    service = fleet_service.FleetService(
+        None, "", MagicMock(), [], MagicMock(settings=None, head=None), tmp_path
+    )
+    state = HostState(2, is_admitting=True, workers=(WorkerState("reset:2", serving_version=1),))
+    service._handle_heartbeat(link := MagicMock(), Heartbeat(HostReport("reset:1", "", state)))
+    service._unlink_connection(link)
+    for service._clock_seconds, expected_count in ((2.75, 1), (3.25, 0)):
+        service._remove_silent_hosts()
+        view = FleetView([])
+        view._apply_update(await service._read_roster(link, ReadRoster()))
+        readiness = ReadinessTracker(2).update_readiness(view.hosts, 0.0, view.take_departures())
+        assert (view.hosts, readiness.worker_count) == ({}, expected_count)
+        assert view.take_departures() == []
+
+
+async def test_wait_for_fleet_counts_the_departures_in_its_snapshot(monkeypatch):
+    def create_report(version):
+        workers = (WorkerState(f"h{version}:2", serving_version=version),)
+        return HostReport(f"h{version}:1", "", HostState(2, is_admitting=True, workers=workers))
+
+    view = MagicMock(hosts={"h2:1": create_report(2)}, run=asyncio.Event().wait, is_stale=False)
+    view.take_departures.return_value = [create_report(1)]
+    monkeypatch.setattr("weightcast.fleet.readiness.FleetView", lambda _: view)
+    monkeypatch.setattr("weightcast.fleet.readiness.OriginConnections", MagicMock())
+    monkeypatch.setattr("weightcast.fleet.readiness.LogClient", lambda _: AsyncMock())
+    with pytest.raises(OperationTimeoutError, match="1 of 2 workers"):
+        await wait_for_fleet(None, 2, 1.0, 0.01)
 
 
 async def test_gateway_that_cannot_reach_the_planner_gets_a_version_reloaded(fleet):

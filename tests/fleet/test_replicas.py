@@ -143,6 +143,21 @@ def test_origin_that_resumes_planning_sends_nothing_from_its_last_round():
     assert planner.get_plan(member.address).retained_versions == (1,)
 
 
+@pytest.mark.parametrize(("member_version", "expected_address"), [(2, ""), (1, "a0x:2")])
+def test_standby_below_the_served_version_leads_only_after_a_restore(
+    member_version, expected_address
+):
+    leader, member, standby = create_replica_with_standby()
+    lagging_standby = replace(standby, state=replace(standby.state, current_version=1))
+    planner = create_planner(leader, member, lagging_standby)
+    planner.remove_host(leader.address)
+    member = create_report("a", 1, {member_version: 0})
+    for report, address in ((member, expected_address), (standby, "a0x:2")):
+        planner.update_host(report, is_follower=True, adopts_plan=False)
+        planner.update_plans(())
+        assert planner.get_leader_address(member.address) == address
+
+
 def test_standby_worker_on_the_leaders_host_gets_no_assignment():
     leader, member, standby = create_replica_with_standby()
     workers = leader.state.workers + standby.state.workers

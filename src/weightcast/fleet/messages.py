@@ -131,6 +131,8 @@ class RosterUpdate(msgspec.Struct, frozen=True):
     settings: ClusterSettings | None
     session_counts: dict[int, int]  # Open sessions by version.
     revoked_versions: tuple[int, ...] = ()
+    # In a snapshot: of the hosts that have disconnected, but have not been silent for the timeout.
+    departed_reports: list[HostReport] = []
 
 
 class RequestVersion(msgspec.Struct, frozen=True):

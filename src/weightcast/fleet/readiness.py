@@ -64,14 +64,19 @@ class ReadinessTracker:
         self._recent_reports: dict[str, tuple[HostReport, float]] = {}  # Each with its expiry.
 
     def update_readiness(
-        self, hosts: Mapping[str, HostReport], now_seconds: float
+        self,
+        hosts: Mapping[str, HostReport],
+        now_seconds: float,
+        departed_reports: Collection[HostReport] = (),
     ) -> FleetReadiness:
+        """`departed_reports` are of hosts that may have left before the first call."""
+        expiry_seconds = now_seconds + compute_silence_timeout(len(hosts))
+        self._recent_reports |= {r.address: (r, expiry_seconds) for r in departed_reports}
         departures = {
             address: (report, expiry_seconds)
             for address, (report, expiry_seconds) in self._recent_reports.items()
             if address not in hosts and now_seconds < expiry_seconds
         }
-        expiry_seconds = now_seconds + compute_silence_timeout(len(hosts))
         self._recent_reports = departures | {a: (r, expiry_seconds) for a, r in hosts.items()}
         readiness = compute_readiness(hosts.values(), self._version)
         departed = compute_readiness([report for report, _ in departures.values()], self._version)
@@ -94,7 +99,8 @@ async def wait_for_fleet(
         view_task = create_logged_task(view.run())
         try:
             while True:
-                readiness = tracker.update_readiness(view.hosts, now := time.monotonic())
+                now = time.monotonic()
+                readiness = tracker.update_readiness(view.hosts, now, view.take_departures())
                 worker_count = max(1, readiness.worker_count)
                 if readiness.ready_count / worker_count >= fraction:
                     return

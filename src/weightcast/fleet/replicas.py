@@ -140,6 +140,27 @@ class _Replica:
     plan: RetentionPlan | None = None
     leader_address: str = ""  # While it is empty, the members keep their links.
     takeover_seconds: float = math.inf  # Finite while their leader is unreported.
+    served_version: int = 0  # The newest on which it has admitted requests.
+
+    def record_report(self, report: HostReport) -> None:
+        self.reports[report.address] = report
+        state = report.state
+        if state.linked_leader_addresses:
+            versions = [worker.serving_version for worker in state.workers]
+            self.served_version = max([self.served_version, *versions])
+        if state.current_version < self.served_version:  # A restore of the log lowers all hosts.
+            newest_version = max(item.state.current_version for item in self.reports.values())
+            self.served_version = min(self.served_version, newest_version)
+
+    def list_eligible_hosts(self) -> list[HostReport]:
+        """Omit a host whose process would admit an older version if it became the leader (P3)."""
+        return [
+            report
+            for report in self.reports.values()
+            if report.state.partition.index
+            or report.state.linked_leader_addresses
+            or report.state.current_version >= self.served_version
+        ]
 
 
 class ReplicaPlanner:
@@ -164,7 +185,7 @@ class ReplicaPlanner:
             self._planner.update_host(report, is_follower=is_follower, adopts_plan=adopts_plan)
             return
         replica = self._replicas.setdefault(key, _Replica())
-        replica.reports[address] = report
+        replica.record_report(report)
         replica.follower_addresses.discard(address)
         if is_follower:
             replica.follower_addresses.add(address)
@@ -237,7 +258,7 @@ class ReplicaPlanner:
         """Pass the replica to the planner; return whether its hosts' assignment has changed."""
         replica = self._replicas[key]
         previous = replica.plan, replica.leader_address
-        hosts = select_hosts(replica.reports.values())
+        hosts = select_hosts(replica.list_eligible_hosts())
         leader = find_leader(hosts)
         count = leader.state.partition.count if leader else 0
         members = [report for p, report in hosts.items() if p.index and p.count == count]

@@ -20,6 +20,8 @@ class Roster:
         self._change_sequences: OrderedDict[str, int] = OrderedDict()
         self._removal_sequences: OrderedDict[str, int] = OrderedDict()
         self._heartbeat_times: OrderedDict[str, float] = OrderedDict()
+        # The last report of each removed host that may be about to return.
+        self._departures: dict[str, tuple[HostReport, float]] = {}  # With its heartbeat's time.
         # Hosts keep the interval that they last computed, so after the fleet shrinks the silence
         # timeout follows only once they have all been heard again.
         self._peak_host_count = 0
@@ -39,22 +41,33 @@ class Roster:
         self.reports[address] = report
         self._sequence += 1
         self._removal_sequences.pop(address, None)
+        self._departures.pop(address, None)
         self._change_sequences[address] = self._sequence
         self._change_sequences.move_to_end(address)
         return True
 
     def remove_host(self, address: str) -> None:
-        del self.reports[address], self._change_sequences[address], self._heartbeat_times[address]
+        self._departures[address] = self.reports.pop(address), self._heartbeat_times.pop(address)
+        del self._change_sequences[address]
         self._sequence += 1
         self._removal_sequences[address] = self._sequence
         if len(self._removal_sequences) > MAX_REMOVED_COUNT:
             _, self._min_readable_sequence = self._removal_sequences.popitem(last=False)
 
+    def list_departed_reports(self) -> list[HostReport]:
+        return [report for report, _ in self._departures.values()]
+
     def find_silent_hosts(self, now_seconds: float) -> list[str]:
+        """Also forgets the departed hosts that have been silent for as long."""
         timeout_seconds = compute_silence_timeout(max(self._peak_host_count, len(self.reports)))
         peak_age_seconds = now_seconds - self._peak_seconds
         if len(self.reports) >= self._peak_host_count or peak_age_seconds > timeout_seconds:
             self._peak_host_count, self._peak_seconds = len(self.reports), now_seconds
+        self._departures = {
+            address: item
+            for address, item in self._departures.items()
+            if now_seconds - item[1] <= timeout_seconds
+        }
         silent_items = itertools.takewhile(
             lambda item: now_seconds - item[1] > timeout_seconds, self._heartbeat_times.items()
         )

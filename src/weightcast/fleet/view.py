@@ -59,6 +59,7 @@ class FleetView:
         # Hosts that were missing from the last snapshot may still be connecting to its origin.
         self._unconfirmed_addresses: set[str] = set()
         self._confirmation_deadline = 0.0
+        self._departed_reports: list[HostReport] = []
         self._host_callbacks: list[Callable[[str, HostReport | None], object]] = []
 
     @property
@@ -73,6 +74,11 @@ class FleetView:
     def add_host_callback(self, callback: Callable[[str, HostReport | None], object]) -> None:
         """Call `callback(address, report)` for each change; `report` is None if the host left."""
         self._host_callbacks.append(callback)
+
+    def take_departures(self) -> list[HostReport]:
+        """Return, once, the reports of the hosts that left just before the last snapshot."""
+        reports, self._departed_reports = self._departed_reports, []
+        return reports
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -166,6 +172,7 @@ class FleetView:
         self.revoked_versions = update.revoked_versions
         self.settings = update.settings or self.settings
         if update.is_snapshot:
+            self._departed_reports = update.departed_reports
             self._unconfirmed_addresses = set(self.hosts)
             self._confirmation_deadline = time.monotonic() + compute_silence_timeout(
                 len(self.hosts)

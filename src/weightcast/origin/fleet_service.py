@@ -261,14 +261,18 @@ class FleetService:
         if message.cursor == self.roster.cursor:
             self._roster_changed.clear()
             await wait_for_event(self._roster_changed, min(MAX_WAIT_SECONDS, message.wait_seconds))
+        is_snapshot, reports, removed_addresses = self.roster.read_changes(message.cursor)
         return RosterUpdate(
             self.roster.cursor,
-            *self.roster.read_changes(message.cursor),
+            is_snapshot,
+            reports,
+            removed_addresses,
             self.get_summary(),
             get_version(self._log.head),
             self._log.settings,
             self._get_session_counts(),
             self._log.revoked_versions,
+            self.roster.list_departed_reports() if is_snapshot else [],
         )
 
     def _handle_version_request(
