@@ -22,7 +22,7 @@ FINGERPRINTS = {
     4: "d4a1e53b15a199aa",
     5: "122179afdf1bbf32",
     6: "a90f9545716d0bd6",
-    7: "f6f799cf3cea555f",
+    7: "aa29c5bd1cb43bac",
 }
 OTHER_MODULES = (
     "format.chunk_table",
