@@ -47,7 +47,9 @@ def compute_readiness(reports: Collection[HostReport], version: int) -> FleetRea
             if worker.serving_version >= version and not refusal_code:
                 readiness.ready_count += 1
                 continue
-            readiness.failed_count += worker.error_version >= version
+            readiness.failed_count += (
+                worker.error_version >= version and not worker.is_engine_unreachable
+            )
             state = refusal_code or f"serving_version={worker.serving_version}"
             readiness.causes[worker.engine_error or host.update_error or state] += 1
     return readiness

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import logging
 import math
-import random
 import secrets
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
@@ -34,6 +33,7 @@ from weightcast.log.recovery import Recovery, catch_up, record_checkpoint, resol
 from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
 from weightcast.log.rounds import Backoff, Operation, Quorum, ResultT, run_round
 from weightcast.log.storage import LogStorage
+from weightcast.system.randomness import private_random
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.system.tasks import detect_write_stall, run_all
 from weightcast.system.threads import ThreadPool
@@ -519,7 +519,7 @@ class LogService:
                 self._is_revocation_deferred = False
                 self._notify_watchers(self._watchers)
             seconds = RESOLUTION_DELAY_SECONDS if undecided_version else REPAIR_INTERVAL_SECONDS
-            await wait_for_event(self._repair_requested, seconds * random.uniform(0.5, 1.5))
+            await wait_for_event(self._repair_requested, seconds * private_random.uniform(0.5, 1.5))
 
     async def _record_checkpoints(self, quorum: Quorum) -> None:
         """The next vote, repair or stop stores each one."""

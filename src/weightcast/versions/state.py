@@ -98,6 +98,8 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
         """Whether it has stopped reporting to its agent, as when it is paused or hangs."""
         return self.refusal_code == ErrorCode.WORKER_LOST
 
+    is_engine_unreachable: bool = False  # In every attempt to load `error_version`.
+
     @property
     def demand_count(self) -> int:
         """The number of requests for which the planner keeps `engine_version`."""

@@ -225,6 +225,7 @@ class Executor:
             refusal_code=refusal.code if refusal else "",
             engine_error=self._stall_message or self._failures.unresolved_message,
             error_version=self._failures.unresolved_version,
+            is_engine_unreachable=self._failures.is_engine_unreachable,
             loading_version=loading.version if loading else 0,
             loaded_version=serving.version if serving else 0,
             failed_version=self._find_failed_version(serving.version if serving else 0),

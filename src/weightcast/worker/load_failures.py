@@ -15,6 +15,7 @@ class LoadFailure(NamedTuple):
     load_seconds: float
     retry_delay_seconds: float
     retry_boot_seconds: float
+    is_unreachable: bool  # No attempt has reached the engine, so the version is not the cause.
 
 
 class LoadFailures:
@@ -23,6 +24,11 @@ class LoadFailures:
         self.unresolved_load_seconds = 0.0
         self.unresolved_version = 0
         self._failures: dict[int, LoadFailure] = {}  # By version, the latest last.
+
+    @property
+    def is_engine_unreachable(self) -> bool:
+        failure = self._failures.get(self.unresolved_version)
+        return failure is not None and failure.is_unreachable
 
     def get_failure(self, version: int) -> LoadFailure | None:
         return self._failures.get(version)
@@ -41,13 +47,16 @@ class LoadFailures:
             and failure.retry_boot_seconds + failure.load_seconds > min_seconds
         ]
 
-    def record_failure(self, version: int, message: str, load_seconds: float = 0.0) -> None:
+    def record_failure(
+        self, version: int, message: str, load_seconds: float = 0.0, *, is_unreachable: bool = False
+    ) -> None:
         delay_seconds = MIN_RETRY_DELAY_SECONDS
         if (previous := self._failures.pop(version, None)) is not None:
             delay_seconds = min(2 * previous.retry_delay_seconds, MAX_RETRY_DELAY_SECONDS)
+            is_unreachable &= previous.is_unreachable
         retry_boot_seconds = get_boot_seconds() + delay_seconds
         self._failures[version] = LoadFailure(
-            message, load_seconds, delay_seconds, retry_boot_seconds
+            message, load_seconds, delay_seconds, retry_boot_seconds, is_unreachable
         )
         if len(self._failures) > MAX_FAILURE_COUNT:
             del self._failures[next(iter(self._failures))]

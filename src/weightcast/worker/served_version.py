@@ -7,7 +7,12 @@ from collections.abc import Callable
 
 from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
 from weightcast.engines.replica import open_model
-from weightcast.errors import ErrorCode, OperationTimeoutError, WeightcastError
+from weightcast.errors import (
+    ConnectionFailedError,
+    ErrorCode,
+    OperationTimeoutError,
+    WeightcastError,
+)
 from weightcast.system.randomness import private_random
 from weightcast.system.runtime import get_boot_seconds, run_until_stopped
 from weightcast.system.tasks import create_logged_task
@@ -183,7 +188,10 @@ class ServedVersion:
             if self.is_loaded and service_seconds >= MAX_RETRY_DELAY_SECONDS:
                 self._failures.forget_failure(self.version)  # It is not in a crash loop.
             if self.pin.is_valid():  # Otherwise the number can return with other files.
-                self._failures.record_failure(self.version, message, self.load_seconds)
+                is_unreachable = isinstance(error, ConnectionFailedError)
+                self._failures.record_failure(
+                    self.version, message, self.load_seconds, is_unreachable=is_unreachable
+                )
             self._on_change()
             for generation in [] if self.is_loaded else list(self.generations):
                 if generation.request.can_hand_off:  # Its gateway must not take it for the cause.

@@ -10,7 +10,7 @@ import aiohttp
 import msgspec
 
 from weightcast.config import MIB
-from weightcast.errors import WeightcastError
+from weightcast.errors import ConnectionFailedError, WeightcastError
 from weightcast.transport.http_connector import create_connector
 
 ReplyT = TypeVar("ReplyT")
@@ -31,6 +31,10 @@ class ServerError(WeightcastError):
     def __init__(self, message: str, status: int = 0) -> None:
         super().__init__(message)
         self.status = status  # 0 unless the server reported the error.
+
+
+class ServerUnreachableError(ServerError, ConnectionFailedError):
+    """The server accepts no connection, as while it starts."""
 
 
 class ServerClient:
@@ -167,6 +171,8 @@ class ServerClient:
         except TimeoutError as error:
             message = f"{path} did not answer within timeout_seconds={self.timeout_seconds}"
             raise ServerError(message) from error
+        except aiohttp.ClientConnectorError as error:
+            raise ServerUnreachableError(f"{path} failed: {error}") from error
         except (aiohttp.ClientError, OSError) as error:
             raise ServerError(f"{path} failed: {error or type(error).__name__}") from error
         except (msgspec.DecodeError, UnicodeError) as error:
