@@ -20,6 +20,7 @@ from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
 from weightcast.fleet.view import FleetView
 from weightcast.format.manifest import Manifest
 from weightcast.log.client import LogClient
+from weightcast.system.pause_retry import repeat_after_pause
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.persistent import OriginConnections
@@ -75,8 +76,9 @@ class VersionResolver:
             del self._queries[weight_version]
 
     async def _read_digest(self, version: int) -> str:
-        entry = await LogClient(self._origins).read_entry(
-            version, timeout_seconds=2 * ORIGIN_REPLY_TIMEOUT_SECONDS
+        log, timeout_seconds = LogClient(self._origins), 2 * ORIGIN_REPLY_TIMEOUT_SECONDS
+        entry = await repeat_after_pause(
+            lambda: log.read_entry(version, timeout_seconds=timeout_seconds), timeout_seconds
         )
         if not self._has_holder(version):
             message = ReadManifest(entry.update_id)

@@ -4,7 +4,6 @@ import asyncio
 import re
 import secrets
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -27,6 +26,7 @@ from weightcast.sessions.messages import (
     SessionRecords,
     WriteSession,
 )
+from weightcast.system.pause_retry import repeat_after_pause
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import run_all
 from weightcast.transport.connection import Connection, ReplyT
@@ -34,9 +34,6 @@ from weightcast.transport.persistent import OriginConnections, PersistentConnect
 
 SESSION_ID_PATTERN = re.compile(f"({EVALUATION_ID_PREFIX})?[0-9a-f]{{32}}")
 WRITE_ATTEMPT_COUNT = 3
-PAUSE_RETRY_COUNT = 3
-
-ResultT = TypeVar("ResultT")
 
 
 class SessionClient:
@@ -98,8 +95,9 @@ class SessionClient:
         if not self._cluster_id:
             log = LogClient(self._origins)
             try:
-                settings = await self._repeat_after_pause(
-                    lambda: log.read_settings(timeout_seconds=self._timeout_seconds)
+                settings = await repeat_after_pause(
+                    lambda: log.read_settings(timeout_seconds=self._timeout_seconds),
+                    self._timeout_seconds,
                 )
             except WeightcastError as error:
                 raise ConnectionFailedError(
@@ -158,32 +156,13 @@ class SessionClient:
             raise ConnectionFailedError(f"an origin's reply was read after {timeout_seconds=}")
         return reply
 
-    async def _repeat_after_pause(self, operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
-        """Repeat an `operation` whose timeout passed while this event loop did not run."""
-        loop, timeout_seconds = asyncio.get_running_loop(), self._timeout_seconds
-        wakeup_times: list[float] = []
-        for _ in range(PAUSE_RETRY_COUNT):
-            wakeup_times.clear()
-            late_seconds = get_boot_seconds() + 0.75 * timeout_seconds
-            timer = loop.call_later(
-                timeout_seconds / 2, lambda: wakeup_times.append(get_boot_seconds())
-            )
-            try:
-                return await operation()
-            except WeightcastError:
-                if min(wakeup_times, default=get_boot_seconds()) < late_seconds:
-                    raise
-            finally:
-                timer.cancel()
-        return await operation()
-
     async def _call_majority(
         self,
         send_request: Callable[[Connection], Awaitable[SessionRecords]],
         is_conclusive: Callable[[list[SessionRecord]], bool],
     ) -> tuple[list[SessionRecord], list[Connection]]:
-        return await self._repeat_after_pause(
-            lambda: self._collect_replies(send_request, is_conclusive)
+        return await repeat_after_pause(
+            lambda: self._collect_replies(send_request, is_conclusive), self._timeout_seconds
         )
 
     async def _collect_replies(
