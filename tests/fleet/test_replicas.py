@@ -131,6 +131,14 @@ def test_members_keep_their_link_to_a_leader_whose_agent_has_left(event):
     assert planner.get_leader_address(member.address) == expected_address
 
 
+def test_no_version_is_refused_while_a_standby_waits_to_take_over():
+    _, member, standby = create_replica_with_standby()
+    others = [create_report("b", index, {2: 1, 3: 0}) for index in range(2)]
+    planner = create_planner(member, standby, *others)
+    assert planner.update_plans([1], now_seconds=0.0).unplaceable_versions == {}
+    assert list(planner.update_plans([1], now_seconds=10.0).unplaceable_versions) == [1]
+
+
 def test_origin_that_resumes_planning_sends_nothing_from_its_last_round():
     leader, member, _ = create_replica_with_standby()
     planner = create_planner(leader, member)

@@ -251,6 +251,8 @@ class ReplicaPlanner:
             changed_addresses += replica.reports
         return result._replace(
             changed_addresses=changed_addresses,
+            # The slots of a replica that waits for a takeover are about to return.
+            unplaceable_versions={} if takeover_times else result.unplaceable_versions,
             next_planning_seconds=min([result.next_planning_seconds, *takeover_times.values()]),
         )
 
