@@ -92,13 +92,12 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     late_request_count: int = 0
     # Of any worker: the hash of its `engine_parameters`. Empty until it has opened a version.
     engine_fingerprint: bytes = b""
+    is_engine_unreachable: bool = False  # In every attempt to load `error_version`.
 
     @property
     def is_silent(self) -> bool:
         """Whether it has stopped reporting to its agent, as when it is paused or hangs."""
         return self.refusal_code == ErrorCode.WORKER_LOST
-
-    is_engine_unreachable: bool = False  # In every attempt to load `error_version`.
 
     @property
     def demand_count(self) -> int:
