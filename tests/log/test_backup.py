@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 import shutil
 import threading
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
@@ -24,6 +25,7 @@ from weightcast.log.messages import (
 )
 from weightcast.log.storage import LogStorage
 from weightcast.origin.health import get_health
+from weightcast.origin.peer_progress import PeerProgress
 from weightcast.publisher import revocation
 from weightcast.system import tasks
 from weightcast.transport.persistent import PersistentConnection
@@ -142,3 +144,14 @@ async def test_origin_with_a_stalled_log_is_unhealthy(tmp_path, monkeypatch):
         finally:
             is_finished.set()
         await wait_until_async(lambda: not service.write_error)
+
+
+def test_log_is_not_current_while_a_revocation_is_only_in_memory():
+    peers = MagicMock(config=Mock(majority_count=2))
+    peers.__iter__.return_value = [peer := Mock()]
+    log = Mock(head=None, revoked_versions=(1,), saved_revoked_versions=())
+    progress = PeerProgress("address", peers, log)
+    progress._replies[peer].append((math.inf, Mock(head_version=0, revoked_versions=(1,))))
+    assert not progress.is_log_current()
+    log.saved_revoked_versions = (1,)
+    assert progress.is_log_current()

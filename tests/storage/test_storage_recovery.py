@@ -4,7 +4,7 @@ import json
 import os
 import threading
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -16,10 +16,17 @@ from tests.support.cluster import wait_until
 from tests.support.operations import read_metrics, send_request
 from tests.support.storage import call_origin
 from tests.support.weights import perturb_words
-from weightcast.archive.messages import ArchiveState, HoldUpload, ReadArchiveState
+from weightcast.archive.messages import (
+    ArchiveState,
+    BeginObjectUpload,
+    HoldUpload,
+    ReadArchiveState,
+)
 from weightcast.archive.objects import holds
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.packs import parse_pack_names
+from weightcast.archive.retention import PinHorizon
+from weightcast.archive.retention_marks import RetentionMarks, encode_marks
 from weightcast.errors import (
     ConfigurationError,
     InsufficientSpaceError,
@@ -28,6 +35,9 @@ from weightcast.errors import (
     StorageUnavailableError,
     VersionUnavailableError,
 )
+from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
+from weightcast.log.entry import ClusterSettings
+from weightcast.origin.object_archive import ObjectArchive
 from weightcast.transport.connection import Empty
 
 STORAGE_FULL = s3.Response(507, b"<Error><Code>XMinioStorageFull</Code></Error>")
@@ -317,3 +327,35 @@ def test_a_new_learner_replaces_a_head_whose_header_is_lost(start_archive):
             archive.publish({"other": np.zeros(8)})
         archive.publish({"w": perturb_words(archive.weights[2]["w"], 0.01)})
     archive.assert_fetchable(3)
+
+
+def create_object_archive(directory, log, horizon):
+    settings = ClusterSettings("cluster", 60, 900, archive_url=directory.as_uri())
+    peers = Mock(config=Mock(origins=["a"]))
+    archive = ObjectArchive(settings, Mock(), log, Mock(), peers, horizon, 0, None)
+    archive.catalog.bucket.create_directory()
+    return archive
+
+
+@pytest.mark.parametrize(("stored_version", "expected_version"), [(9, 1), (2, 5)])
+async def test_a_starting_origin_keeps_the_archived_ages(
+    tmp_path, stored_version, expected_version
+):
+    log, horizon = Mock(chosen_version=stored_version, head=Mock(version=9)), PinHorizon()
+    archive = create_object_archive(tmp_path, log, horizon)
+    content = encode_marks(RetentionMarks("cluster", 5, 9))
+    archive.catalog.bucket.write_object("retention.json", [content])
+    archive._archiver = AsyncMock()
+    archive._archiver.import_log.side_effect = lambda: log.configure_mock(chosen_version=9)
+    await archive.import_archive()
+    await archive._store_marks()
+    assert archive.catalog.bucket.read_object("retention.json") == content
+    assert horizon.first_protected_version == expected_version
+
+
+async def test_an_upload_of_a_lost_epoch_supersedes_no_other(tmp_path):
+    archive = create_object_archive(tmp_path, Mock(highest_epoch=5, head=None), PinHorizon())
+    manifest = Manifest("0" * 32, (FileSpec("file", 1),), MIN_CHUNK_SIZE)
+    for epoch in (9, 5):
+        archive.begin_upload(Mock(), BeginObjectUpload(manifest, epoch, 1))
+    assert archive._retention.latest_order == (5, 1)

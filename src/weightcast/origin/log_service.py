@@ -181,6 +181,10 @@ class LogService:
         return self._replica.acceptor.revoked_versions
 
     @property
+    def saved_revoked_versions(self) -> tuple[int, ...]:
+        return self._saved_acceptor.revoked_versions
+
+    @property
     def lease_count(self) -> int:
         return len(self._replica.leases)
 

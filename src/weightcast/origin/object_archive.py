@@ -129,12 +129,13 @@ class ObjectArchive:
                     await asyncio.wait_for(self._store_heartbeat(), LAST_HEARTBEAT_TIMEOUT_SECONDS)
 
     async def import_archive(self) -> None:
+        stored_version = self._log.chosen_version
         try:
             if has_copy_run := await self._fence.take_ownership():
                 self._log.assume_unknown_hosts()
             await self._archiver.import_log()
             await self._archiver.import_revocations()
-            await self._import_marks()
+            await self._import_marks(stored_version)
             if has_copy_run:  # Last, so that the retries of a failing step append no claims.
                 await self._archiver.append_claim()
         except WeightcastError as error:
@@ -171,7 +172,8 @@ class ObjectArchive:
         head = self._log.head
         if order < self._retention.latest_order or (head and head.update_id == manifest.update_id):
             return
-        self._retention.latest_order = order
+        if message.publisher_epoch <= self._log.highest_epoch:  # A restore may have lost it.
+            self._retention.latest_order = order
         self._connection = connection
         self._announcer.stage_upload(manifest)
         expire = partial(self._abandon_upload, connection, manifest.update_id)
@@ -358,14 +360,18 @@ class ObjectArchive:
                 )
                 self._marked_version = head_version
 
-    async def _import_marks(self) -> None:
+    async def _import_marks(self, stored_version: int) -> None:
+        self._marked_version = self._log.chosen_version  # The horizon is incomplete at a start.
         with contextlib.suppress(ChecksumMismatchError):
             content = await self.catalog.call_storage(
                 self.catalog.bucket.read_object, MARKS_FILE_NAME
             )
             marks = decode_marks(content or b"")
-            # This cluster's marks come from the origins' disks, together with the pinned versions.
-            if marks.cluster_id != self._cluster_id and marks.matches_log(self._log.chosen_version):
+            # Current disks have the same marks, together with the pinned versions.
+            is_on_disk = (
+                marks.cluster_id == self._cluster_id and marks.head_version <= stored_version
+            )
+            if not is_on_disk and marks.matches_log(self._log.chosen_version):
                 marks.restore_horizon(self._horizon, read_boot_id(), get_boot_seconds())
 
     async def _archive_chosen_entry(self) -> None:

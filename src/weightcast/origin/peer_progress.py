@@ -40,7 +40,7 @@ class PeerProgress:
         """Return whether the log has everything that a majority had MAX_LOG_AGE_SECONDS ago."""
         start_seconds = get_boot_seconds() - MAX_LOG_AGE_SECONDS
         head_version = get_version(self._log.head)
-        revoked_versions = set(self._log.revoked_versions)
+        revoked_versions = set(self._log.saved_revoked_versions)
         peer_count = sum(
             any(
                 seconds > start_seconds
