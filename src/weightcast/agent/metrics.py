@@ -10,6 +10,11 @@ from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.server import HttpResponse
 
 
+def report_process_metrics() -> HttpResponse:
+    """Answer the liveness probe while the agent verifies its stored versions, for maybe minutes."""
+    return HttpResponse(200, METRICS_CONTENT_TYPE, format_metrics("weightcast_agent", []))
+
+
 def report_metrics(
     origins: OriginConnections,
     node: BroadcastNode,

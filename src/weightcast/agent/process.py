@@ -12,7 +12,7 @@ from weightcast.agent.health import report_health
 from weightcast.agent.holder_file import compute_host_id, exchange_holder_id
 from weightcast.agent.host import Host, StoredVersions
 from weightcast.agent.log_follower import LogDivergedError, LogFollower
-from weightcast.agent.metrics import report_metrics
+from weightcast.agent.metrics import report_metrics, report_process_metrics
 from weightcast.agent.relay import Relay
 from weightcast.agent.updater import Updater
 from weightcast.broadcast.node import BroadcastNode, NodeKind
@@ -70,6 +70,7 @@ async def serve_agent(
     server = Server(config, listen_address, Router())
     node.attach_server(server)
     server.http_routes["/health"] = lambda: report_health(host, node.describe_link_failure())
+    server.http_routes["/metrics"] = report_process_metrics
     config.require_origins()
 
     async def follow_log(origins: OriginConnections, stored_versions: StoredVersions) -> None:
