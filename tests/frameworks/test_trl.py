@@ -142,6 +142,8 @@ def test_training_survives_a_gateway_restart_and_passes_the_audit(
 def test_each_group_has_one_version_and_its_true_staleness(start_fleet, model_directory, tmp_path):
     cluster = start_fleet(agent_count=2)
     trainer = create_trainer(model_directory, TwoTurnTrainer)
+    # As for a data set of one prompt. The aborted group must not count.
+    trainer.rollout_worker._loop_kwargs["max_dropped_groups"] = 1
     trainer.train()
 
     model_versions = {v.version: v.metadata["model_version"] for v in weightcast.find_versions()}

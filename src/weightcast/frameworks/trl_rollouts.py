@@ -122,6 +122,7 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
         concurrent_count = self.config.max_concurrent_rollouts // self.config.num_generations
         if self._consecutive_abort_count > concurrent_count + MAX_CONSECUTIVE_ABORTED_GROUPS:
             raise state.abort
+        self._dropped_in_a_row -= 1  # TRL counts an empty result as a group with equal rewards.
         return []
 
     async def _post(
