@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -13,10 +14,17 @@ from tests.fleet.test_retention_cluster import open_streams, read_outcome
 from tests.gateway.test_version_selection import WORKER_ARGUMENTS, assert_version, wait_for_eviction
 from tests.support.cluster import wait_until
 from tests.support.http_api import create_weights, open_http_api
+from weightcast.archive.client import ArchiveClient
 from weightcast.archive.fetch import fetch_version
+from weightcast.archive.messages import HoldUpload
 from weightcast.archive.objects import holds
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.packs import parse_pack_names
+from weightcast.errors import ConnectionFailedError
+from weightcast.log.client import LogClient
+from weightcast.transport.connection import Empty
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
 
 
 @pytest.fixture(params=["disks", "storage"])
@@ -180,3 +188,27 @@ def test_upload_that_another_origin_is_removing_is_refused(start_cluster, tmp_pa
     holds.end_removals(bucket, update_ids, "token")
     assert weightcast.roll_back_to(1).version == 2
     assert holds.begin_removals(bucket, update_ids, "token") == {update_ids[0]: 2}
+
+
+async def test_rollback_waits_for_origins_that_refill_its_version(start_cluster):
+    cluster = start_cluster(origin_count=3, agent_count=0, gateway_count=0)
+    with weightcast.Publisher() as publisher:
+        first = publish_step(publisher, 1)
+    complete_origin, *restored_origins = cluster.origins
+    complete_origin.restart()  # It is then healthy only with every version.
+    wait_until(lambda: cluster.is_healthy(complete_origin))
+    for origin in restored_origins:
+        origin.terminate()
+        shutil.rmtree(origin.data_directory / "archive")
+        origin.command.append("--archive-limit-bytes=1")  # So the refill cannot end.
+        origin.start()
+    cluster.wait_until_listening(restored_origins)
+    async with OriginConnections(cluster.config, Role.PUBLISH) as origins:
+        message = HoldUpload((await LogClient(origins).read_entry(1)).update_id, 2)
+        with pytest.raises(ConnectionFailedError, match="catching up"):  # A rollback retries this.
+            await ArchiveClient(origins).call_any(
+                message, Empty, 60, holder_addresses=[complete_origin.address]
+            )
+    restored_origins[0].command.pop()
+    restored_origins[0].restart()
+    assert weightcast.roll_back_to(1).digest == first.digest

@@ -20,6 +20,7 @@ from weightcast.config import MIB, ClusterConfig
 from weightcast.errors import (
     ChecksumMismatchError,
     InsufficientSpaceError,
+    NotReadyError,
     ProtocolError,
     VersionUnavailableError,
     WeightcastError,
@@ -238,6 +239,11 @@ class ContentService:
         if objects := self._storage.get_archive():
             await objects.hold_upload(message.update_id, message.version)
         else:  # Each origin keeps its own copy from `_can_accept` on.
+            if not self._store.is_usable_base(message.update_id) and (
+                not self._progress.is_log_current()
+                or self._count_missing_versions(awaits_silent_peers=False)
+            ):
+                raise NotReadyError("the origin is catching up, and may still copy the version")
             self._store.require_intact_chain(message.update_id)
             version = self._retention.get_version(message.update_id) or 0
             self._retention.horizon.record_pins([version], get_boot_seconds())
