@@ -237,6 +237,28 @@ def test_marker_from_the_future_neither_blocks_nor_reorders(trainer):
     assert trainer.publish_pending() == ["step_10"]
 
 
+@pytest.mark.parametrize("removes_published", [False, True])
+@pytest.mark.parametrize("waiting_steps", [[], [11], [7]])  # step_7 is written again.
+def test_marker_from_the_future_stays_superseded_after_a_restart(
+    trainer, removes_published, waiting_steps
+):
+    def save_step(step, value, offset_seconds):
+        shutil.rmtree(path := trainer.directory / f"step_{step}", ignore_errors=True)
+        write_checkpoint(path, value, marker_seconds=time.time() + offset_seconds)
+
+    for step in range(5, 10):
+        save_step(step, step, 1000 * step)
+    assert trainer.publish_pending() == ["step_9"]
+    save_step(10, 10, 0)
+    assert trainer.publish_pending() == ["step_10"]
+    if removes_published:
+        shutil.rmtree(trainer.directory / "step_9")
+    for step in waiting_steps:
+        save_step(step, 11, 0)
+    trainer.restart_watcher()
+    assert trainer.publish_pending() == [f"step_{step}" for step in waiting_steps]
+
+
 @pytest.mark.parametrize("is_superseded", [False, True])
 @pytest.mark.parametrize("visible_length", [None, 100])
 @pytest.mark.parametrize("configuration_name", ["config.json", "adapter_config.json"])

@@ -92,6 +92,8 @@ class CheckpointQueue:
         self._last_published = _Published("", "", "")
         self._min_sort_key: tuple[int, list[int]] | None = None
         self._superseded: set[Checkpoint] = set()
+        # In nanoseconds, from after the last published marker up to the newest published one.
+        self._future_marker_times = range(0)
         self._is_starting = True
         self._unreadable_paths: set[str] = set()
 
@@ -123,6 +125,9 @@ class CheckpointQueue:
                 )
         if checkpoints:
             self._weights = {item: self._weights.get(item) for item in checkpoints}
+        if self._is_starting:
+            self._superseded.update(filter(self._was_superseded_before_restart, pending))
+            pending = [item for item in pending if item not in self._superseded]
         is_behind = self._is_starting or len(pending) > 1 + MAX_VERSION_LAG
         return pending[::-1] if is_behind else pending
 
@@ -194,6 +199,13 @@ class CheckpointQueue:
         self._record_request(request_id, checkpoint.name)
         self._record_skipped(metadata)
 
+    def _was_superseded_before_restart(self, checkpoint: Checkpoint) -> bool:
+        """Return whether it was published or skipped before a checkpoint with an older marker."""
+        if checkpoint.marker_time_ns not in self._future_marker_times:
+            return False
+        weights = self._get_weights(checkpoint)
+        return weights is not None and checkpoint.name in self._names[weights.fingerprint]
+
     def _list_older(self, checkpoint: Checkpoint) -> list[Checkpoint]:
         sort_key = _get_sort_key(checkpoint)
         return [other for other in self._weights if _get_sort_key(other) < sort_key]
@@ -219,6 +231,8 @@ class CheckpointQueue:
         self._last_published = _Published(name, hashes[_HASH_LENGTH:], request_id)
         self._published.setdefault(hashes[:_HASH_LENGTH], []).append(self._last_published)
         self._names[hashes[:_HASH_LENGTH]].add(name)
+        start_ns = int(marker_time) + 1
+        self._future_marker_times = range(start_ns, max(start_ns, self._future_marker_times.stop))
         # A marker from the future must not block those that follow it.
         marker_time_ns = min(int(marker_time), time.time_ns())
         self._min_sort_key = _get_sort_key(Checkpoint(Path(name), marker_time_ns))
