@@ -1,15 +1,23 @@
 """Binds an adapter to its base model, so that the version's digest names all of its weights."""
 
+import json
 import logging
 import os
 from functools import lru_cache
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from blake3 import blake3
 
 from weightcast.errors import InvalidWeightsError
-from weightcast.format.model_files import ADAPTER_STEM, BASE_MODEL_NAME, CONFIGURATION_NAME
+from weightcast.format.model_files import (
+    ADAPTER_STEM,
+    BASE_MODEL_NAME,
+    CONFIGURATION_NAME,
+    decode_configuration,
+)
+from weightcast.format.model_settings import flatten_settings
 from weightcast.format.safetensors import SAFETENSORS_SUFFIX
 from weightcast.system.parallel import run_in_parallel
 from weightcast.tensors.model_directory import select_model_names
@@ -26,6 +34,9 @@ from weightcast.tensors.validation import read_configuration
 logger = logging.getLogger(__name__)
 
 DIGEST_FIELD = "tensor_digest"
+_SETTINGS_FIELD = "settings"  # Of config.json. The files of earlier releases lack it.
+# These do not change the logits, and a `token` may be an access token.
+_OMITTED_SETTING_SUFFIXES = ("architectures", "_token_id", "token")
 
 
 def resolve_base_model_file(
@@ -37,9 +48,12 @@ def resolve_base_model_file(
     """
     settings = read_configuration(adapter_configuration)
     name = str(settings.get("base_model_name_or_path") or "")
-    digest = compute_base_digest(name, settings.get("revision"))
+    digest = compute_base_digest(name, revision := settings.get("revision"))
     if existing_file is not None:
-        if digest is not None and digest != read_configuration(existing_file).get(DIGEST_FIELD):
+        binding = read_configuration(existing_file)
+        if digest is not None and (
+            digest != binding.get(DIGEST_FIELD) or list_changed_settings(binding, name, revision)
+        ):
             raise InvalidWeightsError(
                 f"{BASE_MODEL_NAME} is for another model than base_model_name_or_path={name!r}: "
                 "remove that file, or correct the path"
@@ -52,8 +66,33 @@ def resolve_base_model_file(
             name,
         )
         return None
-    content = msgspec.json.encode({DIGEST_FIELD: digest})
+    binding = {DIGEST_FIELD: digest, _SETTINGS_FIELD: _read_base_settings(name, revision)}
+    content = json.dumps(binding, sort_keys=True).encode()
     return SourceFile(BASE_MODEL_NAME, [MemorySegment.from_buffer(content)])
+
+
+def list_changed_settings(
+    binding: dict[str, Any], name_or_path: str, revision: str | None = None
+) -> list[str]:
+    """Compare a local model with `binding`, the content of an adapter's base_model.json.
+
+    A setting that either omits is skipped, because releases of transformers save other defaults.
+    """
+    if not isinstance(expected := binding.get(_SETTINGS_FIELD), dict):
+        return []
+    actual = _read_base_settings(name_or_path, revision)
+    return [name for name, value in expected.items() if actual.get(name, value) != value]
+
+
+def _read_base_settings(name_or_path: str, revision: str | None) -> dict[str, Any]:
+    directory = find_model_directory(name_or_path, revision)
+    if directory is None or not (path := directory / CONFIGURATION_NAME).exists():
+        return {}
+    try:
+        settings = flatten_settings(decode_configuration(path.read_bytes(), str(path)))
+    except OSError as error:
+        raise InvalidWeightsError(f"cannot read the base model {directory}: {error}") from error
+    return {name: value for name, value in settings if not name.endswith(_OMITTED_SETTING_SUFFIXES)}
 
 
 def compute_base_digest(name_or_path: str, revision: str | None = None) -> str | None:

@@ -1,5 +1,6 @@
 """A vLLM or SGLang server gets requests only if it has exactly the tensors of a version."""
 
+import contextlib
 import json
 import sys
 from pathlib import Path
@@ -24,6 +25,8 @@ from tests.support.mock_server import (
     encode_files,
     encode_tensors,
 )
+from weightcast.tensors.input_files import InputFiles
+from weightcast.tensors.source import read_segment
 
 EMBEDDING_NAME, _, MLP_NAME, HEAD_NAME = TENSOR_NAMES
 WEIGHTS = create_weights(1)
@@ -327,6 +330,34 @@ async def test_adapter_is_served_only_on_its_base_model(server, check_refused, f
         server.label = "weightcast-v3-0a1b"
     cause = {"unbound": "has no base_model.json", "other base": "another base"}.get(fault, fault)
     await check_refused(files, cause, loads_adapters=True)
+
+
+@pytest.mark.parametrize(
+    ("server_settings", "cause"),
+    [
+        ({"rope_parameters": {"rope_theta": 1e4}, "eos_token_id": 3, "mlp_bias": False}, None),
+        ({"rope_theta": 1e6}, "in rope_theta"),
+        ({"rope_theta": 1e4, "rope_scaling": {"type": "yarn", "factor": 4}}, "in rope_type"),
+    ],
+)
+async def test_adapter_requires_the_settings_of_its_base_model(
+    server, host, open_executor, check_refused, tmp_path_factory, server_settings, cause
+):
+    base, adapter = tmp_path_factory.mktemp("base"), tmp_path_factory.mktemp("adapter")
+    (base / "model.safetensors").write_bytes(encode_tensors(create_weights(0)))
+    (base / "config.json").write_text('{"rope_theta": 10000, "eos_token_id": 2, "token": "secret"}')
+    (adapter / "adapter_config.json").write_text(json.dumps({"base_model_name_or_path": str(base)}))
+    files = encode_adapter_files(WEIGHTS)
+    with contextlib.closing(InputFiles()) as inputs:
+        files |= {file.name: read_segment(file, file.length) for file in inputs.open_files(adapter)}
+    assert b"secret" not in files["base_model.json"]
+    Path(server.checkpoint, "config.json").write_text(json.dumps(server_settings))
+    if cause:
+        await check_refused(files, cause, loads_adapters=True)
+    else:
+        await install_version(host, 1, files)
+        async with open_executor(loads_adapters=True) as executor:
+            await check_served(executor, WEIGHTS)
 
 
 @pytest.mark.parametrize(

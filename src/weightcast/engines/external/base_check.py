@@ -9,8 +9,13 @@ from weightcast.engines.external.expected_weights import ExpectedWeights
 from weightcast.engines.external.initial_checkpoint import check_initial_checkpoint
 from weightcast.engines.external.server_api import ReloadableServerApi
 from weightcast.errors import InvalidWeightsError
-from weightcast.format.model_files import BASE_MODEL_NAME, decode_configuration
-from weightcast.tensors.base_model import DIGEST_FIELD, compute_base_digest, find_model_directory
+from weightcast.format.model_files import BASE_MODEL_NAME, decode_configuration, format_names
+from weightcast.tensors.base_model import (
+    DIGEST_FIELD,
+    compute_base_digest,
+    find_model_directory,
+    list_changed_settings,
+)
 
 
 async def check_base_model(
@@ -23,11 +28,17 @@ async def check_base_model(
             "it from a host on which base_model_name_or_path of adapter_config.json is a "
             "directory or a cached model"
         )
-    expected_digest = str(decode_configuration(path.read_bytes(), path.name).get(DIGEST_FIELD))
+    binding = decode_configuration(path.read_bytes(), path.name)
+    expected_digest = str(binding.get(DIGEST_FIELD))
     checkpoint = await api.read_initial_checkpoint()
     await asyncio.to_thread(check_initial_checkpoint, checkpoint, directory)
     if expected_digest not in verified_digests:
         await _check_base_weights(api, checkpoint, expected_digest)
+    if names := await asyncio.to_thread(list_changed_settings, binding, checkpoint):
+        raise InvalidWeightsError(
+            f"the adapter is for another base model: config.json of the server's {checkpoint=} "
+            f"differs from the learner's in {format_names(names)}"
+        )
     return expected_digest
 
 

@@ -4,8 +4,6 @@ Saving a model rewrites these files, and adds or moves defaults, so their bytes 
 """
 
 import asyncio
-import re
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -14,14 +12,11 @@ from weightcast.engines.external.expected_weights import ExpectedWeights
 from weightcast.engines.external.server_api import ReloadableServerApi
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import decode_configuration, format_names
+from weightcast.format.model_settings import flatten_settings
 from weightcast.tensors.base_model import find_model_directory
 
 Settings = dict[str, Any]
 
-_IRRELEVANT_SETTING = re.compile(
-    r"(^|\.)_|dtype|version|drop|use_cache|initializer|pad_token|auto_map|router_(aux|logits)"
-)
-_ROPE_CONTAINERS = ("rope_parameters", "rope_scaling")  # Older releases have rope_theta beside it.
 # Between releases of transformers, any other setting that one side omits is taken to have the
 # model's default on both.
 _REQUIRED_SETTINGS = ("chat template", "config.json", "vocabulary")
@@ -37,24 +32,12 @@ def _read_object(path: Path) -> dict[str, Any]:
         raise InvalidWeightsError(f"cannot read {str(path)!r}: {error}") from error
 
 
-def _flatten_settings(settings: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
-    yield f"{prefix}rope_type", "default"
-    for name, value in settings.items():
-        if name in _ROPE_CONTAINERS and isinstance(value, dict):
-            for key, item in value.items():
-                yield prefix + ("rope_type" if key == "type" else key), item
-        elif isinstance(value, dict):
-            yield from _flatten_settings(value, f"{prefix}{name}.")
-        elif name not in _ROPE_CONTAINERS and not _IRRELEVANT_SETTING.search(prefix + name):
-            yield prefix + name, value
-
-
 def _read_settings(directory: Path) -> Settings:
     settings: Settings = {}
     tokenizer = _read_object(directory / "tokenizer.json")
     if (path := directory / "config.json").exists():
         configuration = _read_object(path)
-        flattened = dict(_flatten_settings(configuration))
+        flattened = dict(flatten_settings(configuration))
         settings = {"config.json": True, **flattened}
         settings[_RELEASE_KEY] = configuration.get(_RELEASE_KEY)
         # Only `model.save_pretrained` writes the architectures, and a Trainer rewrites token IDs.
