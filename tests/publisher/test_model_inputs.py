@@ -163,6 +163,29 @@ def test_version_without_the_heads_configuration_or_tokenizer_is_refused(cluster
         assert publisher.publish(tensors, allow_schema_change=True).version == 3
 
 
+@pytest.mark.parametrize(
+    ("name", "other_name", "settings"),
+    [
+        ("chat_template.jinja", "tokenizer_config.json", {"chat_template": "{{ messages }}"}),
+        ("generation_config.json", "config.json", {"eos_token_id": [2, 3]}),
+    ],
+)
+def test_file_may_be_dropped_only_if_another_has_its_settings(
+    cluster, tmp_path, name, other_name, settings
+):
+    tensors = {"weight": torch.ones(4)}
+    (tmp_path / name).write_text(json.dumps(settings))
+    (tmp_path / other_name).write_text('{"eos_token_id": 2}')
+    with Publisher() as publisher, Publisher() as new_publisher:
+        publisher.publish(tensors, extra_files=tmp_path)
+        (tmp_path / name).unlink()
+        for item in (publisher, new_publisher):
+            with pytest.raises(SchemaChangeError, match=f"has {name},"):
+                item.publish(tensors, extra_files=tmp_path)
+        (tmp_path / other_name).write_text(json.dumps(settings))
+        assert publisher.publish(tensors, extra_files=tmp_path).version == 2
+
+
 def test_cast_state_dict_follows_a_tied_checkpoint_unless_its_head_differs(cluster, tmp_path):
     create_model("llama", tie_word_embeddings=True).bfloat16().save_pretrained(tmp_path)
     learner = create_model("llama", tie_word_embeddings=True)

@@ -1,15 +1,21 @@
 """Refuses a version that lacks or changes the tensors or the model files of the log's head."""
 
 import contextlib
+import json
 import logging
 import re
 from collections.abc import Container
 from typing import NamedTuple
 
 from weightcast.archive.interface import VersionReader
-from weightcast.errors import SchemaChangeError, VersionUnavailableError
-from weightcast.format.manifest import Manifest
-from weightcast.format.model_files import format_names
+from weightcast.errors import InvalidWeightsError, SchemaChangeError, VersionUnavailableError
+from weightcast.format.manifest import ChunkRange, Manifest
+from weightcast.format.model_files import (
+    GENERATION_CONFIGURATION_NAME,
+    decode_configuration,
+    format_names,
+)
+from weightcast.format.model_settings import list_eos_token_ids
 from weightcast.format.safetensors import Schema
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.snapshot import Snapshot
@@ -29,6 +35,8 @@ _MODEL_FILE_PATTERNS = [
         r"(pre)?processor_config\.json",
     )
 ]
+_CHAT_TEMPLATE_PATTERN = re.compile(r"chat_template\.(jinja|json)")
+_GENERATION_PATTERN = re.compile(re.escape(GENERATION_CONFIGURATION_NAME))
 _REMEDY = "If that is intended, pass allow_schema_change=True or --allow-schema-change"
 
 
@@ -78,7 +86,13 @@ class SchemaCheck:
                 ) from error
             manifest = await self._archive.read_manifest(head.update_id)
             self._head = _Head(head.digest, schema, manifest)
+        patterns = list(_MODEL_FILE_PATTERNS)
+        if not snapshot.may_embed_chat_template:
+            patterns.append(_CHAT_TEMPLATE_PATTERN)
+        if await self._loses_eos_tokens(snapshot, self._head.manifest):
+            patterns.append(_GENERATION_PATTERN)
         check_model_files(
+            patterns,
             [file.name for file in snapshot.data.manifest.files],
             [file.name for file in self._head.manifest.files],
             head.version,
@@ -91,6 +105,22 @@ class SchemaCheck:
             snapshot.model_format,
         )
 
+    async def _loses_eos_tokens(self, snapshot: Snapshot, head: Manifest) -> bool:
+        """Without a generation configuration, engines take the EOS tokens from config.json."""
+        name, configuration = GENERATION_CONFIGURATION_NAME, snapshot.model_format.configuration
+        head_names = [file.name for file in head.files]
+        is_kept = any(file.name == name for file in snapshot.data.manifest.files)
+        if is_kept or name not in head_names or configuration is None:
+            return False
+        index = head_names.index(name)
+        byte_range = ChunkRange(index, 0, head.files[index].size)
+        content = await self._archive.read_range(head.update_id, byte_range)
+        with contextlib.suppress(InvalidWeightsError):  # A malformed file is no loss.
+            token_ids = list_eos_token_ids(decode_configuration(content, name))
+            remaining_ids = list_eos_token_ids(json.loads(configuration))
+            return any(token_id not in remaining_ids for token_id in token_ids)
+        return False
+
     async def _has_files_of(self, head: LogEntry, snapshot: Snapshot) -> bool:
         """A damaged head must not block the publish that replaces it."""
         with contextlib.suppress(VersionUnavailableError):
@@ -100,11 +130,13 @@ class SchemaCheck:
         return False
 
 
-def check_model_files(names: list[str], head_names: list[str], head_version: int) -> None:
-    """Raise SchemaChangeError if only the head has a configuration or a tokenizer."""
+def check_model_files(
+    patterns: list[re.Pattern[str]], names: list[str], head_names: list[str], head_version: int
+) -> None:
+    """Raise SchemaChangeError if only the head has a file for one of `patterns`."""
     if missing_names := [
         name
-        for pattern in _MODEL_FILE_PATTERNS
+        for pattern in patterns
         if not any(map(pattern.fullmatch, names))
         for name in filter(pattern.fullmatch, head_names)
     ]:

@@ -14,7 +14,7 @@ from weightcast.codec.base_ranges import copy_base_range, copy_bytes
 from weightcast.config import MIB
 from weightcast.format.chunk_table import ROW_SIZE, ChunkRow
 from weightcast.format.manifest import MAX_VERSION_SIZE, ChunkRange, Manifest
-from weightcast.format.safetensors import Schema, build_schema, get_name_prefix
+from weightcast.format.safetensors import MAX_HEADER_SIZE, Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.base import Base
 from weightcast.publisher.file_pool import FilePool
@@ -26,12 +26,19 @@ from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.system.runtime import raise_descriptor_limit
 from weightcast.tensors.input_files import MANY_FILES_COUNT, InputFiles
 from weightcast.tensors.model_format import ModelFormat
-from weightcast.tensors.source import SegmentSlice, Source, list_views
+from weightcast.tensors.source import SegmentSlice, Source, SourceFile, list_views, read_segment
 from weightcast.tensors.spool import unmap_pages
 
 MIN_WINDOW_SIZE = 4 * MIB  # Each window costs the learner a few acquisitions of the GIL.
 _MIN_WINDOW_COUNT = 48  # So that the threads finish at about the same time.
 _MIN_BLOCKS_PER_THREAD = 4  # A model of a few blocks is copied sooner without waking threads.
+
+
+def _may_embed_chat_template(file: SourceFile) -> bool:
+    """Older releases of transformers save the template inside the tokenizer's configuration."""
+    return file.name == "tokenizer_config.json" and (
+        not file.is_local or b'"chat_template"' in read_segment(file, MAX_HEADER_SIZE)
+    )
 
 
 class Snapshot:
@@ -47,6 +54,7 @@ class Snapshot:
         """`files`, if given, were acquired from `pool` and already hold the skipped segments."""
         self.headers = source.headers
         self.model_format = ModelFormat.from_files(source.files if source.headers else ())
+        self.may_embed_chat_template = any(map(_may_embed_chat_template, source.files))
         self.is_spooled = source.is_spooled
         self.pool = pool
         self._source: Source | None = source
