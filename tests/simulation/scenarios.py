@@ -454,11 +454,18 @@ def complete_entry_of_one_origin(world: World) -> None:
 @add_schedule("replaced_origins", origin_count=3)
 def replace_each_origin_in_turn(world: World) -> None:
     """The next one loses its disk as soon as the previous one reports that it is healthy."""
-    world.advance_fleet(3)
-    for origin in world.cluster.origins:
+
+    def replace_origin(origin: Server) -> None:
         with world.injector.kill(origin, disk="empty"):
             pass
         world.wait_until(partial(world.read_health, origin), "liveness", "the origin is healthy")
+
+    world.advance_fleet(3)
+    for origin in world.cluster.origins:
+        replace_origin(origin)
+    for origin in world.cluster.origins:  # On a fast link, a refill can end between two polls.
+        with world.injector.degrade_links("slow_link", origin.machine, bytes_per_second=200e3):
+            replace_origin(origin)
 
 
 def restore_first_version(world: World, backup_start: float) -> None:
