@@ -11,6 +11,9 @@ from tests.archive.conftest import start_archive  # noqa: F401
 from tests.archive.test_retention import FakeLog, clock  # noqa: F401
 from tests.log.test_abandoned_log import (
     append_everywhere,
+    replace_directory,
+    restore_backup,
+    skip_checkpoint,
     start_origins,
     stop_origins,
 )
@@ -21,6 +24,7 @@ from tests.support.log_scenarios import create_log
 from weightcast.errors import OperationTimeoutError, VersionUnavailableError, WeightcastError
 from weightcast.log.evicted_entries import EvictedEntries
 from weightcast.log.lease_file import consume_leases
+from weightcast.origin import log_service
 
 
 def mark_open_bug(reason: str) -> pytest.MarkDecorator:
@@ -154,3 +158,16 @@ def test_version_that_no_host_holds_survives_corruption_on_every_origin(start_ar
     with contextlib.suppress(VersionUnavailableError):
         directory = archive.fetch(1)
     assert directory is not None
+
+
+@mark_open_bug("the same disks result if one origin has lagged and another has an old disk")
+async def test_abandoned_disk_without_a_checkpoint_stays_inactive(tmp_path, monkeypatch):
+    monkeypatch.setattr(log_service, "record_checkpoint", skip_checkpoint)
+    async with run_log_origins(tmp_path) as origins:
+        await restore_backup(origins)
+        await stop_origins(origins, 0, 1)
+        consume_leases(origins.directories[1])
+        replace_directory(origins, 0, "abandoned")
+        await origins.start_origin(0)
+        await start_origins(origins, 1)
+        assert origins.services[1].head.version == 1

@@ -7,6 +7,7 @@ import pytest
 
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, LogOrigins, run_log_origins
+from weightcast.origin import log_service
 from weightcast.origin.log_service import LogService
 
 
@@ -33,15 +34,21 @@ def replace_directory(origins: LogOrigins, index: int, name: str) -> None:
     shutil.copytree(directory.with_name(name), directory)
 
 
+def skip_checkpoint(*_):
+    """As while one origin does not answer."""
+    yield from ()
+
+
 def has_current_checkpoint(service: LogService) -> bool:
     return service._saved_acceptor.checkpoint.version == service.chosen_version
 
 
-async def restore_backup(origins: LogOrigins) -> None:
+async def restore_backup(origins: LogOrigins, *, awaits_checkpoint: bool = False) -> None:
     """Keep the disks `backup` with version 1 and `abandoned` with version 3, and restore."""
     for name, request_ids in (("backup", ["first"]), ("abandoned", ["lost2", "lost3"])):
         await append_everywhere(origins, *request_ids)
-        await wait_until_async(lambda: has_current_checkpoint(origins.services[0]))
+        if awaits_checkpoint:
+            await wait_until_async(lambda: has_current_checkpoint(origins.services[0]))
         await stop_origins(origins, 0, 1, 2)
         shutil.copytree(origins.directories[0], origins.directories[0].with_name(name))
         for index in range(3) if name == "abandoned" else ():
@@ -49,13 +56,20 @@ async def restore_backup(origins: LogOrigins) -> None:
         await start_origins(origins, 0, 1, 2)
 
 
+RETURN_CASES = [*((n, [0]) for n in range(4)), (1, [0, 1]), (1, [0, 1, 2]), (3, [0, 1, 2])]
+
+
 @pytest.mark.parametrize(
-    ("new_count", "indexes"),
-    [*((n, [0]) for n in range(4)), (0, [0, 1]), (1, [0, 1]), (1, [0, 1, 2]), (3, [0, 1, 2])],
+    ("new_count", "indexes", "has_checkpoint"),
+    [*((*case, value) for case in RETURN_CASES for value in (False, True)), (0, [0, 1], True)],
 )
-async def test_origin_with_an_abandoned_log_stays_inactive(tmp_path, new_count, indexes):
+async def test_origin_with_an_abandoned_log_stays_inactive(
+    tmp_path, monkeypatch, new_count, indexes, has_checkpoint
+):
+    if not has_checkpoint:
+        monkeypatch.setattr(log_service, "record_checkpoint", skip_checkpoint)
     async with run_log_origins(tmp_path) as origins:
-        await restore_backup(origins)
+        await restore_backup(origins, awaits_checkpoint=has_checkpoint)
         appender = await append_everywhere(origins, *(f"new{i}" for i in range(new_count)))
         await stop_origins(origins, *indexes)
         replace_directory(origins, 0, "abandoned")
