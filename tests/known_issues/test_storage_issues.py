@@ -1,6 +1,8 @@
 """Open bugs of an archive on storage, and of a restore without one."""
 
+import asyncio
 import contextlib
+import threading
 import time
 
 import pytest
@@ -9,10 +11,12 @@ import weightcast
 from tests.storage.test_archive_consistency import read_cluster_id
 from tests.storage.test_copy_fence import bucket, create_refused_fence  # noqa: F401
 from tests.support.storage import StoredArchive
+from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.ownership import (
     claim_archive,
     register_cluster,
 )
+from weightcast.archive.objects.reader import ObjectLogReader
 from weightcast.config import MIB
 from weightcast.errors import NotReadyError
 from weightcast.log.messages import AcquireLease, Outcome, Vote
@@ -79,3 +83,16 @@ def test_superseded_cluster_without_its_storage_grants_no_lease(start_archive):
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the addresses differ")
 async def test_copy_at_the_same_addresses_is_refused(bucket):  # noqa: F811
     await create_refused_fence(bucket, "abc")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file system call has no timeout")
+async def test_read_of_a_stalled_directory_archive_ends_by_its_timeout(tmp_path, monkeypatch):
+    directory_bucket = Bucket(tmp_path.as_uri(), timeout_seconds=0.05)
+    directory_bucket.create_directory()
+    is_resumed = threading.Event()
+    monkeypatch.setattr("os.statvfs", lambda path: is_resumed.wait(60))
+    task = asyncio.create_task(ObjectLogReader(directory_bucket).read_head())
+    done, _ = await asyncio.wait([task], timeout=1.0)
+    is_resumed.set()
+    await asyncio.gather(task, return_exceptions=True)
+    assert done

@@ -1,7 +1,5 @@
 """The origins find damaged objects, and repair them from a host or from a later full copy."""
 
-import random
-
 import numpy as np
 import pytest
 
@@ -14,6 +12,7 @@ from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.config import MIB
 from weightcast.errors import StorageUnavailableError
 from weightcast.fleet.messages import ReadRoster, RosterUpdate
+from weightcast.system.randomness import private_random
 
 INTERNAL_ERROR = s3.Response(500, b"<Error><Code>InternalError</Code></Error>")
 
@@ -216,7 +215,7 @@ def test_rollback_is_refused_if_only_a_minority_has_not_found_the_damage(
     for origin in archive.origins[1:]:
         archive.restart_with_program(origin, program + "s.HISTORY_BYTES_PER_SECOND = 1 << 26\n")
     wait_until(lambda: all("corrupt pack" in origin.read_log() for origin in archive.origins[1:]))
-    monkeypatch.setattr(random, "sample", lambda origins, count: origins)
+    monkeypatch.setattr(private_random, "sample", lambda origins, count: origins)
     with pytest.raises(weightcast.VersionUnavailableError, match="no longer archived intact"):
         weightcast.roll_back_to(1, timeout_seconds=20)
     assert weightcast.roll_back_to(2).version == 3
