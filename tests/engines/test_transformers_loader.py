@@ -223,6 +223,18 @@ def test_sliding_window_applies_only_if_a_forward_pass_has_it(tmp_path, model_ty
     compare_steps_with_forward_passes(tmp_path)
 
 
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"sliding_window": 4, "layer_types": ["sliding_attention", "full_attention"]},
+        {"attention_chunk_size": 4},
+    ],
+)
+def test_attention_settings_of_a_converted_models_original_are_ignored(tmp_path, settings):
+    save_network(tmp_path, "llama", **settings)
+    compare_steps_with_forward_passes(tmp_path)
+
+
 def compare_steps_with_forward_passes(directory):
     model = ModelLoader().load_model(directory)
     network = transformers.AutoModelForCausalLM.from_pretrained(directory)

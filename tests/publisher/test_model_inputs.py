@@ -186,6 +186,16 @@ def test_file_may_be_dropped_only_if_another_has_its_settings(
         assert publisher.publish(tensors, extra_files=tmp_path).version == 2
 
 
+def test_named_chat_template_may_not_be_dropped(cluster, tmp_path):
+    tensors, name = {"weight": torch.ones(4)}, "additional_chat_templates/tool_use.jinja"
+    write_files(tmp_path, ["config.json", "chat_template.jinja", name])
+    with Publisher() as publisher:
+        publisher.publish(tensors, extra_files=tmp_path)
+        (tmp_path / name).unlink()
+        with pytest.raises(SchemaChangeError, match=f"has {name},"):
+            publisher.publish(tensors, extra_files=tmp_path)
+
+
 def test_cast_state_dict_follows_a_tied_checkpoint_unless_its_head_differs(cluster, tmp_path):
     create_model("llama", tie_word_embeddings=True).bfloat16().save_pretrained(tmp_path)
     learner = create_model("llama", tie_word_embeddings=True)

@@ -16,7 +16,7 @@ import torch
 import transformers
 from transformers.core_model_loading import revert_weight_conversion
 
-from weightcast.engines.transformers_config import has_unused_sliding_window
+from weightcast.engines.transformers_config import list_unused_attention_settings
 from weightcast.errors import InsufficientSpaceError, InvalidWeightsError
 from weightcast.format.model_files import decode_configuration, format_names, is_legacy_buffer
 from weightcast.format.safetensors import SAFETENSORS_SUFFIX
@@ -151,9 +151,9 @@ def _create_network(directory: Path, published: Tensors, dtype: torch.dtype) -> 
         )
     if model_class.config_class is config.sub_configs.get("text_config"):
         config = config.get_text_config()
-    if has_unused_sliding_window(text_config := config.get_text_config()):
+    for name in list_unused_attention_settings(text_config := config.get_text_config()):
         # The cache would drop tokens that a forward pass attends to. Moshi's setter refuses None.
-        vars(text_config)["sliding_window"] = None
+        vars(text_config)[name] = None
     network, report = model_class.from_pretrained(
         None,
         config=config,

@@ -12,8 +12,13 @@ _ROPE_CONTAINERS = ("rope_parameters", "rope_scaling")  # Older releases have ro
 
 def flatten_settings(settings: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
     yield f"{prefix}rope_type", "default"
+    if settings.get("use_sliding_window") is False:
+        settings = settings | {"sliding_window": None}
     for name, value in settings.items():
         if name in _ROPE_CONTAINERS and isinstance(value, dict):
+            # Older releases save the settings of these layers without their type.
+            if isinstance(full_attention := value.get("full_attention"), dict):
+                value = value | full_attention
             for key, item in value.items():
                 yield prefix + ("rope_type" if key == "type" else key), item
         elif isinstance(value, dict):

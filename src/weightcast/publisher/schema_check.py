@@ -36,6 +36,7 @@ _MODEL_FILE_PATTERNS = [
     )
 ]
 _CHAT_TEMPLATE_PATTERN = re.compile(r"chat_template\.(jinja|json)")
+_NAMED_TEMPLATE_PATTERN = re.compile(r"additional_chat_templates/.*\.jinja")
 _GENERATION_PATTERN = re.compile(re.escape(GENERATION_CONFIGURATION_NAME))
 _REMEDY = "If that is intended, pass allow_schema_change=True or --allow-schema-change"
 
@@ -88,7 +89,7 @@ class SchemaCheck:
             self._head = _Head(head.digest, schema, manifest)
         patterns = list(_MODEL_FILE_PATTERNS)
         if not snapshot.may_embed_chat_template:
-            patterns.append(_CHAT_TEMPLATE_PATTERN)
+            patterns += [_CHAT_TEMPLATE_PATTERN, _NAMED_TEMPLATE_PATTERN]
         if await self._loses_eos_tokens(snapshot, self._head.manifest):
             patterns.append(_GENERATION_PATTERN)
         check_model_files(

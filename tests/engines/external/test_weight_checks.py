@@ -25,6 +25,8 @@ from tests.support.mock_server import (
     encode_files,
     encode_tensors,
 )
+from weightcast.engines.external.initial_checkpoint import check_initial_checkpoint
+from weightcast.errors import InvalidWeightsError
 from weightcast.tensors.input_files import InputFiles
 from weightcast.tensors.source import read_segment
 
@@ -409,3 +411,30 @@ async def test_patch_is_prepared_while_the_worker_waits_for_its_permit(host, ser
     update = server.update_requests[-1]
     assert update.preparation_id == prepared.preparation_id != superseded.preparation_id
     assert prepared.base_directory == server.update_requests[0].directory
+
+
+@pytest.mark.parametrize(
+    ("original", "saved", "changed"),
+    [
+        (
+            {"sliding_window": 32768, "use_sliding_window": False},
+            {"sliding_window": None, "use_sliding_window": False},
+            {"sliding_window": 32768, "use_sliding_window": True},
+        ),
+        (
+            {"rope_scaling": {"rope_type": "linear", "factor": 8}},
+            {"rope_parameters": {"full_attention": {"rope_type": "linear", "factor": 8}}},
+            {"rope_parameters": {"full_attention": {"rope_type": "linear", "factor": 4}}},
+        ),
+    ],
+)
+def test_configuration_matches_itself_after_a_later_release_saves_it(
+    tmp_path, original, saved, changed
+):
+    for name, settings in {"original": original, "saved": saved, "changed": changed}.items():
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "config.json").write_text(json.dumps(settings))
+    check_initial_checkpoint(str(tmp_path / "original"), tmp_path / "saved")
+    check_initial_checkpoint(str(tmp_path / "saved"), tmp_path / "original")
+    with pytest.raises(InvalidWeightsError, match="differs from"):
+        check_initial_checkpoint(str(tmp_path / "original"), tmp_path / "changed")

@@ -5,13 +5,14 @@ from typing import Any
 
 from transformers.modeling_rope_utils import ROPE_INIT_FUNCTIONS
 
-from weightcast.engines.transformers_config import has_unused_sliding_window
+from weightcast.engines.transformers_config import list_unused_attention_settings
 from weightcast.errors import ConfigurationError
 
 
 def check_model_settings(model: Any, model_config: Any) -> None:
     config = model_config.hf_text_config
-    if has_unused_sliding_window(config) and config.sliding_window < model_config.max_model_len:
+    has_unused_window = "sliding_window" in list_unused_attention_settings(config)
+    if has_unused_window and config.sliding_window < model_config.max_model_len:
         raise ConfigurationError(
             f"vLLM would apply sliding_window={config.sliding_window}, which transformers ignores "
             f"for model_type={config.model_type!r}: remove it from config.json"
