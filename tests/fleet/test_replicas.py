@@ -193,3 +193,17 @@ def test_status_names_each_misconfiguration():
         "no host has partitions [2, 4]; several hosts or workers have partitions [1]; "
         "no worker runs on partitions [3]; partition_count is not 5 on ['a2:1']"
     )
+
+
+def test_served_version_outlasts_a_members_restart_while_the_leader_is_down():
+    leader, member, standby = create_replica_with_standby()
+    lagging_standby = replace(standby, state=replace(standby.state, current_version=1))
+    planner = create_planner(leader, member, lagging_standby)
+    planner.remove_host(leader.address)
+    starting_member = replace(
+        member, state=HostState(partition=member.state.partition, replica="a")
+    )
+    for report in (starting_member, create_report("a", 1, {2: 0})):
+        planner.update_host(report, is_follower=True, adopts_plan=False, head_version=2)
+    planner.update_plans(())
+    assert planner.get_leader_address(member.address) == ""

@@ -142,7 +142,7 @@ class _Replica:
     takeover_seconds: float = math.inf  # Finite while their leader is unreported.
     served_version: int = 0  # The newest on which it has admitted requests.
 
-    def record_report(self, report: HostReport) -> None:
+    def record_report(self, report: HostReport, head_version: int) -> None:
         self.reports[report.address] = report
         state = report.state
         if state.linked_leader_addresses:
@@ -150,7 +150,7 @@ class _Replica:
             self.served_version = max([self.served_version, *versions])
         if state.current_version < self.served_version:  # A restore of the log lowers all hosts.
             newest_version = max(item.state.current_version for item in self.reports.values())
-            self.served_version = min(self.served_version, newest_version)
+            self.served_version = min(self.served_version, max(newest_version, head_version))
 
     def list_eligible_hosts(self) -> list[HostReport]:
         """Omit a host whose process would admit an older version if it became the leader (P3)."""
@@ -175,7 +175,9 @@ class ReplicaPlanner:
         self._keys: dict[str, str] = {}  # By address; empty for a host with whole versions.
         self._changed_keys: dict[str, None] = {}
 
-    def update_host(self, report: HostReport, *, is_follower: bool, adopts_plan: bool) -> None:
+    def update_host(
+        self, report: HostReport, *, is_follower: bool, adopts_plan: bool, head_version: int = 0
+    ) -> None:
         address = report.address
         key = "" if report.state.partition.is_whole else f"replica {report.state.replica}"
         if self._keys.get(address, key) != key:
@@ -185,7 +187,7 @@ class ReplicaPlanner:
             self._planner.update_host(report, is_follower=is_follower, adopts_plan=adopts_plan)
             return
         replica = self._replicas.setdefault(key, _Replica())
-        replica.record_report(report)
+        replica.record_report(report, head_version)
         replica.follower_addresses.discard(address)
         if is_follower:
             replica.follower_addresses.add(address)

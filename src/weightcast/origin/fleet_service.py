@@ -171,7 +171,10 @@ class FleetService:
             self._link_host(report, link, previous)
         if self.roster.record_report(report, self._clock_seconds) or is_new_link:
             self._planner.update_host(
-                report, is_follower=bool(link.selection_id), adopts_plan=is_new_link
+                report,
+                is_follower=bool(link.selection_id),
+                adopts_plan=is_new_link,
+                head_version=get_version(self._log.head),
             )
             self._is_planning_due.set()
             self._roster_changed.set()
@@ -184,7 +187,12 @@ class FleetService:
         if report.address in self._links:
             self._relayed_reports[report.address] = report, self._clock_seconds
         elif self.roster.record_report(report, self._clock_seconds):
-            self._planner.update_host(report, is_follower=False, adopts_plan=True)
+            self._planner.update_host(
+                report,
+                is_follower=False,
+                adopts_plan=True,
+                head_version=get_version(self._log.head),
+            )
             self._is_planning_due.set()
             self._roster_changed.set()
 
