@@ -22,7 +22,7 @@ FINGERPRINTS = {
     4: "d4a1e53b15a199aa",
     5: "122179afdf1bbf32",
     6: "a90f9545716d0bd6",
-    7: "5fba2b12442bca26",
+    7: "77011b1e74702c3e",
 }
 OTHER_MODULES = (
     "format.chunk_table",

@@ -19,6 +19,7 @@ class BeginUpload(Struct, frozen=True):
 
     manifest: Manifest
     publisher_epoch: int
+    head_version: int = 0  # As the publisher has read it from a majority.
 
 
 class CheckUpload(Struct, frozen=True):

@@ -32,6 +32,7 @@ class ArchiveRetention:
         # Earlier versions do not fit within the limit. Those that a full disk displaces do.
         self.first_fitting_version = 1
         self.on_full_disk: Callable[[], None] = lambda: None  # It has displaced versions.
+        self.publisher_head_version = 0  # When the latest upload began.
         self._fitting_limit_bytes = 0  # The limit at which `first_fitting_version` was set.
         self._log = log
         self._store = store
@@ -97,7 +98,9 @@ class ArchiveRetention:
 
     async def free_space(self, required_bytes: int) -> None:
         """Drop unnamed packs, then the oldest versions, until `required_bytes` fit or none may."""
-        if self._store.available_bytes < required_bytes:
+        if get_version(self._log.head) < self.publisher_head_version:
+            await self.drop_old_versions(required_bytes)  # An unknown entry may name any pack.
+        elif self._store.available_bytes < required_bytes:
             await self._store.measure_capacity()
             await self._drop_oldest_packs(self._store.packs, required_bytes)
 

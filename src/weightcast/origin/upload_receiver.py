@@ -126,6 +126,7 @@ class UploadReceiver:
         if self._retention.get_version(manifest.update_id):
             return
         self._latest_update_id = manifest.update_id
+        self._retention.publisher_head_version = message.head_version
         async with self._begin_lock:
             is_stored = self._is_stored(manifest.update_id)
             if (upload := self.uploads.get(manifest.update_id)) is not None:

@@ -40,8 +40,13 @@ class OriginUpload:
     """Offers the chunks of `buffer` to the origins. Create and close it on the event loop."""
 
     def __init__(
-        self, origins: OriginConnections, node: BroadcastNode, buffer: UploadBuffer
+        self,
+        origins: OriginConnections,
+        node: BroadcastNode,
+        buffer: UploadBuffer,
+        head_version: int = 0,
     ) -> None:
+        self._head_version = head_version
         self._origins = origins
         self._node = node
         self.buffer = buffer
@@ -143,7 +148,7 @@ class OriginUpload:
     async def _send_messages(
         self, origin: PersistentConnection, epoch: int, request: PublishRequest
     ) -> None:
-        begin_message = BeginUpload(self._manifest, epoch)
+        begin_message = BeginUpload(self._manifest, epoch, self._head_version)
         await origin.call(begin_message, Empty, timeout_seconds=request.remaining_seconds)
         while not await wait_for_event(self._has_digest, CHECK_INTERVAL_SECONDS):
             check = CheckUpload(self._manifest.update_id)

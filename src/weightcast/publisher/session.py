@@ -19,7 +19,7 @@ from weightcast.format.encoding import EncodedChunk
 from weightcast.format.manifest import Manifest
 from weightcast.format.safetensors import Header, Schema
 from weightcast.log.client import LogClient
-from weightcast.log.entry import LogEntry
+from weightcast.log.entry import LogEntry, get_version
 from weightcast.publisher.base_keeper import BaseKeeper
 from weightcast.publisher.comparison import Comparison
 from weightcast.publisher.encoder_pool import EncoderPool
@@ -267,7 +267,7 @@ class PublishSession:
         base = self._bases.base if manifest.base_update_id else None
         borrowed_base = base if manifest.base_extents is None else None
         self._group.run_on_all(lambda: snapshot.allocate_files(borrowed_base), None, request)
-        upload = self._loop.call(lambda: self._begin_upload(snapshot, request, state.epoch))
+        upload = self._loop.call(lambda: self._begin_upload(snapshot, request, state))
         request.end_phase("plan")
         try:
             chunk_count = max(1, len(snapshot.list_ranges(manifest.chunk_size)))
@@ -379,15 +379,15 @@ class PublishSession:
         )
 
     def _begin_upload(
-        self, snapshot: Snapshot, request: PublishRequest, epoch: int
+        self, snapshot: Snapshot, request: PublishRequest, state: LogState
     ) -> OriginUpload:
         self._link_speed.start_upload()
         buffer = UploadBuffer(snapshot.data, self._link_speed, is_spooled=snapshot.is_spooled)
         manifest = snapshot.data.manifest
         if (storage := self._storage) is None:
-            self._upload = OriginUpload(self._origins, self._node, buffer)
+            self._upload = OriginUpload(self._origins, self._node, buffer, get_version(state.head))
         else:
-            name = storage.name_upload(epoch, snapshot.data.update_id)
+            name = storage.name_upload(state.epoch, snapshot.data.update_id)
             self._upload = ObjectUpload(
                 self._origins,
                 self._node,
@@ -399,7 +399,7 @@ class PublishSession:
                 is_sparse=manifest.is_sparse,
             )
             self._seeder.seed_upload(manifest, is_sparse=manifest.is_sparse)
-        self._upload.begin(epoch, request)
+        self._upload.begin(state.epoch, request)
         return self._upload
 
     async def _withdraw_upload(self) -> None:
