@@ -271,3 +271,24 @@ async def test_gateway_that_cannot_reach_the_planner_gets_a_version_reloaded(fle
         return fleet.count_holders(3)
 
     await wait_until_async(request_until_held)
+
+
+async def test_wait_for_fleet_does_not_return_while_hosts_may_be_reconnecting(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(fleet_service, "SessionService", MagicMock())
+    log = MagicMock(settings=None, head=None, is_active=True)
+    service = fleet_service.FleetService(None, "", MagicMock(), [], log, tmp_path)
+    state = HostState(2, is_admitting=True, workers=(WorkerState("first:2", serving_version=2),))
+    service._handle_heartbeat(link := MagicMock(), Heartbeat(HostReport("first:1", "", state)))
+    view = FleetView([])
+    view.run = asyncio.Event().wait
+    monkeypatch.setattr("weightcast.fleet.readiness.FleetView", lambda _: view)
+    monkeypatch.setattr("weightcast.fleet.readiness.OriginConnections", MagicMock())
+    monkeypatch.setattr("weightcast.fleet.readiness.LogClient", lambda _: AsyncMock())
+    view._apply_update(await service._read_roster(link, ReadRoster()))
+    with pytest.raises(OperationTimeoutError, match="reconnecting"):
+        await wait_for_fleet(None, 2, 1.0, 0.01)
+    service._has_roster_settled = True
+    view._apply_update(await service._read_roster(link, ReadRoster()))
+    await wait_for_fleet(None, 2, 1.0, 60)

@@ -1,5 +1,6 @@
 """Publishing recovers from a full storage, a power loss, damaged log records and bad settings."""
 
+import asyncio
 import json
 import os
 import threading
@@ -339,8 +340,9 @@ def create_object_archive(directory, log, horizon):
 
 @pytest.mark.parametrize(("stored_version", "expected_version"), [(9, 1), (2, 5)])
 async def test_a_starting_origin_keeps_the_archived_ages(
-    tmp_path, stored_version, expected_version
+    tmp_path, monkeypatch, stored_version, expected_version
 ):
+    monkeypatch.setattr("weightcast.origin.object_archive.EVALUATION_GRACE_SECONDS", 0.0)
     log, horizon = Mock(chosen_version=stored_version, head=Mock(version=9)), PinHorizon()
     archive = create_object_archive(tmp_path, log, horizon)
     content = encode_marks(RetentionMarks("cluster", 5, 9))
@@ -348,6 +350,7 @@ async def test_a_starting_origin_keeps_the_archived_ages(
     archive._archiver = AsyncMock()
     archive._archiver.import_log.side_effect = lambda: log.configure_mock(chosen_version=9)
     await archive.import_archive()
+    await asyncio.sleep(0.01)
     await archive._store_marks()
     assert archive.catalog.bucket.read_object("retention.json") == content
     assert horizon.first_protected_version == expected_version
@@ -359,3 +362,11 @@ async def test_an_upload_of_a_lost_epoch_supersedes_no_other(tmp_path):
     for epoch in (9, 5):
         archive.begin_upload(Mock(), BeginObjectUpload(manifest, epoch, 1))
     assert archive._retention.latest_order == (5, 1)
+
+
+async def test_a_restored_origin_protects_every_version_until_hosts_have_reported(tmp_path):
+    archive = create_object_archive(tmp_path, Mock(chosen_version=9), horizon := PinHorizon())
+    content = encode_marks(RetentionMarks("cluster", 5, 9))
+    archive.catalog.bucket.write_object("retention.json", [content])
+    await archive._import_marks(stored_version=2)
+    assert horizon.is_protected(1)

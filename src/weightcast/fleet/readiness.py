@@ -104,7 +104,7 @@ async def wait_for_fleet(
                 now = time.monotonic()
                 readiness = tracker.update_readiness(view.hosts, now, view.take_departures())
                 worker_count = max(1, readiness.worker_count)
-                if readiness.ready_count / worker_count >= fraction:
+                if view.is_settled and readiness.ready_count / worker_count >= fraction:
                     return
                 if (worker_count - readiness.failed_count) / worker_count >= fraction:
                     failure_deadline = math.inf
@@ -113,6 +113,7 @@ async def wait_for_fleet(
                     raise VersionLoadError(f"cannot load {version=}: {readiness.describe()}")
                 if now >= deadline:
                     cause = "no origin answers" if view.is_stale else readiness.describe()
+                    cause += "" if view.is_settled else "; hosts may still be reconnecting"
                     raise OperationTimeoutError(
                         f"{version=} did not reach {fraction=} within {timeout_seconds=}: {cause}"
                     )

@@ -48,6 +48,7 @@ class FleetView:
         self.hosts: dict[str, HostReport] = {}  # By agent address.
         self.cluster_id = ""
         self.head_version = 0
+        self.is_settled = False  # As in the last RosterSummary.
         self.revoked_versions: tuple[int, ...] = ()
         self.settings: ClusterSettings | None = None
         self._origins = origins
@@ -167,6 +168,7 @@ class FleetView:
         self._cursor = update.cursor
         self._update_seconds = time.monotonic()
         # A recovering origin may be behind. A restore of the log can lower the head.
+        self.is_settled = update.summary.is_settled
         if update.summary.is_settled or update.head_version > self.head_version:
             self.head_version = update.head_version
         self.revoked_versions = update.revoked_versions

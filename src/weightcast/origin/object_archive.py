@@ -50,6 +50,7 @@ from weightcast.origin.object_repair import ObjectRepair
 from weightcast.origin.object_retention import ObjectRetention
 from weightcast.origin.object_scrubber import ObjectScrubber
 from weightcast.origin.pause_fence import PauseFence
+from weightcast.origin.pinned_versions import EVALUATION_GRACE_SECONDS
 from weightcast.origin.upload_announcer import UploadAnnouncer
 from weightcast.origin.upload_receiver import STALL_TIMEOUT_SECONDS
 from weightcast.system.runtime import get_boot_seconds, read_boot_id, wait_for_event
@@ -372,7 +373,12 @@ class ObjectArchive:
                 marks.cluster_id == self._cluster_id and marks.head_version <= stored_version
             )
             if not is_on_disk and marks.matches_log(self._log.chosen_version):
-                marks.restore_horizon(self._horizon, read_boot_id(), get_boot_seconds())
+                arguments = self._horizon, read_boot_id(), get_boot_seconds()
+                if marks.cluster_id == self._cluster_id:  # Its hosts must first report their pins.
+                    loop = asyncio.get_running_loop()
+                    loop.call_later(EVALUATION_GRACE_SECONDS, marks.restore_horizon, *arguments)
+                else:
+                    marks.restore_horizon(*arguments)
 
     async def _archive_chosen_entry(self) -> None:
         self._log.archiving_requested.clear()
