@@ -4,7 +4,7 @@ import pytest
 
 from tests.support.cluster import wait_until_async
 from tests.support.host import install_version, open_host, run_executor, wait_for_serving_version
-from tests.worker.test_executor_slow_engine import GatedEngine
+from tests.worker.test_executor_slow_engine import GatedEngine, start_request
 from weightcast.worker.load_failures import MAX_RETRY_DELAY_SECONDS
 
 
@@ -26,3 +26,28 @@ async def test_delay_doubles_only_if_the_model_stops_soon_after_its_load(
             engine.models[1].has_failed.set()
             await wait_until_async(lambda previous=previous: failures.get_failure(1) != previous)
         assert failures.get_failure(1).retry_delay_seconds == expected_seconds
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@pytest.mark.parametrize(("has_recent_token", "expected_versions"), [(False, [1]), (True, [])])
+async def test_time_that_a_request_waits_for_a_hung_model_does_not_reset_its_failures(
+    tmp_path, is_cancelled, has_recent_token, expected_versions
+):
+    engine = GatedEngine()
+    engine.load_gates[1].set()
+    async with open_host(tmp_path) as host, run_executor(tmp_path, engine) as executor:
+        await install_version(host, 1)
+        failures = executor._failures
+        for _ in range(2):
+            await wait_for_serving_version(executor, 1)
+            engine.models[1].start = lambda request, sink: None
+            generation, _ = start_request(executor)
+            executor._get_serving_version().open_boot_seconds -= MAX_RETRY_DELAY_SECONDS
+            if has_recent_token:
+                generation.add_tokens([1], "a", [0.0])
+            if is_cancelled:
+                generation.cancel()
+            previous = failures.get_failure(1)
+            engine.models[1].has_failed.set()
+            await wait_until_async(lambda previous=previous: failures.get_failure(1) != previous)
+        assert failures.list_failing_versions() == expected_versions

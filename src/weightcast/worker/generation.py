@@ -58,6 +58,7 @@ class Generation:
         self.digest = pin.digest
         self.engine_parameters = model.parameters
         self.is_queued = False  # It waits for the worker's capacity.
+        self.is_completed = False
         self._is_model_loaded = False
         self._sink: GenerationSink | None = sink  # None once ended.
         self._pin = pin
@@ -70,6 +71,7 @@ class Generation:
         self.start_boot_seconds = get_boot_seconds()
         self._pin_deadline_boot_seconds = float("inf")
         self.first_token_boot_seconds = float("inf")
+        self.last_token_boot_seconds = float("-inf")
         self._step_count = 0
 
     @property
@@ -157,14 +159,16 @@ class Generation:
         top_logprobs: Sequence[TopLogprobs] = (),
     ) -> None:
         if sink := self._get_sink_if_pinned():
+            self.last_token_boot_seconds = get_boot_seconds()
             if not self._step_count:
-                self.first_token_boot_seconds = get_boot_seconds()
+                self.first_token_boot_seconds = self.last_token_boot_seconds
             self._step_count += len(token_ids)
             self._counters.add_steps(self.version, len(token_ids))
             sink.add_tokens(token_ids, text, logprobs, top_logprobs)
 
     def finish(self, finish_reason: str, prompt_token_count: int) -> None:
         if sink := self._get_sink_if_pinned():
+            self.is_completed = True
             self._end()
             self._counters.completed_count += 1
             sink.finish(finish_reason, prompt_token_count)

@@ -43,6 +43,8 @@ class ServedVersion:
         self.was_current = False  # Only such a version admits new requests.
         self.open_boot_seconds = self.last_use_boot_seconds = get_boot_seconds()
         self.load_seconds = 0.0  # Set when the load ends, also by a failure.
+        self._last_token_boot_seconds = -math.inf  # Of the requests that have ended.
+        self._was_last_request_interrupted = False
         self._failures = failures
         self._engine = engine
         pin.check_files()
@@ -169,6 +171,10 @@ class ServedVersion:
         self.late_generations.discard(generation)
         self.pin.request_count = len(self.generations)
         self.last_use_boot_seconds = get_boot_seconds()
+        self._last_token_boot_seconds = max(
+            self._last_token_boot_seconds, generation.last_token_boot_seconds
+        )
+        self._was_last_request_interrupted = not generation.is_completed
         self._on_generation_end(generation)
         if self.is_retiring and not self.generations:
             self._is_drained.set()
@@ -177,6 +183,14 @@ class ServedVersion:
         for generation in list(self.generations):
             generation.hand_off(code, message)
 
+    def _compute_service_seconds(self) -> float:
+        """Exclude the time since the last token if a request has waited, as during a hang."""
+        end_boot_seconds = get_boot_seconds()
+        if self.generations or self._was_last_request_interrupted:
+            token_times = [generation.last_token_boot_seconds for generation in self.generations]
+            end_boot_seconds = max([self._last_token_boot_seconds, *token_times])
+        return end_boot_seconds - self.open_boot_seconds - self.load_seconds
+
     async def _run(self) -> None:
         message = "the worker is stopping"
         try:
@@ -184,8 +198,7 @@ class ServedVersion:
         except Exception as error:
             cause = f"the engine failed on version={self.version}: {str(error) or repr(error)}"
             message = truncate_cause(cause)
-            service_seconds = get_boot_seconds() - self.open_boot_seconds - self.load_seconds
-            if self.is_loaded and service_seconds >= MAX_RETRY_DELAY_SECONDS:
+            if self.is_loaded and self._compute_service_seconds() >= MAX_RETRY_DELAY_SECONDS:
                 self._failures.forget_failure(self.version)  # It is not in a crash loop.
             if self.pin.is_valid():  # Otherwise the number can return with other files.
                 is_unreachable = isinstance(error, ConnectionFailedError)

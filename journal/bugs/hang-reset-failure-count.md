@@ -1,0 +1,7 @@
+# A server that hung after each load never counted as failing twice
+
+- **Found by:** a model-run tester of the fixes, on real processes. A regression from [the reset of the retry delay](retry-delay-never-reset.md).
+- **Symptom:** a session's turn had no answer after 174 s and six loads, although another host was healthy (P8).
+- **Cause:** the timeout that detects the hang counted as 30 s of service, so each hang erased the previous failure.
+- **Fix:** if a request is unfinished, or the last one was interrupted, service ends at the model's last token. The turn moves after two failures.
+- **Test:** `test_time_that_a_request_waits_for_a_hung_model_does_not_reset_its_failures`.
