@@ -1,6 +1,5 @@
 """The progress that a host reports of its reloads. Requests wait while it grows. No I/O."""
 
-import asyncio
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
@@ -10,7 +9,10 @@ MAX_VERSION_COUNT = 64
 
 
 class ReloadAttempts:
-    """Bytes that MAX_FAILED_RELOAD_COUNT attempts have read without success are no progress."""
+    """Bytes that MAX_FAILED_RELOAD_COUNT attempts have read without success are no progress.
+
+    Cancelled attempts count, because each publish or new plan may cancel the next one too.
+    """
 
     def __init__(self) -> None:
         self.reported_bytes = 0
@@ -28,9 +30,6 @@ class ReloadAttempts:
 
         try:
             yield record_bytes
-        except asyncio.CancelledError:  # It has not failed.
-            end_offsets[0] = repeated_bytes
-            raise
         finally:
             self._end_offsets[version] = sorted(end_offsets)
             if len(self._end_offsets) > MAX_VERSION_COUNT:
