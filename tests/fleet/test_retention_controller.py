@@ -267,3 +267,14 @@ def test_reload_that_cannot_force_a_blocked_eviction_is_deferred(
         controller._update_reload(host.get_state(), now_seconds, tasks=MagicMock())
         assert controller.get_deferred_reload_versions() == versions
         assert controller.get_failed_reload_versions() == ()
+
+
+def test_reload_whose_slot_has_an_unplanned_pin_is_deferred():
+    host = SimulatedHost("host:1")
+    for version in (4, 5):
+        host.add_version(version, 1)
+    controller = RetentionController(host, host.reload_version)
+    controller.set_plan(RetentionPlan(1, retained_versions=(1,), reload_versions=(1,)))
+    for now_seconds in (100, 106):
+        controller._update_reload(host.get_state(), now_seconds, tasks=MagicMock())
+    assert controller.get_deferred_reload_versions() == (1,)

@@ -255,18 +255,18 @@ class RetentionController:
             self._reload = missing_version, tasks.create_task(self._run_reload(missing_version))
 
     def _defer_blocked_reloads(self, state: HostState, now_seconds: float, has_slot: bool) -> None:
-        """A direct request or a worker that hangs can block an eviction for as long as it lasts."""
-        versions = set(self._plan.reload_versions).difference(
+        """A direct request, a local pin or a worker that hangs can hold a slot indefinitely."""
+        versions = {v for v in self._plan.reload_versions if v < state.current_version}.difference(
             self._plan.awaited_versions,
             self._reload_retry_times,
             (resident.version for resident in state.versions),
         )
-        if has_slot or not (versions and any(item.is_evicting for item in state.versions)):
+        if has_slot or not versions:
             self._deferral_seconds = math.inf
         elif self._deferral_seconds == math.inf:
             self._deferral_seconds = now_seconds + BLOCKED_RELOAD_TIMEOUT_SECONDS
         elif now_seconds >= self._deferral_seconds:
-            logger.info("an eviction blocks the reloads: versions=%r", sorted(versions))
+            logger.info("no slot is free for the reloads: versions=%r", sorted(versions))
             self._deferral_seconds = math.inf
             self._deferred_versions |= versions
             self._reload_retry_times |= dict.fromkeys(versions, now_seconds + RELOAD_RETRY_SECONDS)
