@@ -29,9 +29,12 @@ async def test_delay_doubles_only_if_the_model_stops_soon_after_its_load(
 
 
 @pytest.mark.parametrize("is_cancelled", [False, True])
-@pytest.mark.parametrize(("has_recent_token", "expected_versions"), [(False, [1]), (True, [])])
+@pytest.mark.parametrize(
+    ("wait_seconds", "has_recent_token", "expected_versions"),
+    [(3600.0, False, [1]), (3600.0, True, []), (0.0, False, [])],
+)
 async def test_time_that_a_request_waits_for_a_hung_model_does_not_reset_its_failures(
-    tmp_path, is_cancelled, has_recent_token, expected_versions
+    tmp_path, is_cancelled, wait_seconds, has_recent_token, expected_versions
 ):
     engine = GatedEngine()
     engine.load_gates[1].set()
@@ -42,7 +45,9 @@ async def test_time_that_a_request_waits_for_a_hung_model_does_not_reset_its_fai
             await wait_for_serving_version(executor, 1)
             engine.models[1].start = lambda request, sink: None
             generation, _ = start_request(executor)
-            executor._get_serving_version().open_boot_seconds -= MAX_RETRY_DELAY_SECONDS
+            served = executor._get_serving_version()
+            served.open_boot_seconds -= 3600.0
+            served._wait_start_boot_seconds -= wait_seconds
             if has_recent_token:
                 generation.add_tokens([1], "a", [0.0])
             if is_cancelled:

@@ -44,7 +44,7 @@ class ServedVersion:
         self.open_boot_seconds = self.last_use_boot_seconds = get_boot_seconds()
         self.load_seconds = 0.0  # Set when the load ends, also by a failure.
         self._last_token_boot_seconds = -math.inf  # Of the requests that have ended.
-        self._was_last_request_interrupted = False
+        self._wait_start_boot_seconds = math.inf  # Finite until the last request has completed.
         self._failures = failures
         self._engine = engine
         pin.check_files()
@@ -105,6 +105,7 @@ class ServedVersion:
         if self.is_loaded:
             generation.start_engine()
         self.generations.add(generation)
+        self._wait_start_boot_seconds = min(self._wait_start_boot_seconds, get_boot_seconds())
         self.pin.request_count = len(self.generations)
         return generation
 
@@ -174,7 +175,8 @@ class ServedVersion:
         self._last_token_boot_seconds = max(
             self._last_token_boot_seconds, generation.last_token_boot_seconds
         )
-        self._was_last_request_interrupted = not generation.is_completed
+        if generation.is_completed and not self.generations:
+            self._wait_start_boot_seconds = math.inf
         self._on_generation_end(generation)
         if self.is_retiring and not self.generations:
             self._is_drained.set()
@@ -184,11 +186,12 @@ class ServedVersion:
             generation.hand_off(code, message)
 
     def _compute_service_seconds(self) -> float:
-        """Exclude the time since the last token if a request has waited, as during a hang."""
-        end_boot_seconds = get_boot_seconds()
-        if self.generations or self._was_last_request_interrupted:
-            token_times = [generation.last_token_boot_seconds for generation in self.generations]
-            end_boot_seconds = max([self._last_token_boot_seconds, *token_times])
+        """Exclude the final time in which requests got no token, as during a hang."""
+        token_times = [generation.last_token_boot_seconds for generation in self.generations]
+        stall_boot_seconds = max(
+            self._wait_start_boot_seconds, self._last_token_boot_seconds, *token_times
+        )
+        end_boot_seconds = min(stall_boot_seconds, get_boot_seconds())
         return end_boot_seconds - self.open_boot_seconds - self.load_seconds
 
     async def _run(self) -> None:
