@@ -1,5 +1,7 @@
 """The delay before a worker loads a version again after its model has stopped."""
 
+from contextlib import asynccontextmanager
+
 import pytest
 
 from tests.support.cluster import wait_until_async
@@ -8,16 +10,22 @@ from tests.worker.test_executor_slow_engine import GatedEngine, start_request
 from weightcast.worker.load_failures import MAX_RETRY_DELAY_SECONDS
 
 
+@asynccontextmanager
+async def run_first_version(tmp_path):
+    engine = GatedEngine()
+    engine.load_gates[1].set()
+    async with open_host(tmp_path) as host, run_executor(tmp_path, engine) as executor:
+        await install_version(host, 1)
+        yield engine, executor
+
+
 @pytest.mark.parametrize(
     ("service_seconds", "expected_seconds"), [(MAX_RETRY_DELAY_SECONDS, 0.5), (-3600.0, 1.0)]
 )
 async def test_delay_doubles_only_if_the_model_stops_soon_after_its_load(
     tmp_path, service_seconds, expected_seconds
 ):
-    engine = GatedEngine()
-    engine.load_gates[1].set()
-    async with open_host(tmp_path) as host, run_executor(tmp_path, engine) as executor:
-        await install_version(host, 1)
+    async with run_first_version(tmp_path) as (engine, executor):
         failures = executor._failures
         for _ in range(2):
             await wait_for_serving_version(executor, 1)
@@ -36,10 +44,7 @@ async def test_delay_doubles_only_if_the_model_stops_soon_after_its_load(
 async def test_time_that_a_request_waits_for_a_hung_model_does_not_reset_its_failures(
     tmp_path, is_cancelled, wait_seconds, has_recent_token, expected_versions
 ):
-    engine = GatedEngine()
-    engine.load_gates[1].set()
-    async with open_host(tmp_path) as host, run_executor(tmp_path, engine) as executor:
-        await install_version(host, 1)
+    async with run_first_version(tmp_path) as (engine, executor):
         failures = executor._failures
         for _ in range(2):
             await wait_for_serving_version(executor, 1)
