@@ -484,3 +484,13 @@ seed does not repeat a real interleaving, so a pass does not establish the origi
 | `bench` exits at its start with 16 GiB | Its resource check refuses: with the default updates it needs 475,200 MiB of disk, and says so |
 | False growth in the soak | [Fixed](bugs/soak-reported-false-growth.md). `quick` passed once before that change |
 | The slowest host at 140 GB, and idle workers on saturated hosts | Not run: they need separate machines, and an idle one |
+
+## Campaigns on earlier code
+
+The first row is from protocol version 5, and the others from version 4.
+
+| Command | Result |
+|---|---|
+| `python -m tests.faults campaign`: three runs on an overloaded machine: with `--control-versions` and evaluations; with `--in-place`, `--tls` and an archive in a directory; and with `--control-versions` | 375 faults and 94,988 outputs. No violation |
+| The same: 17 runs with 3 to 8 hosts and 4, 80 or 520 MiB, most on an overloaded machine. They combine an archive in a directory, up to 3 ranks, replicas, engines that hold one version, TLS, archive limits, restores, unloadable versions, evaluations and gateways of several processes | 875 faults, 116 rollbacks, 67 revocations and 190,977 outputs. No violation of P1-P3, P5, P6 or P8. **One run fails P4:** at a load average above 120, two restarted hosts took 55 s to serve 520 MiB. With the same seed and less load, such a download took at most 5 s |
+| The same with `--partition-count`: 3 replicas of 3 hosts, and 4 of 2 with TLS and restores | 228 faults and 27,292 outputs. No violation |

@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import threading
 import time
+from unittest.mock import Mock
 
 import pytest
 
 import weightcast
 from tests.storage.test_archive_consistency import read_cluster_id
 from tests.storage.test_copy_fence import bucket, create_refused_fence  # noqa: F401
+from tests.storage.test_storage_recovery import create_object_archive
 from tests.support.storage import StoredArchive
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.ownership import (
@@ -17,6 +19,8 @@ from weightcast.archive.objects.ownership import (
     register_cluster,
 )
 from weightcast.archive.objects.reader import ObjectLogReader
+from weightcast.archive.retention import PinHorizon
+from weightcast.archive.retention_marks import RetentionMarks, encode_marks
 from weightcast.config import MIB
 from weightcast.errors import NotReadyError
 from weightcast.log.messages import AcquireLease, Outcome, Vote
@@ -96,3 +100,13 @@ async def test_read_of_a_stalled_directory_archive_ends_by_its_timeout(tmp_path,
     is_resumed.set()
     await asyncio.gather(task, return_exceptions=True)
     assert done
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the storage's marks have no pins")
+async def test_restored_cluster_frees_unpinned_versions_at_once(tmp_path):
+    archive = create_object_archive(tmp_path, Mock(chosen_version=9), horizon := PinHorizon())
+    archive.catalog.bucket.write_object(
+        "retention.json", [encode_marks(RetentionMarks("cluster", 5, 9))]
+    )
+    await archive._import_marks(stored_version=2)
+    assert not horizon.is_protected(1)

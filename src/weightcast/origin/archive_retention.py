@@ -91,7 +91,8 @@ class ArchiveRetention:
             self._proposed[entry.update_id] = entry, get_boot_seconds()
 
     def adopt_progress(self, progress: OriginProgress) -> None:
-        self.horizon.raise_to(progress.first_protected_version)
+        if self._saved_marks is not None:  # Before that, the saved pins protect nothing.
+            self.horizon.raise_to(progress.first_protected_version)
         if progress.head_ages:
             self.horizon.merge_head_ages(progress.head_ages, get_boot_seconds())
         self.horizon.record_pins(progress.pinned_versions, get_boot_seconds())
@@ -190,7 +191,7 @@ class ArchiveRetention:
     def _update_horizon(self) -> None:
         self._index_entries()
         self.horizon.record_pins(self.get_pinned_versions(), get_boot_seconds())
-        if (settings := self._log.settings) is not None:
+        if (settings := self._log.settings) is not None and self._saved_marks is not None:
             self.horizon.advance(get_boot_seconds(), settings.max_pin_seconds)
 
     def _exclude_versions(self, last_version: int) -> None:
