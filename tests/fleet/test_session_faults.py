@@ -3,6 +3,7 @@
 import asyncio
 import sqlite3
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from dataclasses import replace
 
@@ -64,12 +65,16 @@ class LocalOrigin:
 
 @asynccontextmanager
 async def run_origins(*directories):
+    loop = asyncio.get_running_loop()
+    loop.set_default_executor(writers := ThreadPoolExecutor())
     origins = [LocalOrigin(directory) for directory in directories]
     tasks = [asyncio.create_task(origin.service.run()) for origin in origins]
     try:
         yield origins
     finally:
         await cancel_tasks(tasks)
+        loop.set_default_executor(ThreadPoolExecutor())
+        await asyncio.to_thread(writers.shutdown)  # Closing SQLite during a write crashes.
         for origin in origins:
             origin.service._file.close()
 
