@@ -155,6 +155,8 @@ After the peaks were addressed, a run at `5d99648` was disturbed in its last 11 
 | Dense bf16 | 10 | 17.9, 19.4 s | 96, 73.6% | 13.9% | 70% |
 | Incompressible | 10 | 17.9, 20.0 s | 99, 75.7% | 11.7% | 79% |
 
+Those 11 had 3-14% steal time and the control was at 70-89%, so the benchmark counts 9 as undecided and 2 as failed. The first 49 had at most 0.1% steal time, and at least 88.8%.
+
 Three undisturbed runs at `4bf50f7` followed, and [missed none](../docs/performance.md#inference-that-saturates-every-core).
 
 ## Before and after the smaller allocation steps
