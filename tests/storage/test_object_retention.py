@@ -1,6 +1,7 @@
 """On storage, retention counts the pins of evaluations, and continues across a restart."""
 
 import re
+import threading
 
 import pytest
 from msgspec.structs import replace
@@ -125,3 +126,29 @@ def test_old_versions_are_removed_while_the_head_is_a_rollback(start_archive):
     archive.origins[0].restart()
     wait_until(lambda: len(archive.list_objects("indexes")) == 4)
     archive.assert_fetchable(4, 5, 6, 7)
+
+
+def test_a_killed_cluster_blocks_only_the_version_that_it_was_removing(start_archive, origin_proxy):
+    def refuse_deletion(request, forward):
+        if request.method not in ("POST", "DELETE"):
+            return forward()
+        has_begun_deletion.set()
+        return s3.SLOW_DOWN
+
+    old = start_archive("--max-pin-seconds=0.5", "--lease-seconds=1", origin_count=1)
+    old.publish_dense(7)
+    wait_until(lambda: read_saved_marks(old).first_protected_version == 4)
+    old.kill_cluster()
+    has_begun_deletion, origin_proxy.fault = threading.Event(), refuse_deletion
+    old.origins[0].command.append("--archive-limit-bytes=1")
+    old.origins[0].start()
+    wait_until(has_begun_deletion.is_set)
+    old.kill_cluster()
+    origin_proxy.fault = s3.forward_request
+    old.bucket.remove_objects("heartbeats", ["0"])  # Otherwise `init` watches it for 7 s.
+
+    start_archive(origin_count=1)
+
+    assert [weightcast.roll_back_to(version).version for version in (1, 2)] == [8, 9]
+    with pytest.raises(weightcast.VersionUnavailableError):  # The origin may be only paused.
+        weightcast.roll_back_to(3)

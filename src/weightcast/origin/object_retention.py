@@ -108,22 +108,31 @@ class ObjectRetention:
         catalog = self._catalog
         for name in removals.unfinished_packs:
             await catalog.call_storage(packs.remove_unfinished_pack, catalog.bucket, name)
-        if names := await self._select_unpinned_packs(removals.packs):
-            await self._remove_unless_held(names)
+        for name in await self._select_unpinned_packs(removals.packs):
+            if not await self._remove_unless_held(name):
+                break  # The remaining packs may be its bases.
         if self._has_removal_markers:
             await self._end_removals()
 
-    async def _remove_unless_held(self, names: list[PackName]) -> None:
-        """After a new hold it removes nothing, and the next plan takes that hold into account."""
-        catalog, token = self._catalog, self._removal_token
+    async def _remove_unless_held(self, name: PackName) -> bool:
+        """Return False after a new hold or pin, which the next plan takes into account.
+
+        One marker exists at a time, because no other cluster may withdraw one that a stop leaves.
+        """
+        catalog, token, update_ids = self._catalog, self._removal_token, [name.update_id]
         self._has_removal_markers = True
-        update_ids = {name.update_id for name in names}
         versions = await catalog.call_storage(
             holds.begin_removals, catalog.bucket, update_ids, token
         )
-        if versions == self._held_versions:
-            await self._remove_packs(names)
-        self._held_versions = versions
+        has_new_hold, self._held_versions = versions != self._held_versions, versions
+        if has_new_hold or not await self._select_unpinned_packs([name]):
+            return False
+        version = self._versions.get(name.update_id)
+        logger.info("dropping pack: version=%s update_id=%s", version, name.update_id)
+        catalog.forget_pack(name)
+        await catalog.call_storage(packs.remove_pack, catalog.bucket, name)
+        await catalog.call_storage(holds.end_removals, catalog.bucket, update_ids, token)
+        return True
 
     async def _end_removals(self) -> None:
         call, bucket, token = self._catalog.call_storage, self._catalog.bucket, self._removal_token
@@ -132,16 +141,6 @@ class ObjectRetention:
         with contextlib.suppress(InsufficientSpaceError):  # The next scan repeats it.
             await call(holds.write_idle_remover, bucket, token)
             self._has_removal_markers = False
-
-    async def _remove_packs(self, names: list[PackName]) -> None:
-        catalog = self._catalog
-        for name in names:
-            if not await self._select_unpinned_packs([name]):
-                return  # The remaining packs may be its bases.
-            version = self._versions.get(name.update_id)
-            logger.info("dropping pack: version=%s update_id=%s", version, name.update_id)
-            catalog.forget_pack(name)
-            await catalog.call_storage(packs.remove_pack, catalog.bucket, name)
 
     async def _select_unpinned_packs(self, names: list[PackName]) -> list[PackName]:
         """The plan's pins may be outdated: this origin may be cut off, or have been paused."""
