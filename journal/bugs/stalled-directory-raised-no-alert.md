@@ -4,6 +4,6 @@
 - **Symptom:** after 120 s every origin was `ready`, while publishes failed.
 - **Cause:** a call to a file system has no timeout, so no error was recorded.
 - **Fix:** a heartbeat that takes 30 s sets `storage_error`.
-- **Limits:** a command with `--archive-url` still waits for a stalled file system beyond its timeout.
+- **See also:** [the commands' timeout](stalled-directory-hung-commands.md).
 - **Cost:** none.
 - **Tests:** `test_a_stalled_storage_is_reported`.

@@ -1,8 +1,6 @@
 """Open bugs of an archive on storage, and of a restore without one."""
 
-import asyncio
 import contextlib
-import threading
 import time
 from unittest.mock import Mock
 
@@ -12,18 +10,18 @@ import weightcast
 from tests.storage.test_archive_consistency import read_cluster_id
 from tests.storage.test_copy_fence import bucket, create_refused_fence  # noqa: F401
 from tests.storage.test_storage_recovery import create_object_archive
-from tests.support.storage import StoredArchive
-from weightcast.archive.objects.bucket import Bucket
+from tests.support.storage import StoredArchive, call_origin
+from weightcast.archive.messages import HoldUpload
 from weightcast.archive.objects.ownership import (
     claim_archive,
     register_cluster,
 )
-from weightcast.archive.objects.reader import ObjectLogReader
 from weightcast.archive.retention import PinHorizon
 from weightcast.archive.retention_marks import RetentionMarks, encode_marks
 from weightcast.config import MIB
 from weightcast.errors import NotReadyError
 from weightcast.log.messages import AcquireLease, Outcome, Vote
+from weightcast.transport.connection import Empty
 
 
 @pytest.fixture
@@ -89,19 +87,6 @@ async def test_copy_at_the_same_addresses_is_refused(bucket):  # noqa: F811
     await create_refused_fence(bucket, "abc")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file system call has no timeout")
-async def test_read_of_a_stalled_directory_archive_ends_by_its_timeout(tmp_path, monkeypatch):
-    directory_bucket = Bucket(tmp_path.as_uri(), timeout_seconds=0.05)
-    directory_bucket.create_directory()
-    is_resumed = threading.Event()
-    monkeypatch.setattr("os.statvfs", lambda path: is_resumed.wait(60))
-    task = asyncio.create_task(ObjectLogReader(directory_bucket).read_head())
-    done, _ = await asyncio.wait([task], timeout=1.0)
-    is_resumed.set()
-    await asyncio.gather(task, return_exceptions=True)
-    assert done
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the storage's marks have no pins")
 async def test_restored_cluster_frees_unpinned_versions_at_once(tmp_path):
     archive = create_object_archive(tmp_path, Mock(chosen_version=9), horizon := PinHorizon())
@@ -110,3 +95,11 @@ async def test_restored_cluster_frees_unpinned_versions_at_once(tmp_path):
     )
     await archive._import_marks(stored_version=2)
     assert not horizon.is_protected(1)
+
+
+@pytest.mark.xfail(strict=True, raises=NotReadyError, reason="its origin may be only paused")
+def test_cluster_that_stopped_on_a_full_storage_blocks_no_rollback(start_archive):
+    archive = start_archive()
+    archive.publish_dense(5)
+    archive.bucket.create_object("removers/abc.0", b"")  # Of the previous cluster's origin.
+    call_origin(archive, 0, HoldUpload(archive.read_update_id(1), 6), Empty)

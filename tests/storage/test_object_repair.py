@@ -5,6 +5,7 @@ import pytest
 
 import weightcast
 from tests.support import s3
+from tests.support.archive import Archive
 from tests.support.cluster import wait_until
 from tests.support.weights import generate_bf16_words
 from weightcast.archive.objects import holds, packs
@@ -202,6 +203,21 @@ def test_an_upload_outlasts_damage_to_its_index_while_no_origin_runs(start_archi
     damage_first_object(archive, "indexes", None, damage)
     archive.origins[0].start()
     archive.wait_until_fetchable()
+
+
+@pytest.mark.parametrize("damage", ["missing", "empty", "corrupt"])
+def test_a_direct_read_uses_the_copy_of_a_damaged_index(start_archive, damage):
+    archive = start_archive(origin_count=1)
+    archive.publish_dense()
+    archive.publish_sparse(2)
+    archive.kill_cluster()
+    for name in list(archive.list_objects("indexes"))[::2]:
+        if damage == "empty":
+            archive.bucket.write_object(name, [b""])
+        else:
+            archive.damage_object(name, damage)
+    archive.is_fetch_direct = True
+    Archive.assert_fetchable(archive)
 
 
 def test_rollback_is_refused_if_only_a_minority_has_not_found_the_damage(

@@ -36,6 +36,7 @@ ROOT_PREFIX = "weightcast-archive/"  # Nothing outside it is listed, read, writt
 REGISTRATION_PREFIX = "clusters"  # Every archive has a few small objects here.
 DEFAULT_REQUEST_TIMEOUT_SECONDS = 20.0
 LIBRARY_RETRY_SECONDS = 5.0  # The library retries throttling, server errors and lost connections.
+PAGE_OBJECT_COUNT = 1000
 MIN_RETRY_DELAY_SECONDS = 0.2
 MAX_RETRY_DELAY_SECONDS = 5.0
 # The library gives these no class of their own in a listing, or on a directory.
@@ -81,6 +82,18 @@ def retry_until(operation: Callable[[], ResultT], is_expired: Callable[[], bool]
         delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
 
 
+def _inherit_owner(root: Path, names: Sequence[str]) -> None:
+    """Give the owner of `root` to the nested directories `names`. Follows no symbolic link."""
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, descriptor := os.open(root, os.O_DIRECTORY))
+        owner = os.fstat(descriptor)
+        for name in names if owner.st_uid != os.geteuid() else ():
+            descriptor = os.open(name, os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=descriptor)
+            stack.callback(os.close, descriptor)
+            if os.fstat(descriptor).st_uid != owner.st_uid:
+                os.fchown(descriptor, owner.st_uid, owner.st_gid)
+
+
 class Bucket:
     """Every method blocks, and is thread-safe. A write is atomic, and durable when it returns.
 
@@ -93,8 +106,12 @@ class Bucket:
         """Does no I/O."""
         validate_archive_url(url)
         self.url = url
-        self._timeout_seconds = timeout_seconds
+        self.timeout_seconds = timeout_seconds
         self._directory = Path(unquote(urlsplit(url).path)) if url.startswith("file:") else None
+
+    @property
+    def is_directory(self) -> bool:
+        return self._directory is not None
 
     @cached_property
     def _store(self) -> "ObjectStore":
@@ -105,7 +122,7 @@ class Bucket:
                 # The library resolves the path with the GIL held, so a stall must block here first.
                 os.statvfs(self._directory.resolve())
                 return LocalStore(self._directory)
-            timeout = timedelta(seconds=self._timeout_seconds)
+            timeout = timedelta(seconds=self.timeout_seconds)
             return from_url(
                 self.url,
                 # Only an endpoint that the user has set can be http://.
@@ -194,7 +211,7 @@ class Bucket:
             try:
                 return read()
             except StorageUnavailableError as error:
-                is_timeout = time.monotonic() - start_seconds >= self._timeout_seconds
+                is_timeout = time.monotonic() - start_seconds >= self.timeout_seconds
                 if is_timeout or not _DAMAGE_CAUSE.search(cause := str(error)):
                     raise
                 if not (names := self.list_objects(REGISTRATION_PREFIX)):
@@ -204,9 +221,13 @@ class Bucket:
 
     def list_objects(self, prefix: str) -> dict[str, int]:
         """Return the size of each object under `prefix`, by the rest of its name."""
+        return {name: size for page in self._list_pages(prefix) for name, size in page.items()}
+
+    def _list_pages(self, prefix: str) -> Iterator[dict[str, int]]:
+        name_offset = len(ROOT_PREFIX + prefix) + 1
         with self._convert_errors("list"):
-            items = self._store.list(ROOT_PREFIX + prefix).collect()
-        return {item["path"][len(ROOT_PREFIX + prefix) + 1 :]: item["size"] for item in items}
+            for items in self._store.list(ROOT_PREFIX + prefix, chunk_size=PAGE_OBJECT_COUNT):
+                yield {item["path"][name_offset:]: item["size"] for item in items}
 
     def list_prefixes(self, prefix: str) -> list[str]:
         """Return the next name component of the objects under `prefix`. Some may be empty."""
@@ -247,6 +268,9 @@ class Bucket:
         path = directory / ROOT_PREFIX / name
         for parent in reversed(path.parents[: name.count("/")]):  # Never the root.
             parent.mkdir(exist_ok=True)
+        if os.geteuid() == 0:  # Otherwise origins of another user could not remove the object.
+            with contextlib.suppress(OSError):  # The file system may refuse `chown`.
+                _inherit_owner(directory / ROOT_PREFIX, name.split("/")[:-1])
         temporary_path = path.with_name(f"{path.name}#{secrets.randbits(64)}")
         try:
             with temporary_path.open("xb") as file:

@@ -9,7 +9,8 @@ from functools import partial
 from weightcast.archive.objects.bucket import MIN_RETRY_DELAY_SECONDS, Bucket
 from weightcast.archive.objects.catalog import MAX_REBUILD_COUNT, ObjectCatalog
 from weightcast.archive.objects.log import ArchivedLog
-from weightcast.archive.objects.packs import PackName
+from weightcast.archive.objects.packs import SEGMENT_PREFIX, PackName, parse_pack_names
+from weightcast.archive.objects.read_timeout import add_read_timeout
 from weightcast.archive.objects.revocations import list_revoked_versions
 from weightcast.archive.reader import ProgressCallback
 from weightcast.archive.rebuild import PackSource, read_pack_schema
@@ -38,8 +39,8 @@ class ObjectLogReader:
     """An EntryReader. It keeps the head version that it first finds."""
 
     def __init__(self, bucket: Bucket) -> None:
-        self._bucket = bucket
-        self._log = ArchivedLog(bucket)
+        self._bucket = add_read_timeout(bucket)
+        self._log = ArchivedLog(self._bucket)
         self._head_version: int | None = None
 
     async def read_head(self) -> LogEntry | None:
@@ -185,4 +186,8 @@ class ObjectReader:
             if all(name.update_id != update_id for name in self._names):
                 self._names, _ = await catalog.list_indexes()
             await catalog.load_chain(update_id, self._names)
+        if catalog.get_chain(update_id) is None:  # Each upload has a copy of its index.
+            prefixes = await catalog.call_storage(catalog.bucket.list_prefixes, SEGMENT_PREFIX)
+            uploads = [name for name in parse_pack_names(prefixes) if not name.is_full_copy]
+            await catalog.load_chain(update_id, {*self._names, *uploads})
         return PackSource.open_pack(catalog, update_id)
