@@ -75,6 +75,18 @@ class LogArchiver:
             if (await self._check_record(record)).entry is None:
                 return
 
+    async def preempt_pending_claim(self) -> None:
+        """Like `import_log`, but a new cluster that has registered cannot claim the archive later.
+
+        That cluster has read the heartbeats, and would not wait for the leases granted since.
+        """
+        await self.import_log()
+        assert self._last is not None, "import_log has read no record"
+        number = self._last.number + 1
+        claimants = await self._catalog.call_storage(list_claimants, self._bucket, number)
+        if set(claimants) - {self._cluster_id}:
+            await self.append_claim()
+
     async def import_revocations(self) -> set[int]:
         """Return the archived ones. Call it after the claim, which an earlier cluster checks."""
         versions = await self._catalog.call_storage(list_revoked_versions, self._bucket)

@@ -88,11 +88,12 @@ class LogService:
         # With an archive URL: learns the archived entries and revocations, and calls
         # `set_archived_version`. The replica is inactive until that has succeeded.
         self.import_archive: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
-        # Finite while a new cluster or a copy may have taken over the archive, and 0 once one has.
-        self.get_max_lease_seconds: Callable[[], float] = lambda: math.inf
+        # For a lease on the given version. Finite while a new cluster or a copy may have taken
+        # over the archive, and 0 once one has.
+        self.get_max_lease_seconds: Callable[[int], float] = lambda _: math.inf
         self.heartbeat_requested = asyncio.Event()
-        self.has_lease_heartbeat = asyncio.Event()  # A heartbeat without a lease clears it.
-        self.has_lease_heartbeat.set()
+        self.heartbeat_version = 0.0  # A lease on a lower version waits for `next_heartbeat`.
+        self.next_heartbeat = asyncio.Event()  # Each heartbeat replaces it, writes, and sets it.
         self.archiving_requested = asyncio.Event()  # By a new chosen entry.
         self.write_error = ""  # Why the last write of the log failed.
         self._archived_version = 0
@@ -305,21 +306,25 @@ class LogService:
     def _handle_lease_request(
         self, _: Connection, request: messages.AcquireLease
     ) -> Reply | Awaitable[Reply]:
-        if (max_lease_seconds := self.get_max_lease_seconds()) <= 0:
-            raise NotReadyError("the cluster has lost its archive, or checks that after a pause")
+        max_lease_seconds = self._require_lease_seconds(request.version)
         vote = self._replica.handle_request(request)
         assert isinstance(vote, messages.Vote), f"unexpected {vote=}"
-        vote = replace(vote, max_lease_seconds=max_lease_seconds)
-        if vote.outcome is messages.Outcome.GRANTED and not self.has_lease_heartbeat.is_set():
-            return self._reply_after_heartbeat(vote)
-        return vote
+        if vote.outcome is messages.Outcome.GRANTED and request.version < self.heartbeat_version:
+            return self._reply_after_heartbeat(vote, request.version)
+        return replace(vote, max_lease_seconds=max_lease_seconds)
 
-    async def _reply_after_heartbeat(self, vote: messages.Vote) -> Reply:
-        """A cluster that continues the archive waits only for the hosts that heartbeats name."""
+    async def _reply_after_heartbeat(self, vote: messages.Vote, version: int) -> Reply:
+        """A cluster that continues the archive waits only for the version that heartbeats name."""
         self.heartbeat_requested.set()
-        await wait_for_event(self.has_lease_heartbeat, LEASE_HEARTBEAT_TIMEOUT_SECONDS)
-        self.has_lease_heartbeat.set()  # An outage of the storage delays no later grant.
-        return vote
+        if not await wait_for_event(self.next_heartbeat, LEASE_HEARTBEAT_TIMEOUT_SECONDS):
+            # An outage of the storage delays no later grant.
+            self.heartbeat_version = min(self.heartbeat_version, version)
+        return replace(vote, max_lease_seconds=self._require_lease_seconds(version))
+
+    def _require_lease_seconds(self, version: int) -> float:
+        if (max_lease_seconds := self.get_max_lease_seconds(version)) <= 0:
+            raise NotReadyError("the cluster has lost its archive, or checks that after a pause")
+        return max_lease_seconds
 
     async def _handle_with_storage(self, request: msgspec.Struct) -> Reply:
         """Return the replica's reply. It suspends only if that needs evicted entries."""

@@ -110,9 +110,12 @@ class ObjectArchive:
         self._base_check: tuple[str, asyncio.Task[bool]] | None = None  # With that upload's ID.
         log.add_head_callback(self._scan_requested.set)
         self._pause_fence = PauseFence(self._check_ownership, settings.lease_seconds)
-        log.get_max_lease_seconds = lambda: (
-            0.0 if self._archiver.is_superseded else self._pause_fence.get_max_lease_seconds()
+        log.get_max_lease_seconds = lambda version: (
+            0.0
+            if self._archiver.is_superseded
+            else self._pause_fence.get_max_lease_seconds(version)
         )
+        log.heartbeat_version = math.inf
 
     async def run(self) -> None:
         steps = [self._write_heartbeat, self._archive_chosen_entry, self._scan_storage]
@@ -298,7 +301,7 @@ class ObjectArchive:
 
     async def _check_ownership(self) -> None:
         if self._log.is_active:  # Otherwise recovery does, after the watch for a running copy.
-            await self._archiver.import_log()
+            await self._archiver.preempt_pending_claim()
 
     async def _run_as_owner(self, step: Callable[[], Awaitable[None]]) -> None:
         self._archiver.raise_if_superseded()
@@ -330,9 +333,12 @@ class ObjectArchive:
         self._pause_fence.record_read()
         self._log.heartbeat_requested.clear()
         records = self._log.summarize_leases()
-        if not (has_lease := any(record.version > 0 for record in records)):
-            self._log.has_lease_heartbeat.clear()
-            self._pause_fence.lease_heartbeat_seconds = -math.inf
+        version = min(
+            (record.version for record in records if record.version > 0), default=math.inf
+        )
+        is_stored, self._log.next_heartbeat = self._log.next_heartbeat, asyncio.Event()
+        self._log.heartbeat_version = max(self._log.heartbeat_version, version)
+        self._pause_fence.begin_heartbeat(version)
         await self.catalog.call_storage(
             write_heartbeat,
             self.catalog.bucket,
@@ -342,9 +348,9 @@ class ObjectArchive:
             records,
             self._log.lease_table_id,
         )
-        if has_lease:
-            self._log.has_lease_heartbeat.set()
-            self._pause_fence.lease_heartbeat_seconds = start_seconds
+        self._log.heartbeat_version = version
+        self._pause_fence.finish_heartbeat(version, start_seconds)
+        is_stored.set()
 
     async def _store_marks(self) -> None:
         """A cluster that continues the archive adopts them. Outdated ones protect more."""

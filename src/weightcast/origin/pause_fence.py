@@ -24,8 +24,9 @@ class PauseFence:
     ) -> None:
         # A successor watches the heartbeats, and then assumes leases of `lease_seconds`.
         self._takeover_seconds = (HEARTBEAT_TIMEOUT_SECONDS + lease_seconds) * USABLE_LEASE_FRACTION
-        # When the last heartbeat began to read the owner, if that heartbeat names a lease.
-        self.lease_heartbeat_seconds = -math.inf
+        # A successor assumes a lease on this version or a lower one, whichever heartbeat it reads.
+        self._heartbeat_version = math.inf
+        self._heartbeat_seconds = -math.inf  # When the last heartbeat began to read the owner.
         self._check_ownership = check_ownership
         self._tick_seconds = self._read_seconds = get_boot_seconds()
 
@@ -35,15 +36,26 @@ class PauseFence:
         had_storage = self._tick_seconds - self._read_seconds <= MAX_READ_AGE_SECONDS
         return had_storage and get_boot_seconds() - self._tick_seconds > MAX_PAUSE_SECONDS
 
-    def get_max_lease_seconds(self) -> float:
-        """Until the check ends, a lease must end before those that a successor would assume."""
+    def get_max_lease_seconds(self, version: int) -> float:
+        """Until the check ends, the lease that a successor would assume must cover a new one."""
         if not self.is_check_due:
             return math.inf
-        deadline_seconds = self.lease_heartbeat_seconds + self._takeover_seconds
+        if version < self._heartbeat_version:
+            return 0.0
+        deadline_seconds = self._heartbeat_seconds + self._takeover_seconds
         return min(deadline_seconds - get_boot_seconds(), MAX_UNCHECKED_LEASE_SECONDS)
 
     def record_read(self) -> None:
         self._read_seconds = get_boot_seconds()
+
+    def begin_heartbeat(self, version: float) -> None:
+        """`version` is the lowest leased one, or infinite. Even a failed write may store it."""
+        self._heartbeat_version = max(self._heartbeat_version, version)
+
+    def finish_heartbeat(self, version: float, start_seconds: float) -> None:
+        """A successor may have missed a heartbeat that was in progress during the pause."""
+        if not self.is_check_due or get_boot_seconds() - start_seconds <= MAX_PAUSE_SECONDS:
+            self._heartbeat_version, self._heartbeat_seconds = version, start_seconds
 
     async def run(self) -> None:
         while True:

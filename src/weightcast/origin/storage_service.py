@@ -98,20 +98,23 @@ class StorageService:
         bucket = Bucket(message.archive_url)
         if self._origin_index == 0:
             await asyncio.to_thread(bucket.create_directory)
-            await self._check_no_cluster_runs(bucket)
+            heartbeats = await asyncio.to_thread(ownership.read_heartbeats, bucket)
+            for _ in range(ownership.HEARTBEAT_TIMEOUT_SECONDS if heartbeats else 0):
+                await asyncio.sleep(1)
+                await self._check_no_cluster_runs(bucket, heartbeats)
             await asyncio.to_thread(ownership.register_cluster, bucket, message.cluster_id)
+            # An origin that resumes later finds the registration.
+            await self._check_no_cluster_runs(bucket, heartbeats)
         await asyncio.to_thread(ownership.check_registration, bucket, message.cluster_id)
         if self._log.settings is None:
             self._log.assume_leases(await asyncio.to_thread(ownership.read_previous_leases, bucket))
 
-    async def _check_no_cluster_runs(self, bucket: Bucket) -> None:
-        heartbeats = await asyncio.to_thread(ownership.read_heartbeats, bucket)
-        for _ in range(ownership.HEARTBEAT_TIMEOUT_SECONDS if heartbeats else 0):
-            await asyncio.sleep(1)
-            has_changed = await asyncio.to_thread(ownership.read_heartbeats, bucket) != heartbeats
-            if self._log.settings is not None:
-                return  # A concurrent `init` has started this cluster.
-            if has_changed:
-                raise ConfigurationError(
-                    f"a running cluster uses the archive {bucket.url}: stop it, or choose another"
-                )
+    async def _check_no_cluster_runs(
+        self, bucket: Bucket, heartbeats: dict[str, bytes | None]
+    ) -> None:
+        has_changed = await asyncio.to_thread(ownership.read_heartbeats, bucket) != heartbeats
+        # With settings, a concurrent `init` has started this cluster.
+        if has_changed and self._log.settings is None:
+            raise ConfigurationError(
+                f"a running cluster uses the archive {bucket.url}: stop it, or choose another"
+            )
