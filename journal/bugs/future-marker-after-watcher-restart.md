@@ -4,5 +4,5 @@
 - **Symptom:** the watcher repeated the request of the checkpoint with that marker, and never published the waiting one. In the test, it also published a skipped, older one.
 - **Cause:** only the process's memory recorded that a checkpoint with an older marker had followed.
 - **Fix:** at the start, a published or skipped checkpoint stays superseded if the log shows that order.
-- **Limits:** if the last published checkpoint itself has such a marker, one that was written while no watcher ran counts as older. The next is published.
+- **See also** [such a marker on the last published checkpoint](future-marker-on-last-checkpoint.md).
 - **Test:** `test_marker_from_the_future_stays_superseded_after_a_restart`.

@@ -35,7 +35,9 @@ class Trainer:
 
     def append_entry(self, directory, request_id, metadata):
         if all(request_id != other.request_id for other in self.entries):
-            self.entries.append(SimpleNamespace(request_id=request_id, metadata=metadata))
+            entry = SimpleNamespace(request_id=request_id, metadata=metadata)
+            entry.published_unix_seconds = time.time()
+            self.entries.append(entry)
         return next(entry for entry in self.entries if entry.request_id == request_id)
 
     def save_steps(self, *steps, value=None):
@@ -255,6 +257,27 @@ def test_marker_from_the_future_stays_superseded_after_a_restart(
         shutil.rmtree(trainer.directory / "step_9")
     for step in waiting_steps:
         save_step(step, 11, 0)
+    trainer.restart_watcher()
+    assert trainer.publish_pending() == [f"step_{step}" for step in waiting_steps]
+
+
+@pytest.mark.parametrize("outage_seconds", [100, 100_000])  # The second outlasts every marker.
+@pytest.mark.parametrize("waiting_steps", [[], [10], [7]])  # step_7 is written again.
+def test_restart_after_a_marker_from_the_future_publishes_only_what_followed(
+    trainer, monkeypatch, outage_seconds, waiting_steps
+):
+    now = time.time()
+    for step in range(5, 10):
+        write_checkpoint(trainer.directory / f"step_{step}", step, marker_seconds=now + 1000 * step)
+    late_path = trainer.directory / "step_8" / "model.safetensors"
+    content = late_path.read_bytes()
+    late_path.write_bytes(content[:100])
+    assert trainer.publish_pending() == ["step_9"]
+    late_path.write_bytes(content)
+    for step in waiting_steps:
+        shutil.rmtree(path := trainer.directory / f"step_{step}", ignore_errors=True)
+        write_checkpoint(path, 10, marker_seconds=now + 50)
+    monkeypatch.setattr(time, "time_ns", lambda: int((now + outage_seconds) * 1e9))
     trainer.restart_watcher()
     assert trainer.publish_pending() == [f"step_{step}" for step in waiting_steps]
 

@@ -36,6 +36,7 @@ _SAMPLE_LENGTH = 16 * KIB
 _HASH_LENGTH = 32  # In hexadecimal digits.
 _BLOCK_SIZE = 4 * MIB  # It is part of the checksum's definition.
 _SKIPPED_KEY = "skipped_checkpoint_fingerprints"  # In a version's metadata, by name.
+_UNKNOWN_FINGERPRINT = ""  # Of an incomplete checkpoint that was skipped.
 _MAX_SKIPPED_BYTES = MAX_METADATA_BYTES // 2  # Later entries get the rest.
 
 
@@ -92,7 +93,7 @@ class CheckpointQueue:
         self._last_published = _Published("", "", "")
         self._min_sort_key: tuple[int, list[int]] | None = None
         self._superseded: set[Checkpoint] = set()
-        # In nanoseconds, from after the last published marker up to the newest published one.
+        # In nanoseconds, from after the last publish or its marker up to the newest published one.
         self._future_marker_times = range(0)
         self._is_starting = True
         self._unreadable_paths: set[str] = set()
@@ -101,7 +102,9 @@ class CheckpointQueue:
         """Return whether a watcher of this directory has published before."""
         for entry in entries:
             if entry.request_id.startswith(self._request_prefix):
-                self._record_request(entry.request_id, str(entry.metadata.get("checkpoint")))
+                name = str(entry.metadata.get("checkpoint"))
+                published_time_ns = int(entry.published_unix_seconds * 1e9)
+                self._record_request(entry.request_id, name, published_time_ns)
                 self._record_skipped(entry.metadata)
         return self._min_sort_key is not None
 
@@ -178,9 +181,11 @@ class CheckpointQueue:
     def create_metadata(self, checkpoint: Checkpoint) -> dict[str, Any]:
         for other in self._list_older(checkpoint):
             weights = self._get_weights(other)
-            if weights and other.name not in self._names[weights.fingerprint]:
-                self._names[weights.fingerprint].add(other.name)
-                self._unrecorded_fingerprints[other.name] = weights.fingerprint
+            fingerprint = weights.fingerprint if weights else _UNKNOWN_FINGERPRINT
+            is_relevant = weights is not None or other.marker_time_ns > time.time_ns()
+            if is_relevant and other.name not in self._names[fingerprint]:
+                self._names[fingerprint].add(other.name)
+                self._unrecorded_fingerprints[other.name] = fingerprint
         skipped, byte_count = {}, 0
         for name, fingerprint in reversed(self._unrecorded_fingerprints.items()):
             byte_count += len(msgspec.json.encode({name: fingerprint}))
@@ -196,13 +201,15 @@ class CheckpointQueue:
         self._superseded &= self._weights.keys()
         self._superseded.update(self._list_older(checkpoint))
         self._is_starting = False
-        self._record_request(request_id, checkpoint.name)
+        self._record_request(request_id, checkpoint.name, time.time_ns())
         self._record_skipped(metadata)
 
     def _was_superseded_before_restart(self, checkpoint: Checkpoint) -> bool:
-        """Return whether it was published or skipped before a checkpoint with an older marker."""
+        """Return whether it was published or skipped while its marker was in the future."""
         if checkpoint.marker_time_ns not in self._future_marker_times:
             return False
+        if checkpoint.name in self._names[_UNKNOWN_FINGERPRINT]:
+            return True
         weights = self._get_weights(checkpoint)
         return weights is not None and checkpoint.name in self._names[weights.fingerprint]
 
@@ -226,15 +233,20 @@ class CheckpointQueue:
             or self._read_head_request_id() != self._last_published.request_id
         )
 
-    def _record_request(self, request_id: str, name: str) -> None:
+    def _record_request(self, request_id: str, name: str, published_time_ns: int) -> None:
         hashes, _, marker_time = request_id.removeprefix(self._request_prefix).partition("-")
         self._last_published = _Published(name, hashes[_HASH_LENGTH:], request_id)
         self._published.setdefault(hashes[:_HASH_LENGTH], []).append(self._last_published)
         self._names[hashes[:_HASH_LENGTH]].add(name)
-        start_ns = int(marker_time) + 1
-        self._future_marker_times = range(start_ns, max(start_ns, self._future_marker_times.stop))
         # A marker from the future must not block those that follow it.
         marker_time_ns = min(int(marker_time), time.time_ns())
+        start_ns = int(marker_time) + 1
+        # Earlier releases did not record the skipped ones, which would then count as newer.
+        if self._last_published.checksum:
+            marker_time_ns = min(marker_time_ns, published_time_ns)
+            start_ns = marker_time_ns + 1
+        stop_ns = max(int(marker_time) + 1, self._future_marker_times.stop)
+        self._future_marker_times = range(start_ns, stop_ns)
         self._min_sort_key = _get_sort_key(Checkpoint(Path(name), marker_time_ns))
 
     def _get_weights(self, checkpoint: Checkpoint) -> _Weights | None:
