@@ -90,6 +90,25 @@ async def test_nested_keys_that_the_server_would_ignore_are_refused(server, exec
         assert sink.outcome == "length"
 
 
+async def test_schema_beside_the_type_is_applied_only_on_sglang(server, executor):
+    schema = {"type": "object", "properties": {"strict": {"type": "integer"}}}
+    short_format = {"type": "json_schema", "schema": schema}
+    refused_format = short_format
+    if server.server_type == "sglang":
+        sink = await complete_request(
+            executor, [1], 2, logprobs=False, response_format=short_format
+        )
+        assert sink.outcome == "length"
+        sent_format = server.sampling_parameters["response_format"]
+        assert sent_format == {
+            "type": "json_schema",
+            "json_schema": {"name": "Schema", "schema": schema},
+        }
+        refused_format = sent_format | short_format
+    with pytest.raises(InvalidRequestError, match=r"response_format\.schema"):
+        start_request(executor, [1], 2, logprobs=False, response_format=refused_format)
+
+
 @pytest.mark.parametrize("server_type", ["vllm"])
 async def test_tool_arguments_that_vllm_would_replace_are_refused(executor):
     for arguments in ('{"city": "Oslo"', "[1]"):

@@ -99,6 +99,7 @@ def parse_request(request: GenerationRequest, api: ServerApi) -> ParsedRequest:
     fields = select_active_fields(request.parameters)
     options = parse_options(fields, _CheckedOptions)
     parameters = {name: value for name, value in fields.items() if name in api.passed_fields}
+    parameters = api.adapt_parameters(parameters)
     for name, value in parameters.items():
         refuse_fields(list(find_unapplied_keys(name, value, api.nested_keys)), api.server_name)
     has_logprobs, top_count, prompt_top_count = parse_logprob_options(fields)

@@ -172,6 +172,10 @@ class ServerApi:
             chat["add_generation_prompt"] = False
         return chat
 
+    def adapt_parameters(self, parameters: dict[str, Any]) -> dict[str, Any]:
+        """Translate the forms of `passed_fields` that only the server's chat route takes."""
+        return parameters
+
     def create_stop_fields(
         self, stop_texts: list[str], parameters: dict[str, Any]
     ) -> dict[str, Any]:

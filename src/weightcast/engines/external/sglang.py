@@ -105,6 +105,16 @@ class SglangApi(ReloadableServerApi):
             chat.setdefault("add_generation_prompt", True)
         return chat
 
+    def adapt_parameters(self, parameters: dict[str, Any]) -> dict[str, Any]:
+        match parameters.get("response_format"):
+            case {"type": "json_schema", "schema": dict(schema), **other_keys} if (
+                not other_keys.get("json_schema")
+            ):
+                json_schema = {"name": "Schema", "schema": schema}
+                response_format = other_keys | {"type": "json_schema", "json_schema": json_schema}
+                return parameters | {"response_format": response_format}
+        return parameters
+
     def create_stop_fields(
         self, stop_texts: list[str], parameters: dict[str, Any]
     ) -> dict[str, Any]:
