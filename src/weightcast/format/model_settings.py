@@ -1,18 +1,26 @@
 """The settings of a model's configuration, in a form that survives `save_pretrained`."""
 
 import re
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import Any
 
 _IRRELEVANT_SETTING = re.compile(
     r"(^|\.)_|dtype|version|drop|use_cache|initializer|pad_token|auto_map|router_(aux|logits)"
 )
 _ROPE_CONTAINERS = ("rope_parameters", "rope_scaling")  # Older releases have rope_theta beside it.
+# Other architectures, such as Mistral, apply `sliding_window` even with use_sliding_window=false.
+_WINDOW_FLAG_MODEL_PREFIXES = ("qwen", "deepseek_ocr")
+# Stored settings have a null `sliding_window` for those too, so their window has its own name.
+APPLIED_WINDOW_SETTING = "sliding_window (use_sliding_window is ignored)"
 
 
 def flatten_settings(settings: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
     yield f"{prefix}rope_type", "default"
     if settings.get("use_sliding_window") is False:
+        model_type = str(settings.get("model_type") or "")
+        ignores_flag = model_type and not model_type.startswith(_WINDOW_FLAG_MODEL_PREFIXES)
+        if ignores_flag and "sliding_window" in settings:
+            yield prefix + APPLIED_WINDOW_SETTING, settings["sliding_window"]
         settings = settings | {"sliding_window": None}
     for name, value in settings.items():
         if name in _ROPE_CONTAINERS and isinstance(value, dict):
@@ -25,6 +33,17 @@ def flatten_settings(settings: dict[str, Any], prefix: str = "") -> Iterator[tup
             yield from flatten_settings(value, f"{prefix}{name}.")
         elif name not in _ROPE_CONTAINERS and not _IRRELEVANT_SETTING.search(prefix + name):
             yield prefix + name, value
+
+
+def list_different_settings(
+    expected: dict[str, Any], actual: dict[str, Any], required_names: Container[str] = ()
+) -> list[str]:
+    """Skip a setting that either omits, because releases of transformers save other defaults."""
+    return [
+        name
+        for name, value in expected.items()
+        if actual.get(name, None if name in required_names else value) != value
+    ]
 
 
 def list_eos_token_ids(configuration: dict[str, Any]) -> list[Any]:

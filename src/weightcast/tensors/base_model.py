@@ -17,7 +17,7 @@ from weightcast.format.model_files import (
     CONFIGURATION_NAME,
     decode_configuration,
 )
-from weightcast.format.model_settings import flatten_settings
+from weightcast.format.model_settings import flatten_settings, list_different_settings
 from weightcast.format.safetensors import SAFETENSORS_SUFFIX
 from weightcast.system.parallel import run_in_parallel
 from weightcast.tensors.model_directory import select_model_names
@@ -74,14 +74,10 @@ def resolve_base_model_file(
 def list_changed_settings(
     binding: dict[str, Any], name_or_path: str, revision: str | None = None
 ) -> list[str]:
-    """Compare a local model with `binding`, the content of an adapter's base_model.json.
-
-    A setting that either omits is skipped, because releases of transformers save other defaults.
-    """
+    """Compare a local model with `binding`, the content of an adapter's base_model.json."""
     if not isinstance(expected := binding.get(_SETTINGS_FIELD), dict):
         return []
-    actual = _read_base_settings(name_or_path, revision)
-    return [name for name, value in expected.items() if actual.get(name, value) != value]
+    return list_different_settings(expected, _read_base_settings(name_or_path, revision))
 
 
 def _read_base_settings(name_or_path: str, revision: str | None) -> dict[str, Any]:

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+import transformers
 
 from tests.support.cluster import wait_until_async
 from tests.support.engine_assignments import assign_engine
@@ -438,3 +439,16 @@ def test_configuration_matches_itself_after_a_later_release_saves_it(
     check_initial_checkpoint(str(tmp_path / "saved"), tmp_path / "original")
     with pytest.raises(InvalidWeightsError, match="differs from"):
         check_initial_checkpoint(str(tmp_path / "original"), tmp_path / "changed")
+
+
+@pytest.mark.parametrize("window", [8, None])
+@pytest.mark.parametrize("model_type", ["mistral", "phi3", "qwen2", "qwen3", "qwen3_moe"])
+def test_disabled_window_counts_if_the_architecture_ignores_the_flag(tmp_path, model_type, window):
+    for name, value in {"server": 4, "version": window}.items():
+        settings = {"model_type": model_type, "use_sliding_window": False, "sliding_window": value}
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "config.json").write_text(json.dumps(settings))
+    applied_window = transformers.AutoConfig.from_pretrained(tmp_path / "server").sliding_window
+    expectation = pytest.raises(InvalidWeightsError, match="sliding_window")
+    with expectation if applied_window else contextlib.nullcontext():
+        check_initial_checkpoint(str(tmp_path / "server"), tmp_path / "version")

@@ -12,7 +12,7 @@ from weightcast.engines.external.expected_weights import ExpectedWeights
 from weightcast.engines.external.server_api import ReloadableServerApi
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import decode_configuration, format_names
-from weightcast.format.model_settings import flatten_settings
+from weightcast.format.model_settings import flatten_settings, list_different_settings
 from weightcast.tensors.base_model import find_model_directory
 
 Settings = dict[str, Any]
@@ -110,11 +110,8 @@ def _read_checkpoint_settings(checkpoint: str) -> Settings:
 
 
 def _compare_settings(expected: Settings, actual: Settings) -> None:
-    names = {
-        name
-        for name, value in expected.items()
-        if actual.get(name, None if name in _REQUIRED_SETTINGS else value) != value
-    } - {_RELEASE_KEY, _RELEASE_SPECIFIC_KEY}
+    names = set(list_different_settings(expected, actual, _REQUIRED_SETTINGS))
+    names -= {_RELEASE_KEY, _RELEASE_SPECIFIC_KEY}
     if expected.get(_RELEASE_KEY) and expected[_RELEASE_KEY] == actual.get(_RELEASE_KEY):
         first, second = expected[_RELEASE_SPECIFIC_KEY], actual[_RELEASE_SPECIFIC_KEY]
         names |= {name for name in first | second if first.get(name) != second.get(name)}
