@@ -9,7 +9,7 @@ import transformers
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 from tests.publisher.test_inputs import take_snapshot, write_files
-from weightcast import InvalidWeightsError, Publisher, SchemaChangeError
+from weightcast import InvalidWeightsError, Publisher, RequestConflictError, SchemaChangeError
 
 MODEL_OPTIONS = {
     "vocab_size": 32,
@@ -184,6 +184,52 @@ def test_file_may_be_dropped_only_if_another_has_its_settings(
                 item.publish(tensors, extra_files=tmp_path)
         (tmp_path / other_name).write_text(json.dumps(settings))
         assert publisher.publish(tensors, extra_files=tmp_path).version == 2
+
+
+@pytest.mark.parametrize(
+    ("name", "embedded_template"),
+    [
+        ("additional_chat_templates/tool_use.jinja", "ignored beside chat_template.jinja"),
+        ("chat_template.jinja", None),
+    ],
+)
+def test_unused_embedded_template_replaces_no_file(cluster, tmp_path, name, embedded_template):
+    tensors = {"weight": torch.ones(4)}
+    write_files(tmp_path, {"config.json", "chat_template.jinja", name})
+    (tmp_path / "tokenizer_config.json").write_text(
+        json.dumps({"chat_template": embedded_template})
+    )
+    with Publisher() as publisher:
+        publisher.publish(tensors, extra_files=tmp_path)
+        (tmp_path / name).unlink()
+        with pytest.raises(SchemaChangeError, match=f"has {name},"):
+            publisher.publish(tensors, extra_files=tmp_path)
+
+
+@pytest.mark.parametrize("has_settings", [False, True])
+def test_adapter_repeats_a_request_of_an_earlier_release(cluster, tmp_path, has_settings):
+    create_model("mistral", use_sliding_window=False).save_pretrained(base := tmp_path / "base")
+    (directory := tmp_path / "adapter").mkdir()
+    settings = {"base_model_name_or_path": str(base)}
+    (directory / "adapter_config.json").write_text(json.dumps(settings))
+    binding = json.loads(take_snapshot(ADAPTER, directory)["base_model.json"])
+    content = json.dumps({"tensor_digest": binding["tensor_digest"]}, separators=(",", ":"))
+    if has_settings:
+        del binding["settings"]["sliding_window (use_sliding_window is ignored)"]
+        content = json.dumps(binding, sort_keys=True)
+    (directory / "base_model.json").write_text(content)
+    options = {"extra_files": directory, "request_id": "step-1"}
+    changed_adapter = {name: tensor + 1 for name, tensor in ADAPTER.items()}
+    with Publisher() as publisher:
+        published = publisher.publish(ADAPTER, **options)
+    (directory / "base_model.json").unlink()
+    with Publisher() as publisher:
+        with pytest.raises(RequestConflictError):
+            publisher.publish(changed_adapter, **options)
+        assert publisher.publish(ADAPTER, **options) == published
+        digest = publisher.publish(changed_adapter, extra_files=directory).digest
+        assert publisher.publish_async(ADAPTER, **options).result() == published
+        assert publisher.publish(changed_adapter, extra_files=directory).digest == digest
 
 
 def test_named_chat_template_may_not_be_dropped(cluster, tmp_path):

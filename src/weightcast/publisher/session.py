@@ -22,6 +22,7 @@ from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.publisher.base_keeper import BaseKeeper
 from weightcast.publisher.comparison import Comparison
+from weightcast.publisher.earlier_digests import list_earlier_digests, read_binding
 from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_speed import LinkSpeed
 from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_digest
@@ -223,8 +224,10 @@ class PublishSession:
     ) -> None:
         """Raise unless `entry` has this content. If it is the head, it becomes the base."""
         is_new_base = entry == head and not self._bases.has_content_of(entry)
+        binding = b""
 
         def hash_chunks() -> None:
+            nonlocal binding
             if self._comparison is not None:
                 self._comparison.wait_until_complete(request)
             if is_new_base:
@@ -232,8 +235,16 @@ class PublishSession:
                 self._bases.replace_base(None, request)
                 snapshot.copy_all()
             snapshot.hash_all_chunks()
+            binding = read_binding(snapshot)
+
+        def has_earlier_digest() -> bool:
+            return entry.digest in list_earlier_digests(snapshot, binding)
 
         digest = self._compute_digests(snapshot, hash_chunks, request).digest
+        if digest != entry.digest and any(
+            self._group.run_on_all(has_earlier_digest, bool, request)
+        ):
+            return  # The snapshot cannot be the base, because one of its files differs.
         self._group.run_on_all(lambda: check_retry_digest(entry, digest), None, request)
         if is_new_base:
             self._bases.replace_base(snapshot.convert_to_base(digest), request)

@@ -4,6 +4,7 @@ Digests and uploads are computed from that memory, and each delta is proved to l
 bytes. Nothing that the caller does can make them disagree.
 """
 
+import re
 from collections.abc import Sequence
 from functools import cached_property, partial
 
@@ -32,13 +33,19 @@ from weightcast.tensors.spool import unmap_pages
 MIN_WINDOW_SIZE = 4 * MIB  # Each window costs the learner a few acquisitions of the GIL.
 _MIN_WINDOW_COUNT = 48  # So that the threads finish at about the same time.
 _MIN_BLOCKS_PER_THREAD = 4  # A model of a few blocks is copied sooner without waking threads.
+_TEMPLATE_FIELD = re.compile(rb'"chat_template"\s*:\s*["\[{]')
 
 
-def _may_embed_chat_template(file: SourceFile) -> bool:
-    """Older releases of transformers save the template inside the tokenizer's configuration."""
-    return file.name == "tokenizer_config.json" and (
-        not file.is_local or b'"chat_template"' in read_segment(file, MAX_HEADER_SIZE)
-    )
+def _may_embed_chat_template(files: Sequence[SourceFile]) -> bool:
+    """Older releases of transformers save the template inside the tokenizer's configuration.
+
+    The schema check cannot read that file itself: `publish_async` may be closing it meanwhile.
+    """
+    files_by_name = {file.name: file for file in files}
+    file = files_by_name.get("tokenizer_config.json")
+    if file is None or "chat_template.jinja" in files_by_name:  # Loaders then read only files.
+        return False
+    return not file.is_local or bool(_TEMPLATE_FIELD.search(read_segment(file, MAX_HEADER_SIZE)))
 
 
 class Snapshot:
@@ -54,7 +61,7 @@ class Snapshot:
         """`files`, if given, were acquired from `pool` and already hold the skipped segments."""
         self.headers = source.headers
         self.model_format = ModelFormat.from_files(source.files if source.headers else ())
-        self.may_embed_chat_template = any(map(_may_embed_chat_template, source.files))
+        self.may_embed_chat_template = _may_embed_chat_template(source.files)
         self.is_spooled = source.is_spooled
         self.pool = pool
         self._source: Source | None = source

@@ -17,7 +17,11 @@ from weightcast.format.model_files import (
     CONFIGURATION_NAME,
     decode_configuration,
 )
-from weightcast.format.model_settings import flatten_settings, list_different_settings
+from weightcast.format.model_settings import (
+    APPLIED_WINDOW_SETTING,
+    flatten_settings,
+    list_different_settings,
+)
 from weightcast.format.safetensors import SAFETENSORS_SUFFIX
 from weightcast.system.parallel import run_in_parallel
 from weightcast.tensors.model_directory import select_model_names
@@ -67,8 +71,26 @@ def resolve_base_model_file(
         )
         return None
     binding = {DIGEST_FIELD: digest, _SETTINGS_FIELD: _read_base_settings(name, revision)}
-    content = json.dumps(binding, sort_keys=True).encode()
-    return SourceFile(BASE_MODEL_NAME, [MemorySegment.from_buffer(content)])
+    return SourceFile(BASE_MODEL_NAME, [MemorySegment.from_buffer(_encode_binding(binding))])
+
+
+def _encode_binding(binding: dict[str, Any]) -> bytes:
+    return json.dumps(binding, sort_keys=True).encode()
+
+
+def encode_earlier_bindings(content: bytes) -> list[bytes]:
+    """Return what earlier releases wrote as base_model.json where this one writes `content`."""
+    try:
+        binding = decode_configuration(content, BASE_MODEL_NAME)
+    except InvalidWeightsError:
+        return []
+    if not isinstance(settings := binding.get(_SETTINGS_FIELD), dict):
+        return []
+    settings = {k: v for k, v in settings.items() if not k.endswith(APPLIED_WINDOW_SETTING)}
+    return [
+        msgspec.json.encode({DIGEST_FIELD: binding.get(DIGEST_FIELD)}),
+        _encode_binding(binding | {_SETTINGS_FIELD: settings}),
+    ]
 
 
 def list_changed_settings(
