@@ -1,6 +1,7 @@
 """Checks that stop a version which an engine would load wrongly, or only in part."""
 
 import re
+from collections.abc import Container
 from typing import Any
 
 from weightcast.errors import InvalidWeightsError
@@ -35,19 +36,23 @@ _NAMED_ADAPTER_NAME = re.compile(
 )
 _OUTPUT_HEAD_NAME = "lm_head.weight"
 _TORCH_INDEX_NAME = "pytorch_model.bin.index.json"
-_SHARD_NAME = re.compile(r"(.*)-(\d{5})-of-(\d{5})\.(safetensors|gguf)")
-_TORCH_SHARD_NAME = re.compile(r"(.*pytorch_model)-(\d{5})-of-(\d{5})\.(bin)")
+_SHARD_NAME = re.compile(
+    r"(.*)-(\d{5})-of-(\d{5})\.(safetensors|gguf|(?<=pytorch_model-\d{5}-of-\d{5}\.)bin)"
+)
 
 
 def check_model_layout(source: Source) -> None:
     """Raise if a Hugging Face model or adapter is incomplete, or has names that no loader reads."""
     if len(source.headers) > 1:
         build_schema(source.headers)  # Refuses a tensor that is in two shards.
+    file_names = {file.name for file in source.files}
     for file in source.files:
         if file.name.endswith(INDEX_SUFFIX):
-            _check_index(file, source)
+            _check_index(file, source.headers.keys(), source)
         elif file.name.endswith(_TORCH_INDEX_NAME):
-            _check_torch_index(file, source)
+            # Loaders prefer a single file to the index, which `save_pretrained` may leave behind.
+            if file.name.removesuffix(".index.json") not in file_names:
+                _check_index(file, file_names, source)
         elif file.name.endswith("config.json") and "/" not in file.name and source.headers:
             settings = read_configuration(file)
             if file.name == CONFIGURATION_NAME and settings.get("tie_word_embeddings") is True:
@@ -57,7 +62,7 @@ def check_model_layout(source: Source) -> None:
     _check_tensor_names(source)
     shard_numbers: dict[tuple[str, int, str], set[int]] = {}
     for file in source.files:
-        if match := _SHARD_NAME.fullmatch(file.name) or _TORCH_SHARD_NAME.fullmatch(file.name):
+        if match := _SHARD_NAME.fullmatch(file.name):
             shard_numbers.setdefault((match[1], int(match[3]), match[4]), set()).add(int(match[2]))
     for (stem, shard_count, suffix), numbers in shard_numbers.items():
         if len(numbers) < shard_count:
@@ -141,23 +146,15 @@ def _read_shard_index(file: SourceFile) -> dict[str, set[str]]:
     return names_by_shard
 
 
-def _check_index(file: SourceFile, source: Source) -> None:
+def _check_index(file: SourceFile, shard_names: Container[str], source: Source) -> None:
     for shard_name, expected_names in _read_shard_index(file).items():
-        header = source.headers.get(shard_name)
-        if header is None:
+        if shard_name not in shard_names:
             raise InvalidWeightsError(f"{file.name} refers to {shard_name!r}, which is missing")
+        if (header := source.headers.get(shard_name)) is None:  # It is a `torch.save` file.
+            continue
         missing_names = expected_names - {tensor.name for tensor in header.tensors}
         if missing_names := missing_names - header.aliases.keys():
             raise InvalidWeightsError(
                 f"{shard_name} lacks tensors that {file.name} assigns to it: "
                 f"{format_names(missing_names)}"
             )
-
-
-def _check_torch_index(file: SourceFile, source: Source) -> None:
-    """Loaders prefer a single file to the index, which `save_pretrained` may have left behind."""
-    names = {item.name for item in source.files}
-    if file.name.removesuffix(".index.json") not in names and (
-        missing_names := _read_shard_index(file).keys() - names
-    ):
-        raise InvalidWeightsError(f"{file.name} refers to {min(missing_names)!r}, which is missing")

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy
@@ -30,6 +30,13 @@ from weightcast.tensors.torch_tensors import view_as_bytes
 _RowShard = tuple[Any, int, int]  # Consecutive rows, their index among the shards, the shard count.
 
 
+class _PlannedTensor(NamedTuple):
+    name: str
+    value: Any
+    conversion: TensorConversion
+    placements: list[Any] | None  # None unless this rank must redistribute it.
+
+
 class LocalShards:
     """After `add_generator`, `values` and `segments` have only the shards that this rank holds."""
 
@@ -43,14 +50,15 @@ class LocalShards:
         self._model_format = model_format
         self._cast = cast
         self._digests: dict[str, bytes] = {}
-        self._pairs: list[tuple[str, Any]] = []
+        self._tensors: list[_PlannedTensor] = []
 
     def open_collection(self, weights: Any) -> Redistributions:
         """Take tensors that stay valid during the call, and list the collectives that they need."""
-        self._pairs = list(iterate_named_tensors(weights)) if weights else []
+        pairs = iterate_named_tensors(weights) if weights else ()
+        self._tensors = [self._plan_tensor(*pair) for pair in pairs]
         names_by_group = defaultdict(list)
-        for name, value in self._pairs:
-            if self._plan_tensor(name, value)[1]:
+        for name, value, _, placements in self._tensors:
+            if placements:
                 for dimension, placement in enumerate(value.placements):
                     if not placement.is_replicate():
                         names_by_group[value.device_mesh.get_group(dimension)].append(name)
@@ -64,12 +72,12 @@ class LocalShards:
 
     def add_collection(self) -> None:
         """Describe the tensors of `open_collection`. No content is read."""
-        pairs, self._pairs = self._pairs, []
+        tensors, self._tensors = self._tensors, []
         # Redistribution is collective, so it precedes any check that may fail on one rank alone.
         # The ranks' mappings may differ in order, which would combine shards of different tensors.
-        indexes = sorted(range(len(pairs)), key=lambda index: pairs[index][0])
-        results = {index: self._redistribute_tensor(*pairs[index]) for index in indexes}
-        for index in range(len(pairs)):
+        indexes = sorted(range(len(tensors)), key=lambda index: tensors[index].name)
+        results = {index: self._redistribute_tensor(tensors[index]) for index in indexes}
+        for index in range(len(tensors)):
             list(self._describe_shards(*results[index]))
         names, values = list(self.values), list(self.values.values())
         for name, stored_name in find_aliases(names, values, self._model_format.may_tie).items():
@@ -101,7 +109,8 @@ class LocalShards:
         return view_as_bytes(self.values[name]).cpu()
 
     def _add_item(self, name: str, value: Any, election: HolderElection) -> None:
-        for shard in self._describe_shards(*self._redistribute_tensor(name, value)):
+        tensor = self._plan_tensor(name, value)
+        for shard in self._describe_shards(*self._redistribute_tensor(tensor)):
             if election.needs_copy((shard.name, shard.shard_index), shard.length):
                 self._copy_shard(shard.name)
             else:
@@ -112,18 +121,19 @@ class LocalShards:
             self._drop_shard(name)
 
     def _redistribute_tensor(
-        self, name: str, value: Any
+        self, tensor: _PlannedTensor
     ) -> tuple[TensorConversion, _RowShard | None]:
-        conversion, placements = self._plan_tensor(name, value)
+        name, value, conversion, placements = tensor
         if isinstance(value, DTensor) and value.device_mesh.get_coordinate() is None:
             return conversion, None
         if placements:
             self.redistributed_names.append(name)
         return conversion, _get_row_shard(value, placements)
 
-    def _plan_tensor(self, name: str, value: Any) -> tuple[TensorConversion, list[Any] | None]:
+    def _plan_tensor(self, name: str, value: Any) -> _PlannedTensor:
         conversion = self._model_format.find_conversion(name, get_shape(value))
-        return conversion, _choose_placements(value, conversion.has_view_across_rows())
+        placements = _choose_placements(value, conversion.has_view_across_rows())
+        return _PlannedTensor(name, value, conversion, placements)
 
     def _describe_shards(
         self, conversion: TensorConversion, row_shard: _RowShard | None
