@@ -235,6 +235,31 @@ def test_attention_settings_of_a_converted_models_original_are_ignored(tmp_path,
     compare_steps_with_forward_passes(tmp_path)
 
 
+@pytest.mark.parametrize(
+    ("model_type", "window"), [("ministral3", 4), ("mixtral", 4), ("qwen3_moe", 4), ("llama", None)]
+)
+def test_layer_types_that_a_forward_pass_ignores_do_not_shape_the_cache(
+    tmp_path, model_type, window
+):
+    settings = {"sliding_window": window, "layer_types": ["sliding_attention", "full_attention"]}
+    save_network(tmp_path, model_type, head_dim=16, use_sliding_window=True, **settings, **EXPERTS)
+    compare_steps_with_forward_passes(tmp_path)
+
+
+@pytest.mark.parametrize("padding_length", range(0, 32, 8))
+def test_private_copy_has_the_alignment_and_logprobs_of_the_mapped_file(tmp_path, padding_length):
+    save_network(tmp_path)
+    tensors = load_file(path := tmp_path / "model.safetensors")
+    tensors = {name: tensor.clone() for name, tensor in tensors.items()}
+    save_file(tensors, path, {"padding": "x" * padding_length})
+    request = GenerationRequest(PROMPT_IDS, 20, parameters={"logprobs": 0, "ignore_eos": True})
+    mapped, copied = (ModelLoader(copies).load_model(tmp_path) for copies in (False, True))
+    for first, second in zip(mapped.network.parameters(), copied.network.parameters(), strict=True):
+        assert first.data_ptr() % 64 == second.data_ptr() % 64
+    expected_steps = list(generate_steps(mapped, request, PROMPT_IDS))
+    assert list(generate_steps(copied, request, PROMPT_IDS)) == expected_steps
+
+
 def compare_steps_with_forward_passes(directory):
     model = ModelLoader().load_model(directory)
     network = transformers.AutoModelForCausalLM.from_pretrained(directory)

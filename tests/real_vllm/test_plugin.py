@@ -28,6 +28,7 @@ PROMPT = list(range(1, 200))
 TWO_RANKS = "--tensor-parallel-size=2"
 UP_NAME = "model.layers.1.mlp.up_proj.weight"
 LONG_ROPE = {"use_long_rope": True, "short_factor": [1.0], "short_mscale": 1.0, "long_mscale": 1.0}
+MIXED_LAYERS = {"sliding_window": 16, "layer_types": ["full_attention", "sliding_attention"]}
 SETTINGS = {
     "vocab_size": 257,  # vLLM pads it.
     "hidden_size": 128,
@@ -233,6 +234,27 @@ async def test_chat_template_gets_the_reasoning_content(fleet, learner):
     )
 
 
+async def test_grammar_that_ends_before_min_tokens_is_an_error(fleet, learner):
+    await fleet.add_reloading_worker()
+    await fleet.serve_directory(learner.save_step(0.02))
+    request = {"prompt": [1], "max_tokens": 16, "structured_outputs": {"regex": "ab"}}
+    status, response = await fleet.api.complete(**request, min_tokens=2)
+    assert (status, response["choices"][0]["text"]) == (200, "ab")
+    status, response = await fleet.api.complete(**request, min_tokens=8)
+    assert status == 400
+    assert "min_tokens" in response["error"]["message"]
+
+
+async def test_layer_without_its_window_gets_no_request(fleet, tmp_path):
+    config = transformers.Qwen3Config(
+        **SETTINGS, **MIXED_LAYERS, head_dim=32, use_sliding_window=True, max_window_layers=2
+    )
+    worker = await fleet.add_reloading_worker()
+    await fleet.publish_directory(Learner(tmp_path / "model", config).save_step(0.02))
+    await wait_for_log(worker, "window=None in model.layers.1.* transformers has 16", 280)
+    assert (await fleet.api.complete(worker, prompt=[1], max_tokens=1))[0] == 503
+
+
 def test_plugin_reports_latent_attention_and_refuses_long_rope_factors():
     from weightcast.engines.vllm_plugin.transfer import SlotTransferEngine
 
@@ -270,3 +292,13 @@ def test_sliding_window_that_transformers_ignores_is_refused():
     check_settings(transformers.LlamaConfig(sliding_window=512))
     with pytest.raises(weightcast.ConfigurationError, match="sliding_window=64"):
         check_settings(transformers.LlamaConfig(sliding_window=64))
+
+
+@pytest.mark.parametrize("model_type", ["gemma2", "ministral", "ministral3", "mixtral"])
+def test_only_some_layers_have_a_window_if_transformers_reads_layer_types(model_type):
+    config = transformers.AutoConfig.for_model(model_type, **SETTINGS, **MIXED_LAYERS)
+    attention = {"layer_name": "model.layers.0.self_attn.attn", "attn_type": "decoder"}
+    window, other_window = (16, None) if model_type in ("ministral3", "mixtral") else (None, 16)
+    check_settings(config, **attention, sliding_window=window)
+    with pytest.raises(weightcast.ConfigurationError, match="layer_types"):
+        check_settings(config, **attention, sliding_window=other_window)

@@ -24,6 +24,7 @@ from weightcast.system.available_memory import MemoryLimitError
 from weightcast.system.memory_reservation import reserve_memory
 from weightcast.versions.tensors import map_tensors
 
+_ALIGNMENT = 64  # Of torch's allocations, in bytes.
 _COMPUTE_DTYPES = (torch.bfloat16, torch.float16, torch.float32)
 _LOCAL_OPTIONS: dict[str, Any] = {"local_files_only": True, "trust_remote_code": False}
 _VISION_PATTERN = r"^(vision_model|multi_modal_projector)\."  # Requests with images are refused.
@@ -95,7 +96,7 @@ def _load_network(directory: Path, copies_weights: bool) -> Any:
     published = {name: view.to_torch() for name, view in map_tensors(directory).items()}
     copied_names = [name for name in published if copies_weights or _is_unaligned(published[name])]
     with reserve_memory(sum(published[name].nbytes for name in copied_names)):
-        published |= {name: published[name].clone() for name in copied_names}
+        published |= {name: _copy_tensor(published[name]) for name in copied_names}
     for dtype in _select_dtypes(published):
         with reserve_memory(_estimate_conversion_bytes(published, dtype)):
             network, report = _create_network(directory, published, dtype)
@@ -120,6 +121,12 @@ def _load_network(directory: Path, copies_weights: bool) -> Any:
 
 def _is_unaligned(tensor: torch.Tensor) -> bool:
     return tensor.data_ptr() % tensor.element_size() != 0
+
+
+def _copy_tensor(tensor: torch.Tensor) -> torch.Tensor:
+    """Keep its offset in a cache line: MKL's float32 products round differently at another."""
+    offset = 0 if _is_unaligned(tensor) else tensor.data_ptr() % _ALIGNMENT // tensor.element_size()
+    return tensor.new_empty(offset + tensor.numel())[offset:].view(tensor.shape).copy_(tensor)
 
 
 def _estimate_conversion_bytes(published: Tensors, dtype: torch.dtype) -> int:

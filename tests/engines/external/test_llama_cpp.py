@@ -297,8 +297,8 @@ async def test_rare_fields_and_values_are_applied_or_refused(tmp_path, host, exe
     for temperature in (0, 1e-40):
         sink = await complete_request(executor, "", 8, messages=messages, temperature=temperature)
         assert sink.token_ids == greedy.token_ids
-    sink = await complete_request(executor, [1], 8, grammar='root ::= "a"', ignore_eos=True)
-    assert sink.outcome == "invalid_request"
+    with pytest.raises(InvalidRequestError, match="ignore_eos"):
+        start_request(executor, [1], 8, grammar='root ::= "a"', ignore_eos=True)
     with pytest.raises(InvalidRequestError, match="logit_bias"):
         start_request(executor, [1], 8, logit_bias={"280": 1e39})
 

@@ -11,6 +11,7 @@ from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.output import OutputBuffer
 from weightcast.engines.external.request import ParsedRequest
 from weightcast.engines.external.server_api import Delta, ServerApi, ServerRequest
+from weightcast.errors import InvalidRequestError
 
 
 def create_buffer(stop_texts=(), has_logprobs=False, max_tokens=100, **parameters):
@@ -156,3 +157,15 @@ def test_incomplete_stream_is_never_a_finished_output(delta, cause):
         output.add_deltas([delta])
         output.finish(1)
     assert sink.outcome is None
+
+
+@pytest.mark.parametrize("min_tokens", [3, 4])
+def test_stop_before_min_tokens_is_an_error(min_tokens):
+    output, sink = create_buffer(min_tokens=min_tokens)
+    output.add_deltas([Delta([1, 2, 0], "ab", None, "stop")])
+    if min_tokens == 3:
+        output.finish(1)
+        assert sink.outcome == "stop"
+    else:
+        with pytest.raises(InvalidRequestError, match="min_tokens"):
+            output.finish(1)

@@ -90,6 +90,15 @@ async def test_nested_keys_that_the_server_would_ignore_are_refused(server, exec
         assert sink.outcome == "length"
 
 
+async def test_ignore_eos_is_refused_beside_a_grammar(executor):
+    fields = {"response_format": {"type": "json_object"}, "logprobs": False}
+    with pytest.raises(InvalidRequestError, match="ignore_eos"):
+        start_request(executor, [1], 2, ignore_eos=True, **fields)
+    assert (
+        await complete_request(executor, [1], 2, ignore_eos=False, **fields)
+    ).outcome == "length"
+
+
 async def test_schema_beside_the_type_is_applied_only_on_sglang(server, executor):
     schema = {"type": "object", "properties": {"strict": {"type": "integer"}}}
     short_format = {"type": "json_schema", "schema": schema}

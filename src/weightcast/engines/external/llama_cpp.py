@@ -206,8 +206,6 @@ class LlamaCppApi(ServerApi):
         # A grammar's state would not survive a new request.
         is_stateful = bool(parameters.keys() & self.grammar_fields)
         ignores_eos = "ignore_eos" in parameters
-        if ignores_eos and is_stateful:
-            raise InvalidRequestError("with a grammar, llama.cpp does not support 'ignore_eos'")
         overflow_count, max_tokens = 0, completion.max_tokens
         while True:
             streamed = Delta([], "")

@@ -13,6 +13,7 @@ from weightcast.engines.external.request import ParsedRequest
 from weightcast.engines.external.server_api import Delta
 from weightcast.engines.interface import GenerationSink, TopLogprobs
 from weightcast.engines.logprobs import select_top_logprobs
+from weightcast.errors import InvalidRequestError
 
 # vLLM and SGLang also abort with status 200. Only repetition_detection gives "repetition".
 _FINISH_REASONS = {"length": "length", "repetition": "stop", "stop": "stop"}
@@ -113,6 +114,12 @@ class OutputBuffer:
     def finish(self, prompt_token_count: int) -> None:
         if self._finish_reason is None:
             raise ServerError("the stream ended without a finish_reason")
+        missing_count = self._remaining_count - self._stoppable_count
+        if self._finish_reason == "stop" and missing_count > 0:
+            raise InvalidRequestError(
+                f"a grammar or stop_regex has ended the output {missing_count} tokens before "
+                "min_tokens: lower min_tokens, or let the pattern require that length"
+            )
         if self._token_ids or self._text:
             self._forward_tokens(len(self._token_ids), len(self._text))
         self._sink.finish(self._finish_reason, prompt_token_count)

@@ -108,6 +108,8 @@ def parse_request(request: GenerationRequest, api: ServerApi) -> ParsedRequest:
         refuse_fields(names, f"with logprobs, {api.server_name}")
     if len(names := sorted(api.grammar_fields.intersection(parameters))) > 1:
         raise InvalidRequestError(f"{api.server_name} applies only one of {names}")
+    if names and options.ignore_eos:  # A server would apply only one of them at the grammar's end.
+        refuse_fields(["ignore_eos"], f"with a grammar, {api.server_name}")
     if options.min_tokens:
         parameters["min_tokens"] = max(0, options.min_tokens - len(request.token_ids))
     stop_texts = [options.stop] if isinstance(options.stop, str) else options.stop
