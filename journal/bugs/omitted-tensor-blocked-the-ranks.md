@@ -5,6 +5,6 @@
 - **Cause.** They entered the collective of `redistribute` before the ranks had compared their inputs.
 - **Fix.** The ranks first exchange the names that they redistribute in each process group, and all refuse if a member lacks one. The publisher stays usable.
 - **Cost.** One more exchange between the ranks for each publish of mappings.
-- **Left.** A generator's items are not known in advance, and its thread must not wait for another rank's, which may be in a collective of its own. A rank can also hang between the exchange and the collective.
+- **Left.** Generators have [their own fix](generator-skipped-a-redistribution.md). A rank can still hang between the exchange and the collective.
   `redistribute` has no timeout parameter, and abandoning it in a thread would leave the trainer's group one collective out of step.
 - **Test.** `test_mapping_that_would_skip_a_redistribution_is_refused`.

@@ -1,27 +1,14 @@
-import os
 import subprocess
 import sys
 
 import pytest
 
-RANK_PROGRAM = """
-import os, sys, torch, weightcast
-from torch import distributed
-from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.tensor import DTensor, Shard
+from tests.publisher.test_redistribution_timeout import RANK_PROGRAM, check_rank_0_ends
 
-rank = int(sys.argv[1])
-distributed.init_process_group("gloo", init_method=sys.argv[2], rank=rank, world_size=2)
-columns = DTensor.from_local(torch.ones(4, 2), init_device_mesh("cpu", (2,)), [Shard(1)])
-publisher = weightcast.DistributedPublisher()
-try:
-    publisher.publish(iter([] if rank else [("columns", columns)]), timeout_seconds=1)
-except weightcast.WeightcastError:
-    print("failed", flush=True)
+HANGING_REDISTRIBUTION = """
 if rank:
-    sys.stdin.read()
-os._exit(0)
-"""
+    DTensor.redistribute = lambda *_, **__: print("failed", flush=True) or sys.stdin.read()
+try:"""
 
 
 @pytest.mark.xfail(
@@ -29,32 +16,9 @@ os._exit(0)
     raises=AssertionError,
     reason="redistributing a DTensor has the timeout of its mesh's process group",
 )
-def test_publish_keeps_its_timeout_if_a_generator_skips_a_redistribution(tmp_path):
-    environment = os.environ | {
-        "GLOO_SOCKET_IFNAME": "lo",
-        "WEIGHTCAST_ORIGINS": "127.0.0.1:1",
-        "WEIGHTCAST_PUBLISH_TOKEN": 32 * "a",
-    }
-    ranks = [
-        subprocess.Popen(
-            [sys.executable, "-c", RANK_PROGRAM, str(rank), f"file://{tmp_path}/store"],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            env=environment,
-        )
-        for rank in range(2)
-    ]
-    try:
-        if ranks[1].stdout.readline() != b"failed\n":
-            raise RuntimeError("rank 1 did not reach its timeout")
-        try:
-            ranks[0].wait(5)
-        except subprocess.TimeoutExpired:
-            raise AssertionError("rank 0 is still in its call") from None
-    finally:
-        for process in ranks:
-            process.kill()
-            process.communicate()
+def test_publish_keeps_its_timeout_if_a_rank_hangs_inside_a_redistribution(tmp_path):
+    program = RANK_PROGRAM.replace("iter([] if rank else [", "dict([")
+    check_rank_0_ends(program.replace("\ntry:", HANGING_REDISTRIBUTION), tmp_path)
 
 
 INTERRUPTED_RANK_PROGRAM = """

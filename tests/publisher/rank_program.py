@@ -242,6 +242,16 @@ with weightcast.DistributedPublisher() as publisher:
         publish(publisher, remaining, timeout_seconds=30)
         publish(publisher, [*weights.items(), *[("columns", torch.ones(1))] * (rank == 1)])
         publish(publisher, weights)
+    elif scenario == "omitted_item":
+        square_mesh = init_device_mesh("cpu", (2, 2))
+        tensor = torch.arange(16.0).reshape(4, 4)
+        blocks = "blocks", distribute_tensor(tensor, square_mesh, [Shard(1), Shard(0)])
+        columns = "columns", distribute_tensor(tensor, square_mesh, [Replicate(), Shard(1)])
+        # Ranks 2 and 3 have only replicas of the columns.
+        items = [blocks, *[columns] * (rank < 2), ("sub_mesh", weights["sub_mesh"])]
+        options = {"allow_schema_change": True, "timeout_seconds": 100}
+        publish(publisher, iter([blocks] * (rank != 3)), **options)
+        publish(publisher, iter(items), **options)
     elif scenario == "cast":
         options = {"keep_dtype": "col*", "allow_schema_change": True}
         publish(publisher, weights, dtype="float16", **options)

@@ -158,6 +158,17 @@ def test_mapping_that_would_skip_a_redistribution_is_refused(cluster, tmp_path):
         assert (first, second) == (1, 2)
 
 
+def test_generator_that_skips_a_redistribution_is_refused(fetch_version, tmp_path):
+    results = run_ranks("omitted_item", tmp_path, rank_count=4)
+    assert len(results) == 4
+    for _, omitted, complete in results:
+        assert "rank 3 does not publish" in omitted["outcome"]
+        assert complete["outcome"] == 2
+    tensors = load_tensors(fetch_version(2))
+    for name, column_count in {"blocks": 4, "columns": 4, "sub_mesh": 3}.items():
+        assert torch.equal(tensors[name], torch.arange(4.0 * column_count).reshape(4, -1))
+
+
 def test_an_error_on_one_rank_reaches_every_rank(cluster, tmp_path):
     results = run_ranks("errors", tmp_path)
     assert len(results) == RANK_COUNT

@@ -110,7 +110,7 @@ class LocalShards:
 
     def _add_item(self, name: str, value: Any, election: HolderElection) -> None:
         tensor = self._plan_tensor(name, value)
-        for shard in self._describe_shards(*self._redistribute_tensor(tensor)):
+        for shard in self._describe_shards(*self._redistribute_tensor(tensor, election)):
             if election.needs_copy((shard.name, shard.shard_index), shard.length):
                 self._copy_shard(shard.name)
             else:
@@ -121,13 +121,15 @@ class LocalShards:
             self._drop_shard(name)
 
     def _redistribute_tensor(
-        self, tensor: _PlannedTensor
+        self, tensor: _PlannedTensor, election: HolderElection | None = None
     ) -> tuple[TensorConversion, _RowShard | None]:
         name, value, conversion, placements = tensor
         if isinstance(value, DTensor) and value.device_mesh.get_coordinate() is None:
             return conversion, None
         if placements:
             self.redistributed_names.append(name)
+            if election is not None:
+                election.wait_for_members(name, _list_member_ranks(value))
         return conversion, _get_row_shard(value, placements)
 
     def _plan_tensor(self, name: str, value: Any) -> _PlannedTensor:
@@ -197,6 +199,13 @@ def _choose_placements(value: Any, needs_all_rows: bool) -> list[Any] | None:
     can_shard = value.ndim and has_ascending_ranks and has_plain_shards and not needs_all_rows
     last_placement = Shard(0) if can_shard else Replicate()
     return [Replicate()] * (value.device_mesh.ndim - 1) + [last_placement]
+
+
+def _list_member_ranks(value: Any) -> list[int]:
+    """Return the global ranks whose shards of `value` a redistribution combines with this one's."""
+    pairs = zip(value.device_mesh.get_coordinate(), value.placements, strict=True)
+    indexes = tuple(index if item.is_replicate() else slice(None) for index, item in pairs)
+    return sorted(value.device_mesh.mesh[indexes].flatten().tolist())
 
 
 def _get_row_shard(value: Any, placements: list[Any] | None) -> _RowShard:

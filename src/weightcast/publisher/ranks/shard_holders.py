@@ -2,14 +2,17 @@
 
 An RL framework's generator often yields every whole tensor on every rank. A generator may also run
 collectives of its own, so the thread that reads it must never wait for another rank's. A background
-thread on each rank therefore exchanges the shards seen so far, in rounds.
+thread on each rank therefore exchanges the shards seen so far, in rounds. The exception is a
+redistribution, whose collective would wait for the same ranks, but without the publish's timeout.
 """
 
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Self
 
+from torch import distributed
+
 from weightcast.config import MIB
-from weightcast.errors import RankFailedError
+from weightcast.errors import InvalidWeightsError, RankFailedError
 from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
 from weightcast.system.interrupts import InterruptibleCondition
@@ -19,11 +22,19 @@ ShardKey = tuple[str, int]  # The tensor's name and the shard's index.
 
 MAX_UNDECIDED_BYTES = 256 * MIB
 ROUND_SECONDS = 0.02
+REDISTRIBUTION_ROUND_SECONDS = 0.001  # Once generators wait for the rounds.
+
+
+class _Redistribution(NamedTuple):
+    name: str
+    members_hash: int  # Of its global ranks, which would make the reports quadratic in size.
 
 
 class _Report(NamedTuple):
     shards: list[tuple[ShardKey, int]]  # With their lengths.
     is_last: bool
+    global_rank: int
+    redistribution: _Redistribution | None  # For which the generator's thread is waiting.
 
 
 class HolderTable:
@@ -58,6 +69,11 @@ class HolderElection:
         self._lost_keys: list[ShardKey] = []
         self._undecided_bytes = 0
         self._is_finished = False
+        self._global_rank = distributed.get_rank()
+        self._round_seconds = ROUND_SECONDS
+        self._redistribution: _Redistribution | None = None
+        self._member_ranks: frozenset[int] = frozenset()  # Of `_redistribution`.
+        self._redistribution_error = ""
         self._generator_error: Exception | None = None
         self._condition = InterruptibleCondition()
         self._executor = ThreadPool(1, "weightcast-holders")
@@ -93,6 +109,21 @@ class HolderElection:
                 self._condition.notify_all()
         return True
 
+    def wait_for_members(self, name: str, member_ranks: Sequence[int]) -> None:
+        """Return once these global ranks are about to redistribute `name`, or raise on all of them.
+
+        The rounds have the timeout. With a local one, only some members might enter the collective.
+        """
+        with self._condition:
+            self._member_ranks = frozenset(member_ranks)
+            self._redistribution = _Redistribution(name, hash(tuple(member_ranks)))
+            self._condition.wait_for(lambda: self._redistribution is None or self._is_finished)
+            if self._redistribution is None:
+                if self._redistribution_error:
+                    raise InvalidWeightsError(self._redistribution_error)
+                return
+        self._rounds.result()  # A round has failed.
+
     def take_lost_keys(self) -> list[ShardKey]:
         """Return the copied shards that another rank now holds. Raises if a round has failed."""
         if self._rounds.done():
@@ -110,7 +141,7 @@ class HolderElection:
         with self._condition:
             self._condition.wait_for(
                 lambda: self._is_finished or self._undecided_bytes >= MAX_UNDECIDED_BYTES,
-                ROUND_SECONDS,
+                self._round_seconds,
             )
             if self._generator_error is not None:
                 raise self._generator_error
@@ -119,7 +150,29 @@ class HolderElection:
             if not (self._is_finished or self._request.remaining_seconds):
                 raise self._request.create_timeout_error("the generator of weights has not ended")
             shards, self._unreported_shards = self._unreported_shards, []
-            return _Report(shards, self._is_finished)
+            redistribution = None if self._is_finished else self._redistribution
+            return _Report(shards, self._is_finished, self._global_rank, redistribution)
+
+    def _decide_redistribution(self, own: _Redistribution, reports: Sequence[_Report]) -> None:
+        """Every member that is waiting reaches the same result in the same round."""
+        error = ""
+        for report in reports:
+            if report.global_rank not in self._member_ranks:
+                continue
+            if report.is_last:
+                error = (
+                    f"redistributing the DTensor {own.name!r} is collective, but rank "
+                    f"{report.global_rank} does not publish it with the same mesh and placements"
+                )
+                break
+            if (other := report.redistribution) is None or other.members_hash != own.members_hash:
+                return
+            if other.name != own.name:
+                error = (
+                    f"the ranks' generators yield the DTensors {own.name!r} and {other.name!r} in "
+                    "different orders, but redistributing them is collective"
+                )
+        self._redistribution, self._redistribution_error = None, error
 
     def _run_rounds(self) -> None:
         own_rank = self._group.rank
@@ -133,7 +186,11 @@ class HolderElection:
                 key for key in reported_keys & self._held_keys if self.table.ranks[key] != own_rank
             }
             self._held_keys -= lost_keys
+            if any(report.redistribution for report in reports):
+                self._round_seconds = REDISTRIBUTION_ROUND_SECONDS
             with self._condition:
+                if redistribution := reports[own_rank].redistribution:
+                    self._decide_redistribution(redistribution, reports)
                 self._lost_keys += lost_keys
                 self._undecided_bytes -= sum(length for _, length in reports[own_rank].shards)
                 self._condition.notify_all()
