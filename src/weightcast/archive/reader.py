@@ -41,6 +41,7 @@ from weightcast.log.entry import LogEntry
 from weightcast.store.content import ContentStore
 from weightcast.store.interface import ChunkSink
 from weightcast.system.runtime import wait_for_event
+from weightcast.transport.connection import ReplyT
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
@@ -141,19 +142,29 @@ class ArchiveReader:
         deadline = time.monotonic() + timeout_seconds
         content = bytearray()
         while True:
-            request = ReadSchema(update_id, len(content))
-            # The origin rebuilds the first chunk of each file before it replies.
+            page = await self._retry_call(ReadSchema(update_id, len(content)), SchemaPage, deadline)
+            content += page.content
+            if len(content) >= page.total_size:
+                return msgspec.msgpack.decode(content, type=Schema)
+
+    async def read_range_with_retries(
+        self, update_id: str, byte_range: ChunkRange, timeout_seconds: float
+    ) -> bytes:
+        request, deadline = ReadRange(update_id, byte_range), time.monotonic() + timeout_seconds
+        return (await self._retry_call(request, RangeContent, deadline)).content
+
+    async def _retry_call(
+        self, request: msgspec.Struct, reply_type: type[ReplyT], deadline: float
+    ) -> ReplyT:
+        while True:
+            # The origin may rebuild a chunk of each file before it replies.
             call_seconds = max(self._timeout_seconds, deadline - time.monotonic())
             try:
-                page, _ = await self._client.call_any(request, SchemaPage, call_seconds)
+                return (await self._client.call_any(request, reply_type, call_seconds))[0]
             except ConnectionFailedError as error:
                 if isinstance(error, AuthenticationError) or time.monotonic() >= deadline:
                     raise
                 await asyncio.sleep(POLL_SECONDS)
-                continue
-            content += page.content
-            if len(content) >= page.total_size:
-                return msgspec.msgpack.decode(content, type=Schema)
 
     async def read_version(
         self,

@@ -4,6 +4,7 @@ import contextlib
 import json
 import logging
 import re
+import time
 from collections.abc import Container
 from typing import NamedTuple
 
@@ -62,6 +63,7 @@ class SchemaCheck:
     async def check_snapshot(
         self, snapshot: Snapshot, head: LogEntry, timeout_seconds: float
     ) -> None:
+        deadline = time.monotonic() + timeout_seconds
         partition_count = snapshot.data.manifest.partition_count
         if head.partition_count not in (1, partition_count):
             raise SchemaChangeError(
@@ -90,7 +92,7 @@ class SchemaCheck:
         patterns = list(_MODEL_FILE_PATTERNS)
         if not snapshot.may_embed_chat_template:
             patterns += [_CHAT_TEMPLATE_PATTERN, _NAMED_TEMPLATE_PATTERN]
-        if await self._loses_eos_tokens(snapshot, self._head.manifest):
+        if await self._loses_eos_tokens(snapshot, self._head.manifest, deadline):
             patterns.append(_GENERATION_PATTERN)
         check_model_files(
             patterns,
@@ -106,7 +108,7 @@ class SchemaCheck:
             snapshot.model_format,
         )
 
-    async def _loses_eos_tokens(self, snapshot: Snapshot, head: Manifest) -> bool:
+    async def _loses_eos_tokens(self, snapshot: Snapshot, head: Manifest, deadline: float) -> bool:
         """Without a generation configuration, engines take the EOS tokens from config.json."""
         name, configuration = GENERATION_CONFIGURATION_NAME, snapshot.model_format.configuration
         head_names = [file.name for file in head.files]
@@ -115,7 +117,9 @@ class SchemaCheck:
             return False
         index = head_names.index(name)
         byte_range = ChunkRange(index, 0, head.files[index].size)
-        content = await self._archive.read_range(head.update_id, byte_range)
+        content = await self._archive.read_range_with_retries(
+            head.update_id, byte_range, max(0.0, deadline - time.monotonic())
+        )
         with contextlib.suppress(InvalidWeightsError):  # A malformed file is no loss.
             token_ids = list_eos_token_ids(decode_configuration(content, name))
             remaining_ids = list_eos_token_ids(json.loads(configuration))

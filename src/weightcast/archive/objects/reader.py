@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
+from typing import TypeVar
 
 from weightcast.archive.objects.bucket import MIN_RETRY_DELAY_SECONDS, Bucket
 from weightcast.archive.objects.catalog import MAX_REBUILD_COUNT, ObjectCatalog
@@ -33,6 +34,8 @@ from weightcast.store.interface import ChunkSink, FileRange, PayloadHeader
 from weightcast.system.tasks import run_all, run_in_thread
 
 logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
 
 
 class ObjectLogReader:
@@ -105,19 +108,31 @@ class ObjectReader:
         await self._catalog.call_storage(source.read_range, byte_range, content)
         return bytes(content)
 
+    async def read_range_with_retries(
+        self, update_id: str, byte_range: ChunkRange, timeout_seconds: float
+    ) -> bytes:
+        read = partial(self.read_range, update_id, byte_range)
+        return await self._retry_read(read, f"a file of {update_id=}", timeout_seconds)
+
     async def read_schema(self, update_id: str, timeout_seconds: float) -> Schema:
+        read = partial(self._read_schema_once, update_id)
+        return await self._retry_read(read, f"the tensor names of {update_id=}", timeout_seconds)
+
+    async def _retry_read(
+        self, read: Callable[[], Awaitable[ResultT]], subject: str, timeout_seconds: float
+    ) -> ResultT:
         """Wait through an outage of the storage."""
         cause = "it does not answer"
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 while True:
                     try:
-                        return await self._read_schema_once(update_id)
+                        return await read()
                     except StorageUnavailableError as error:
                         logger.warning("retrying a storage request: error=%r", cause := str(error))
                     await asyncio.sleep(MIN_RETRY_DELAY_SECONDS)
         raise OperationTimeoutError(
-            f"cannot read the tensor names of {update_id=} from the archive "
+            f"cannot read {subject} from the archive "
             f"{self._catalog.bucket.url} within {timeout_seconds=:.3g}: {cause}"
         )
 
