@@ -11,13 +11,14 @@ def list_unused_attention_settings(text_config: Any) -> list[str]:
 
     Moshi declares that setting, but has no attention mask for it.
     """
-    config_class = type(text_config)
+    if not _is_built_in(text_config):
+        return []
     names = [name for name in _WINDOW_SETTINGS if getattr(text_config, name, None)]
     layer_types = getattr(text_config, "layer_types", None) or ()
     has_local_layers = not _LOCAL_LAYER_TYPES.isdisjoint(layer_types)
-    if not (names or has_local_layers) or not _is_built_in(text_config):
+    if not (names or has_local_layers):
         return []
-    defaults = config_class()
+    defaults = type(text_config)()
     if text_config.model_type != "moshi":
         names = [name for name in names if not hasattr(defaults, name)]
     if not layer_types or not (names or has_local_layers):
@@ -27,10 +28,12 @@ def list_unused_attention_settings(text_config: Any) -> list[str]:
 
 def list_layer_windows(text_config: Any) -> list[int | None]:
     """Return each layer's window in a forward pass if `layer_types` has only attention layers."""
+    if not _is_built_in(text_config):
+        return []
     layer_types = getattr(text_config, "layer_types", None) or ()
     is_attention = bool(layer_types) and {*layer_types} <= {"full_attention", "sliding_attention"}
     window = getattr(text_config, "sliding_window", None)
-    if not (is_attention and window and _is_built_in(text_config)):
+    if not (is_attention and window):
         return []
     defaults = type(text_config)()
     # AutoConfig turns a Mistral with that setting into a Ministral.
