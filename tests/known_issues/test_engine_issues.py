@@ -12,7 +12,7 @@ from tests.engines.external.test_llama_cpp import (
 from tests.support.external_engine import complete_request, run_external_executor
 from tests.support.host import open_host
 from tests.support.tiny_gguf import write_tiny_gguf
-from weightcast.engines.external import llama_cpp
+from weightcast.engines.external import llama_cpp, process_mode
 
 pytestmark = pytest.mark.skipif(LLAMA_SERVER is None, reason="llama-server is not installed")
 
@@ -42,3 +42,24 @@ async def test_special_token_inside_a_character_finishes_on_an_unrepeatable_serv
 async def test_request_with_a_grammar_resumes(executor):
     fields = {"grammar": "root ::= [a-z]+", "version": 1, "token_ids": (270,)}
     assert (await complete_request(executor, PROMPT, 3, **fields)).outcome != "not_resumable"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the server parses a grammar")
+async def test_grammar_does_not_crash_the_server(executor, monkeypatch):
+    async def record_exit(process):
+        await wait_for_exit(process)
+        exit_statuses.append(process.returncode)
+
+    exit_statuses, wait_for_exit = [], process_mode._wait_for_exit
+    monkeypatch.setattr(process_mode, "_wait_for_exit", record_exit)
+    schema = {"type": "integer", "minimum": 5, "maximum": 2}
+    await complete_request(executor, [1], 8, json_schema=schema)
+    assert not exit_statuses
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="llama.cpp ignores some keywords")
+async def test_schema_keyword_is_applied_or_refused(executor):
+    schema = {"type": "integer", "minimum": 1, "maximum": 9, "multipleOf": 7}
+    fields = {"json_schema": schema, "logit_bias": {str(3 + ord("9")): 100}}
+    sink = await complete_request(executor, [1], 1, **fields)
+    assert sink.outcome == "invalid_request" or sink.text == "7"

@@ -53,6 +53,11 @@ def _compare_message(claim: Claim, output: Output) -> str | None:
         if claim.tool_calls != calls:
             return "the tool_calls do not match the token IDs"
         finish_reason = "tool_calls"
+    # With its text a record is complete, as from a release that did not parse that format.
+    elif claim.text is None and claim.finish_reason == "stop" and has_callable_tools(parameters):
+        _, calls = extract_tool_calls(text, parameters["tools"], is_whole=not start)
+        if calls:
+            return "the response has neither the tool_calls of its token IDs nor their text"
     if claim.finish_reason not in (None, finish_reason):
         return f"finish_reason={claim.finish_reason!r}, expected {finish_reason!r}"
     return None if claim.text in (None, text) else "the text does not match the token IDs"
@@ -69,7 +74,10 @@ def _compare_logprobs(claim: Claim, output: Output, tolerance: float) -> str | N
         if not abs(logprob - output.logprobs[token_index]) <= tolerance:
             return f"{token_index=} has {logprob=}, expected {output.logprobs[token_index]}"
     expected = _merge_candidates(output.token_ids, output.logprobs, output.top_logprobs)
-    return compare_candidates("top_logprobs", claim.top_logprobs, expected[start:], tolerance)
+    indexes = slice(start, start + len(claim.token_ids))
+    return compare_candidates(
+        "top_logprobs", claim.top_logprobs, expected[indexes], tolerance
+    ) or _find_missing_candidate("top_logprobs", claim.top_logprobs, output.top_logprobs[indexes])
 
 
 def _compare_prompt(claim: Claim, output: Output, tolerance: float) -> str | None:
@@ -81,7 +89,17 @@ def _compare_prompt(claim: Claim, output: Output, tolerance: float) -> str | Non
             f"usage has prompt_tokens={claim.prompt_token_count}, expected {len(prompt.token_ids)}"
         )
     expected = _merge_candidates(prompt.token_ids[1:], prompt.logprobs or (), prompt.top_logprobs)
-    return compare_candidates("prompt_logprobs", claim.prompt_logprobs, [{}, *expected], tolerance)
+    arguments = "prompt_logprobs", claim.prompt_logprobs, [{}, *expected]
+    return compare_candidates(*arguments, tolerance) or _find_missing_candidate(*arguments)
+
+
+def _find_missing_candidate(
+    name: str, claimed: Sequence[TopLogprobs], expected: Sequence[TopLogprobs]
+) -> str | None:
+    for index, (position, expected_position) in enumerate(zip(claimed, expected, strict=False)):
+        if missing_ids := expected_position.keys() - position.keys():
+            return f"{name}[{index}] lacks token_id={min(missing_ids)}"
+    return None
 
 
 def _merge_candidates(
@@ -96,8 +114,8 @@ def _merge_candidates(
 def compare_candidates(
     name: str, claimed: Sequence[TopLogprobs], expected: Sequence[TopLogprobs], tolerance: float
 ) -> str | None:
-    if len(claimed) > len(expected):
-        return f"{name} has {len(claimed)} positions, expected at most {len(expected)}"
+    if claimed and len(claimed) != len(expected):
+        return f"{name} has {len(claimed)} positions, expected {len(expected)}"
     for index, position in enumerate(claimed):
         for token_id, logprob in position.items():
             expected_logprob = expected[index].get(token_id)

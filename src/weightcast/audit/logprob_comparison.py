@@ -69,5 +69,7 @@ def _compare_logprobs(
     return (
         compare_candidates("logprobs", sampled, expected[start:], limit)
         or compare_candidates("top_logprobs", claim.top_logprobs, expected[start:], limit)
-        or compare_candidates("prompt_logprobs", claim.prompt_logprobs, expected[:start], limit)
+        or compare_candidates(
+            "prompt_logprobs", claim.prompt_logprobs, expected[: len(prompt_ids)], limit
+        )
     )

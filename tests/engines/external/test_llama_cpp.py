@@ -16,10 +16,12 @@ from tests.support.external_engine import (
     start_request,
     wait_for_engine_error,
 )
-from tests.support.host import install_version, open_host, wait_for_serving_version
+from tests.support.host import RecordingSink, install_version, open_host, wait_for_serving_version
 from tests.support.http_api import get_token_ids, open_http_api
 from tests.support.tiny_gguf import find_llama_server, write_tiny_gguf
 from weightcast.engines.external import llama_cpp
+from weightcast.engines.external.llama_cpp_probes import ServerProbes
+from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import InvalidRequestError
 
 LLAMA_SERVER = find_llama_server()
@@ -287,6 +289,32 @@ async def test_grammar_that_the_server_cannot_parse_is_refused(tmp_path, host, e
         ({"grammar": 'root ::= ""'}, "stop"),
     ] * 2:
         assert (await complete_request(executor, [1], 64, **fields)).outcome == outcome, fields
+
+
+async def test_grammar_that_crashes_the_server_is_not_retried(
+    tmp_path, list_servers, host, executor
+):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    assert list_servers()
+    executor.start(GenerationRequest([1], 2000, parameters={"ignore_eos": True}), RecordingSink())
+    schema = {"type": "integer", "minimum": 5, "maximum": 2}
+    assert (
+        await complete_request(executor, [1], 8, json_schema=schema)
+    ).outcome == "invalid_request"
+
+
+async def test_grammar_is_retried_if_the_server_is_killed_during_its_check(
+    tmp_path, list_servers, host, executor, monkeypatch
+):
+    async def kill_and_sample(*arguments):
+        os.kill(list_servers()[0], signal.SIGKILL)
+        return await sample_token(*arguments)
+
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    sample_token = ServerProbes._sample_token
+    monkeypatch.setattr(ServerProbes, "_sample_token", kill_and_sample)
+    sink = await complete_request(executor, [1], 8, grammar='root ::= "a"')
+    assert sink.outcome == "worker_lost"
 
 
 async def test_rare_fields_and_values_are_applied_or_refused(tmp_path, host, executor):

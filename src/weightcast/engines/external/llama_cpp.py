@@ -157,7 +157,7 @@ class LlamaCppApi(ServerApi):
         super().__init__(client)
         self._context = ContextBudget()
         self._omissions = OmissionResolver(client)
-        self._probes = ServerProbes(client)
+        self.probes = ServerProbes(client)
 
     async def check_files(self, directory: Path, ignored_patterns: Sequence[str]) -> None:
         """Require that the server has loaded every weight file. It fails on an unused tensor."""
@@ -255,10 +255,10 @@ class LlamaCppApi(ServerApi):
         """
         pending_events: list[_Event] = []
         for name in self.grammar_fields.intersection(completion.parameters):
-            await self._probes.check_grammar(
+            await self.probes.check_grammar(
                 completion.prompt_ids, name, completion.parameters[name]
             )
-        eos_texts = await self._probes.read_eos_texts(completion.prompt_ids)
+        eos_texts = await self.probes.read_eos_texts(completion.prompt_ids)
         # With its text, an EOS token inside a character gets an event, with the omitted bytes.
         body = _create_body(completion) | {
             "stream": True,

@@ -1,11 +1,13 @@
 """Learns from one-token requests what llama.cpp reports on no route."""
 
+import asyncio
 import hashlib
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 import msgspec
 
-from weightcast.engines.external.client import ServerClient
+from weightcast.engines.external.client import ServerClient, ServerError
 from weightcast.engines.external.server_api import TokenizeReply
 from weightcast.errors import InvalidRequestError
 
@@ -32,6 +34,14 @@ class ServerProbes:
         self._client = client
         self._grammar_digests: set[bytes] = set()
         self._eos_texts: dict[int, str] | None = None
+        # Tells a crash of the server from a signal that ended it. The process's owner sets it.
+        self.has_server_crashed: Callable[[], Awaitable[bool]] | None = None
+        self._running_checks: dict[asyncio.Future[None], bytes] = {}  # Their grammars' digests.
+
+    async def wait_for_checks(self, timeout_seconds: float) -> None:
+        """After a failure of the server, let `check_grammar` refuse the request that caused it."""
+        if self._running_checks:
+            await asyncio.wait(self._running_checks, timeout=timeout_seconds)
 
     async def check_grammar(self, prompt_ids: list[int], name: str, value: Any) -> None:
         """Require that the field `name` constrains the output.
@@ -43,7 +53,19 @@ class ServerProbes:
             return
         token_ids = (await self._client.post("/tokenize", {"content": "\0"}, TokenizeReply)).tokens
         biases = [[token_id, 1e6] for token_id in token_ids[-1:]]
-        reply = await self._sample_token(prompt_ids, {name: value, "logit_bias": biases})
+        self._running_checks[check := asyncio.get_running_loop().create_future()] = digest
+        try:
+            reply = await self._sample_token(prompt_ids, {name: value, "logit_bias": biases})
+        except ServerError as error:
+            if not error.status and await self._was_crashed_by(digest):
+                raise InvalidRequestError(
+                    f"llama.cpp has crashed on the grammar of {name!r}, as it does on an empty "
+                    "range or a recursive `allOf`"
+                ) from error
+            raise
+        finally:
+            del self._running_checks[check]
+            check.set_result(None)
         if reply.content == "\0":
             raise InvalidRequestError(
                 f"llama.cpp cannot parse the grammar of {name!r}. It needs a `root` rule, defined "
@@ -62,6 +84,12 @@ class ServerProbes:
                 for bias in reply.generation_settings.logit_bias
             }
         return self._eos_texts
+
+    async def _was_crashed_by(self, digest: bytes) -> bool:
+        """A gateway would crash every server with it. Of several grammars, none is blamed."""
+        if {*self._running_checks.values()} != {digest}:
+            self.has_server_crashed = None  # The last of them to fail must not be blamed either.
+        return self.has_server_crashed is not None and await self.has_server_crashed()
 
     async def _detokenize(self, token_id: int) -> str:
         return (await self._client.post("/detokenize", {"tokens": [token_id]}, _Reply)).content

@@ -7,6 +7,7 @@ import os
 import secrets
 import shlex
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
@@ -35,6 +36,7 @@ _OUTPUT_TIMEOUT_SECONDS = 0.5
 _MAX_LINE_BYTES = 4096
 _MAX_TEMPORARY_PATH_BYTES = 64  # The path of the socket below it must fit in 107 bytes.
 _REPORTED_LINE_COUNT = 4
+_CRASH_STATUSES = (-signal.SIGABRT, -signal.SIGSEGV)
 # Leads the server's process group. Its input ends when the worker closes it or dies, so no server
 # outlives its worker and keeps an accelerator.
 _WATCHDOG_SCRIPT = 'trap "" HUP INT TERM; read -r line; rm -rf -- "$0"; kill -s KILL 0'
@@ -111,6 +113,7 @@ class _ProcessModel(ExternalModel):
     async def load_version(self) -> None:
         await self._wait_for_server(self._start_server())
         if isinstance(self.api, LlamaCppApi):
+            self.api.probes.has_server_crashed = self._has_server_crashed
             await self.api.check_files(self.pin.directory, self._engine.options.ignored_weights)
         elif isinstance(self.api, ReloadableServerApi):
             await self._check_weights(self.api)
@@ -119,6 +122,19 @@ class _ProcessModel(ExternalModel):
         model_names = await self.api.list_models()
         if self._served_names.isdisjoint(model_names):
             raise ServerError(f"the server has {model_names=}, expected {self.name!r}")
+
+    async def wait_for_failure(self) -> None:
+        try:
+            await super().wait_for_failure()
+        except ServerError:
+            if isinstance(self.api, LlamaCppApi):
+                await self.api.probes.wait_for_checks(_TERMINATION_TIMEOUT_SECONDS)
+            raise
+
+    async def _has_server_crashed(self) -> bool:
+        assert self._server is not None, "the server has not been started"
+        await _wait_for_exit(self._server)
+        return self._server.returncode in _CRASH_STATUSES
 
     async def close(self) -> None:
         try:
