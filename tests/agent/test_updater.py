@@ -215,21 +215,3 @@ async def test_rollback_that_downloads_the_same_upload_only_defers_a_reload(tmp_
         updater._node.has_version = lambda update_id: True
         await updater.retention._run_reload(1)
         assert updater.retention.get_deferred_reload_versions() == (1,)
-
-
-async def test_reload_that_keeps_failing_at_the_same_byte_reports_no_more_progress(tmp_path):
-    async def read_version(entry, data, handle_progress, select_batch):
-        for done_bytes in range(1, end_offsets.pop(0) + 1):
-            previous_bytes = updater.reloaded_bytes
-            handle_progress(done_bytes, 10)
-            progress_counts[-1] += updater.reloaded_bytes > previous_bytes
-        raise OSError("the disk has failed")
-
-    end_offsets, progress_counts = [0, 0, 0, 5, 5, 5, 5, 5, 8, 5], []
-    async with open_host(tmp_path) as host:
-        await install_version(host, 5)
-        updater = create_reloading_updater(host, read_version)
-        for version in [1] * 9 + [2]:
-            progress_counts.append(0)
-            await updater.retention._run_reload(version)
-    assert [index for index, count in enumerate(progress_counts) if count] == [3, 4, 5, 8, 9]

@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from weightcast.agent.host import Host
 from weightcast.agent.relay import Relay
-from weightcast.agent.reload_attempts import ReloadAttempts
 from weightcast.agent.reload_throttle import ReloadThrottle
 from weightcast.agent.retention import RetentionController
 from weightcast.agent.staging import StagedUploads
@@ -62,7 +61,7 @@ class Updater:
     def __init__(self, origins: OriginConnections, relay: Relay, host: Host) -> None:
         self.retention = RetentionController(host, self._reload_version)
         self.activation_durations = DurationHistogram()
-        self._reload_attempts = ReloadAttempts()
+        self.reloaded_bytes = 0  # Of the reload in progress.
         self._relay = relay
         self._node = relay.node
         self._host = host
@@ -82,10 +81,6 @@ class Updater:
             lambda: self._is_behind() and not (self._update_error or self._is_deferred())
         )
         host.add_change_callback(self._changed.set)
-
-    @property
-    def reloaded_bytes(self) -> int:
-        return self._reload_attempts.reported_bytes
 
     def set_head(self, entry: LogEntry) -> None:
         if entry != self._head:
@@ -394,13 +389,10 @@ class Updater:
         try:
             deadline_seconds = time.monotonic() + MAX_UPDATE_SECONDS
             (throttle := self._reload_throttle).start_reload(data.manifest.chunk_size)
-            with (
-                self._node.pacer.track_update(data.size) as report_progress,
-                self._reload_attempts.track_attempt(entry.version) as record_bytes,
-            ):
+            with self._node.pacer.track_update(data.size) as report_progress:
 
                 def handle_progress(done_bytes: int, total_bytes: int) -> None:
-                    record_bytes(done_bytes)
+                    self.reloaded_bytes = done_bytes
                     done_share = done_bytes / max(total_bytes, 1)
                     report_progress(done_share, deadline_seconds + throttle.paused_seconds)
 
@@ -414,7 +406,7 @@ class Updater:
             ):
                 raise NotReadyError(f"version={entry.version} is still being staged")
             self._host.commit(data, entry)
-            self._reload_attempts.forget_version(entry.version)
             self._relay.serve_version(data)
         finally:
+            self.reloaded_bytes = 0
             await self._host.discard_download(data)

@@ -33,7 +33,7 @@ from weightcast.fleet.view import FleetView
 from weightcast.gateway.affinity import AffinityKeys, AffinityRouter, compute_affinity_keys
 from weightcast.gateway.limits import MAX_RETRY_DELAY_SECONDS, RoutingLimits
 from weightcast.gateway.placement import PlacementQueries
-from weightcast.gateway.reload_progress import ReloadProgress
+from weightcast.gateway.reload_progress import DownloadProgress, ReloadProgress
 from weightcast.gateway.shared_state import SharedState
 from weightcast.gateway.version_resolver import VersionResolver
 from weightcast.gateway.worker_link import LinkLostError, LinkPool
@@ -75,6 +75,7 @@ class _Search:
     first_failure_seconds: float = math.inf
     delay_seconds: float = MIN_RETRY_DELAY_SECONDS
     first_wait_seconds: float = math.inf  # When a round first ended without a worker.
+    downloads: DownloadProgress = field(default_factory=DownloadProgress)
 
     @property
     def wait_seconds(self) -> float:
@@ -379,7 +380,7 @@ class Dispatcher:
                 code=ErrorCode.PIN_TIMEOUT,
             )
         else:
-            self._require_placement(trajectory, elapsed_seconds, last_error, search.earlier_error)
+            self._require_placement(trajectory, elapsed_seconds, last_error, search)
         search.first_wait_seconds = min(search.first_wait_seconds, get_boot_seconds())
         self.waiting_count += 1
         try:
@@ -402,7 +403,7 @@ class Dispatcher:
         trajectory: Trajectory,
         elapsed_seconds: float,
         last_error: GenerationError | None,
-        earlier_error: GenerationError | None,
+        search: _Search,
     ) -> None:
         """Ask the planner for a holder of the pinned version, or raise if none will come."""
         timeout_seconds = self._limits.resume_timeout_seconds
@@ -412,7 +413,9 @@ class Dispatcher:
         cause = self._placement.check_log(pin) if elapsed_seconds >= LOG_CHECK_DELAY_SECONDS else ""
         if not cause and last_error is None:
             cause = planner_cause
-        idle_seconds = min(elapsed_seconds, self._reloads.get_idle_seconds(pin.version))
+        search.downloads.record_offsets(self._reloads.get_downloaded_bytes(pin.version))
+        load_idle_seconds = self._reloads.get_idle_seconds(pin.version)
+        idle_seconds = min(elapsed_seconds, search.downloads.idle_seconds, load_idle_seconds)
         if not cause and idle_seconds >= timeout_seconds:
             cause = (
                 "no worker accepted it, and no reload progressed, within "
@@ -422,7 +425,7 @@ class Dispatcher:
                 cause += "; a weight_version gets only the slots that training does not need"
         if not cause:
             return
-        detail = f"; last error: {earlier_error}" if earlier_error else ""
+        detail = f"; last error: {search.earlier_error}" if search.earlier_error else ""
         if not last_error and (reported_cause := self.table.get_reported_cause()):
             detail = f"; {reported_cause}"
         raise RequestAbortedError(
