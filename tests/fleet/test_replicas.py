@@ -207,3 +207,38 @@ def test_served_version_outlasts_a_members_restart_while_the_leader_is_down():
         planner.update_host(report, is_follower=True, adopts_plan=False, head_version=2)
     planner.update_plans(())
     assert planner.get_leader_address(member.address) == ""
+
+
+@pytest.mark.parametrize("event", ["every host leaves", "origin restarts", "origin lags"])
+def test_lagging_standby_does_not_lead_a_replica_that_the_origin_has_no_record_of(event):
+    leader, member, standby = create_replica_with_standby()
+    lagging_standby = replace(standby, state=replace(standby.state, current_version=1))
+    member = replace(member, state=replace(standby.state, partition=member.state.partition))
+    planner = ReplicaPlanner()
+    if event == "every host leaves":
+        planner = create_planner(leader)
+        planner.remove_host(leader.address)
+    elif event == "origin lags":
+        planner.update_host(member, is_follower=True, adopts_plan=True, head_version=1)
+    planner.update_plans((), is_roster_complete=event != "origin lags")
+    # The standby need not reach the later head.
+    for report, head_version, address in ((lagging_standby, 2, ""), (standby, 3, "a0x:2")):
+        for item in (member, report):
+            planner.update_host(item, is_follower=True, adopts_plan=True, head_version=head_version)
+        planner.update_plans(())
+        assert planner.get_leader_address(member.address) == address
+
+
+def test_lagging_standby_does_not_replace_a_leader_that_uses_replica_versions():
+    leader, member, standby = (
+        replace(item, state=replace(item.state, workers=(), client_addresses=(address,)))
+        for item, address in zip(
+            create_replica_with_standby(), ("a0:2", "a1:2", "a0x:2"), strict=True
+        )
+    )
+    lagging_standby = replace(standby, state=replace(standby.state, current_version=1))
+    member = replace(member, state=replace(member.state, linked_leader_addresses=()))
+    planner = create_planner(leader, member, lagging_standby)
+    planner.remove_host(leader.address)
+    planner.update_plans(())
+    assert planner.get_leader_address(member.address) == ""

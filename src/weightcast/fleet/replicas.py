@@ -140,13 +140,20 @@ class _Replica:
     plan: RetentionPlan | None = None
     leader_address: str = ""  # While it is empty, the members keep their links.
     takeover_seconds: float = math.inf  # Finite while their leader is unreported.
-    served_version: int = 0  # The newest on which it has admitted requests.
+    served_version: int = 0  # The newest on which it may have admitted requests.
+    # Until a link is reported, or the roster is complete: it may have served the head unobserved.
+    is_history_unknown: bool = True
 
     def record_report(self, report: HostReport, head_version: int) -> None:
         self.reports[report.address] = report
         state = report.state
+        if self.is_history_unknown:
+            self.served_version = max(self.served_version, head_version)
         if state.linked_leader_addresses:
+            self.is_history_unknown = False
             versions = [worker.serving_version for worker in state.workers]
+            if state.client_addresses and not state.partition.index:  # They report no version.
+                versions.append(state.current_version)
             self.served_version = max([self.served_version, *versions])
         if state.current_version < self.served_version:  # A restore of the log lowers all hosts.
             newest_version = max(item.state.current_version for item in self.reports.values())
@@ -227,6 +234,8 @@ class ReplicaPlanner:
         is_roster_complete: bool = True,
         now_seconds: float = 0.0,
     ) -> PlanningResult:
+        for key in self._changed_keys if is_roster_complete else ():
+            self._replicas[key].is_history_unknown = False
         changed_keys = [key for key in self._changed_keys if self._fold_replica(key, now_seconds)]
         takeover_times = {
             key: replica.takeover_seconds
