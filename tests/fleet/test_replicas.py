@@ -242,3 +242,14 @@ def test_lagging_standby_does_not_replace_a_leader_that_uses_replica_versions():
     planner.remove_host(leader.address)
     planner.update_plans(())
     assert planner.get_leader_address(member.address) == ""
+
+
+@pytest.mark.parametrize(("held_version", "expected_versions"), [(1, [2, 3]), (3, [1, 2])])
+def test_pending_takeover_delays_only_as_many_refusals_as_its_replica_has_slots(
+    held_version, expected_versions
+):
+    member = link_report(create_report("a", 1, {held_version: 0, 5: 0}), "a0:2")
+    others = [create_report("b", index, {4: 1, 5: 0}) for index in range(2)]
+    standby = create_report("a", 0, {5: 0}, suffix="x")
+    result = create_planner(member, standby, *others).update_plans([1, 2, 3])
+    assert sorted(result.unplaceable_versions) == expected_versions

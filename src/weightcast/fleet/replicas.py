@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from weightcast.fleet.engine_groups import EngineVersion
+from weightcast.fleet.engine_planner import RESERVED_SLOT_COUNT
 from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.planner import PlanningResult, RetentionPlanner
 from weightcast.fleet.substitutes import LinkOutage
@@ -170,6 +171,21 @@ class _Replica:
         ]
 
 
+def _omit_placeable_versions(
+    causes: Mapping[int, str], returning_replicas: Iterable[_Replica]
+) -> dict[int, str]:
+    """Omit a version for each slot that a takeover is about to return, first those held there."""
+    remaining = dict(causes)
+    for replica in returning_replicas:
+        states = [report.state for report in replica.reports.values()]
+        held_versions = {item.version for state in states for item in state.versions}
+        slot_count = min(state.max_resident_versions for state in states) - RESERVED_SLOT_COUNT
+        versions = sorted(remaining, key=lambda version: (version not in held_versions, version))
+        for version in versions[: max(slot_count, 1)]:  # A keeper needs no slot.
+            del remaining[version]
+    return remaining
+
+
 class ReplicaPlanner:
     """A `RetentionPlanner` that gives every host of a replica the same plan.
 
@@ -262,8 +278,9 @@ class ReplicaPlanner:
             changed_addresses += replica.reports
         return result._replace(
             changed_addresses=changed_addresses,
-            # The slots of a replica that waits for a takeover are about to return.
-            unplaceable_versions={} if takeover_times else result.unplaceable_versions,
+            unplaceable_versions=_omit_placeable_versions(
+                result.unplaceable_versions, (self._replicas[key] for key in takeover_times)
+            ),
             next_planning_seconds=min([result.next_planning_seconds, *takeover_times.values()]),
         )
 
