@@ -30,7 +30,8 @@ class PlacementQueries:
         self._origins = origins
         self._view = view
         self._table = table
-        self._causes: dict[Hashable, str] = {}  # By the key of each running task.
+        self._causes: dict[Hashable, str] = {}  # By key: the answers within CAUSE_LIFETIME_SECONDS.
+        self._recent_keys: set[Hashable] = set()  # Queried within QUERY_INTERVAL_SECONDS.
         self._tasks: set[asyncio.Task[None]] = set()
 
     def request_holder(self, pin: TrajectoryPin, is_evaluation: bool) -> str:
@@ -67,19 +68,19 @@ class PlacementQueries:
         await cancel_tasks(self._tasks)
 
     def _poll_query(self, key: Hashable, query: Callable[[], Awaitable[str]]) -> str:
-        async def run_query() -> None:
-            try:
-                self._causes[key] = await query()
-                await asyncio.sleep(CAUSE_LIFETIME_SECONDS)
-                self._causes[key] = ""  # A slot may have become free.
-                await asyncio.sleep(QUERY_INTERVAL_SECONDS - CAUSE_LIFETIME_SECONDS)
-            finally:
-                del self._causes[key]
+        """The interval does not wait for an answer: an origin that hangs delays no renewal."""
 
-        if key not in self._causes:
-            self._causes[key] = ""
+        async def run_query() -> None:
+            self._causes[key] = await query()
+            await asyncio.sleep(CAUSE_LIFETIME_SECONDS)
+            self._causes.pop(key, None)  # A slot may have become free.
+
+        if key not in self._recent_keys:
+            self._recent_keys.add(key)
+            loop = asyncio.get_running_loop()
+            loop.call_later(QUERY_INTERVAL_SECONDS, self._recent_keys.remove, key)
             start_task(self._tasks, run_query())
-        return self._causes[key]
+        return self._causes.get(key, "")
 
     async def _compare_entry(self, pin: TrajectoryPin) -> str:
         cause = f"the log no longer has its digest={pin.digest}"
