@@ -253,3 +253,61 @@ def test_pending_takeover_delays_only_as_many_refusals_as_its_replica_has_slots(
     standby = create_report("a", 0, {5: 0}, suffix="x")
     result = create_planner(member, standby, *others).update_plans([1, 2, 3])
     assert sorted(result.unplaceable_versions) == expected_versions
+
+
+def test_standby_replaces_a_leader_that_its_members_cannot_reach():
+    member = create_report("a", 1, {1: 0})
+    leaders = (create_report("a", 0, {1: 0}, suffix=suffix) for suffix in "xy")
+    planner, addresses = create_planner(member, *leaders), set()
+    for now_seconds in range(30):
+        planner.update_plans((), now_seconds=now_seconds)
+        addresses.add(planner.get_leader_address(member.address))
+    assert addresses == {"a0x:2", "a0y:2"}
+
+
+def test_failover_ends_at_the_leader_that_every_member_reaches():
+    members = [create_report("a", index, {1: 0}, 3) for index in (1, 2)]
+    leaders = [create_report("a", 0, {1: 0}, 3, suffix) for suffix in "xyz"]
+    planner, addresses = create_planner(*members, *leaders), []
+    for now_seconds in range(60):
+        result = planner.update_plans((), now_seconds=now_seconds)
+        addresses.append(address := planner.get_leader_address("a1:1"))
+        assert result.next_planning_seconds == (
+            now_seconds // 10 * 10 + 10 if now_seconds <= 20 else float("inf")
+        )
+        for member in members if address == "a0z:2" else members[:1]:
+            planner.update_host(link_report(member, address), is_follower=True, adopts_plan=False)
+    assert addresses == ["a0x:2"] * 10 + ["a0y:2"] * 10 + ["a0z:2"] * 40
+
+
+@pytest.mark.parametrize(
+    ("member_version", "standby_version", "expected_address"),
+    [(5, 5, "a0x:2"), (5, 4, "a0:2"), (4, 5, "a0:2")],
+)
+def test_standby_replaces_a_leader_whose_host_is_too_far_behind(
+    member_version, standby_version, expected_address
+):
+    leader = link_report(create_report("a", 0, {1: 0}), "a0:2")
+    member = link_report(create_report("a", 1, {member_version: 0}), "a0:2")
+    member = replace(member, state=replace(member.state, workers=leader.state.workers))
+    standby = create_report("a", 0, {standby_version: 0}, suffix="x")
+    planner = create_planner(leader, member, standby)
+    for now_seconds, address in ((0, "a0:2"), (9, "a0:2"), (10, expected_address)):
+        planner.update_plans((), now_seconds=now_seconds)
+        assert planner.get_leader_address(member.address) == address
+
+
+@pytest.mark.parametrize("cause", ["lagging standby", "no member process", "standby member"])
+def test_leader_stays_if_a_failover_is_unsafe_or_useless(cause):
+    leader, _, standby = create_replica_with_standby()
+    member = create_report("a", 1, {2: 0})
+    if cause != "standby member":
+        leader = replace(leader, state=replace(leader.state, is_admitting=False))
+    if cause == "lagging standby":
+        standby = replace(standby, state=replace(standby.state, current_version=1))
+    elif cause == "no member process":
+        member = replace(member, state=replace(member.state, workers=()))
+    planner = create_planner(leader, member, standby)
+    for now_seconds in range(30):
+        planner.update_plans((), now_seconds=now_seconds)
+        assert planner.get_leader_address(member.address) == "a0:2"

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from weightcast.fleet.engine_groups import EngineVersion
 from weightcast.fleet.engine_planner import RESERVED_SLOT_COUNT
+from weightcast.fleet.leader_failover import LeaderFailover
 from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.planner import PlanningResult, RetentionPlanner
 from weightcast.fleet.substitutes import LinkOutage
@@ -46,6 +47,10 @@ def _rank_processes(report: HostReport, link_counts: Counter[str]) -> dict[str, 
         for worker in state.workers
     }
     return ranks | {item: (False, -get_link_count(item), True) for item in state.client_addresses}
+
+
+def _list_responsive_addresses(report: HostReport) -> list[str]:
+    return [address for address, rank in _rank_processes(report, Counter()).items() if not rank[0]]
 
 
 def select_hosts(reports: Collection[HostReport]) -> dict[Partition, HostReport]:
@@ -144,6 +149,7 @@ class _Replica:
     served_version: int = 0  # The newest on which it may have admitted requests.
     # Until a link is reported, or the roster is complete: it may have served the head unobserved.
     is_history_unknown: bool = True
+    failover: LeaderFailover = field(default_factory=LeaderFailover)
 
     def record_report(self, report: HostReport, head_version: int) -> None:
         self.reports[report.address] = report
@@ -169,6 +175,21 @@ class _Replica:
             or report.state.linked_leader_addresses
             or report.state.current_version >= self.served_version
         ]
+
+    def select_leader(
+        self, leader: HostReport, address: str, members: Collection[HostReport], now_seconds: float
+    ) -> tuple[HostReport, str]:
+        """Return the best ranked `leader` and its process's `address`, or those of a standby."""
+        candidates = {
+            item: report
+            for report in self.reports.values()
+            if report.state.partition == leader.state.partition
+            and report.state.current_version >= self.served_version
+            for item in _list_responsive_addresses(report)
+        }
+        candidates[address] = leader
+        address = self.failover.select_leader(address, candidates, members, now_seconds)
+        return candidates[address], address
 
 
 def _omit_placeable_versions(
@@ -258,7 +279,12 @@ class ReplicaPlanner:
             for key, replica in self._replicas.items()
             if now_seconds < replica.takeover_seconds < math.inf
         }
-        self._changed_keys = dict.fromkeys(takeover_times)
+        failover_times = {
+            key: replica.failover.deadline_seconds
+            for key, replica in self._replicas.items()
+            if replica.failover.deadline_seconds < math.inf
+        }
+        self._changed_keys = dict.fromkeys([*takeover_times, *failover_times])
         result = self._planner.update_plans(
             awaited_versions,
             awaited_engines=awaited_engines,
@@ -281,7 +307,9 @@ class ReplicaPlanner:
             unplaceable_versions=_omit_placeable_versions(
                 result.unplaceable_versions, (self._replicas[key] for key in takeover_times)
             ),
-            next_planning_seconds=min([result.next_planning_seconds, *takeover_times.values()]),
+            next_planning_seconds=min(
+                [result.next_planning_seconds, *takeover_times.values(), *failover_times.values()]
+            ),
         )
 
     def _fold_replica(self, key: str, now_seconds: float) -> bool:
@@ -298,6 +326,16 @@ class ReplicaPlanner:
             leader = leader if now_seconds >= replica.takeover_seconds else None
         else:
             replica.takeover_seconds = math.inf
+        leader_address = find_leader_address(hosts) if leader else ""
+        is_responsive = len(members) == count - 1 and all(map(_list_responsive_addresses, members))
+        # An origin with a new follower may not have planned for a long time.
+        has_new_planner = not replica.adopting_addresses.isdisjoint(replica.follower_addresses)
+        if has_new_planner or not (leader_address and is_responsive):
+            replica.failover = LeaderFailover()
+        if leader is not None and leader_address and is_responsive:
+            leader, leader_address = replica.select_leader(
+                leader, leader_address, members, now_seconds
+            )
         if leader is not None and len(members) == count - 1:
             is_follower = leader.address in replica.follower_addresses
             adopts_plan = leader.address in replica.adopting_addresses or not replica.is_planned
@@ -314,7 +352,7 @@ class ReplicaPlanner:
             replica.is_planned, replica.plan = False, None
         has_new_follower = bool(replica.adopting_addresses)
         replica.adopting_addresses.clear()
-        replica.leader_address = find_leader_address(hosts) if leader else ""
+        replica.leader_address = leader_address
         if not replica.reports:
             del self._replicas[key]
             return False
