@@ -127,3 +127,20 @@ async def test_gateway_reports_an_outage_for_its_running_evaluation(
     with pytest.raises(TimeoutError):
         await queries.renew_requests(trajectories)
     assert [call.args[0].version for call in queries.request_holder.call_args_list] == expected
+
+
+def test_training_displaces_an_evaluation_on_another_kind_of_engine():
+    fleet = test_planner.Fleet({2: 0, HEAD_VERSION: 0}, {1: 0, HEAD_VERSION: 0})
+    fleet.hosts[0].engine_fingerprint, fleet.hosts[1].engine_fingerprint = b"a", b"b"
+    options = {"evaluation_versions": {1}, "session_counts": {1: 1}}
+    fleet.converge([2], **options)
+    fleet.converge([1, 2], outages=create_outages({"h0:1"}, 2), **options)
+    assert fleet.get_retained()[1] == (2,)
+
+
+def test_training_prefers_a_free_slot_of_a_third_kind_of_engine_to_an_evaluations():
+    fleet = test_planner.Fleet({2: 0, HEAD_VERSION: 0}, {1: 1, HEAD_VERSION: 0}, {HEAD_VERSION: 0})
+    for host, fingerprint in zip(fleet.hosts, (b"a", b"b", b"c"), strict=True):
+        host.engine_fingerprint = fingerprint
+    fleet.converge([1, 2], outages=create_outages({"h0:1"}, 2), evaluation_versions={1})
+    assert fleet.get_retained()[1:] == [(1,), (2,)]

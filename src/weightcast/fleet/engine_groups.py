@@ -45,13 +45,16 @@ class _GroupUsage(Generic[HostT]):
         self._held_versions = {version for host in hosts for version in host.pin_counts}
         self._retained_versions = {version for host in hosts for version in host.retained_versions}
 
-    def rank_for_version(self, version: int, *, is_awaited: bool) -> tuple[int, ...]:
+    def rank_for_version(
+        self, version: int, *, is_awaited: bool, displaceable_versions: Collection[int]
+    ) -> tuple[int, ...]:
         """Return a key that is highest for the group that should keep `version`."""
         others = [v for v in self.needed_versions if v < self._newest_version and v != version]
         free_count = self._slot_count - len(others)
         return (
-            free_count > 0,
+            free_count + sum(v in displaceable_versions for v in others) > 0,
             is_awaited and any(host.can_start_requests(version) for host in self.group.hosts),
+            free_count > 0,
             version in self.needed_versions,
             version in self._retained_versions,
             version in self._held_versions,
@@ -64,6 +67,7 @@ def group_hosts(
     awaited_versions: Collection[int],
     awaited_engines: Collection[EngineVersion],
     session_counts: Mapping[int, int],
+    evaluation_versions: Collection[int],
 ) -> list[EngineGroup[HostT]]:
     """`awaited_engines` has those of the `awaited_versions` whose requests need one engine."""
     members: defaultdict[frozenset[bytes], list[HostT]] = defaultdict(list)
@@ -84,13 +88,26 @@ def group_hosts(
             group = _assign_group(usages, version, is_awaited=False)
             group.session_counts[version] = session_counts[version]
         if version in unbound_versions:
-            _assign_group(usages, version, is_awaited=True).awaited_versions.add(version)
+            displaceable = () if version in evaluation_versions else evaluation_versions
+            group = _assign_group(
+                usages, version, is_awaited=True, displaceable_versions=displaceable
+            )
+            group.awaited_versions.add(version)
     return [usage.group for usage in usages]
 
 
 def _assign_group(
-    usages: list[_GroupUsage[HostT]], version: int, *, is_awaited: bool
+    usages: list[_GroupUsage[HostT]],
+    version: int,
+    *,
+    is_awaited: bool,
+    displaceable_versions: Collection[int] = (),
 ) -> EngineGroup[HostT]:
-    usage = max(usages, key=lambda item: item.rank_for_version(version, is_awaited=is_awaited))
+    usage = max(
+        usages,
+        key=lambda item: item.rank_for_version(
+            version, is_awaited=is_awaited, displaceable_versions=displaceable_versions
+        ),
+    )
     usage.needed_versions.add(version)
     return usage.group

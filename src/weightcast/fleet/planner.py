@@ -216,7 +216,9 @@ class RetentionPlanner:
         )
         failures.reserve_slots()
         hosts, awaited_versions = failures.working_hosts, failures.awaited_versions
-        groups = group_hosts(hosts, awaited_versions, awaited_engines, session_counts)
+        groups = group_hosts(
+            hosts, awaited_versions, awaited_engines, session_counts, evaluation_versions
+        )
         unplaceable_versions, releasable_versions = _assign_retainers(
             groups, evaluation_versions, is_roster_complete
         )
