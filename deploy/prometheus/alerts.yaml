@@ -38,7 +38,7 @@ groups:
           summary: "{{ $value }} hosts refuse new requests with {{ $labels.code }}"
       - alert: WeightcastNoWorkerAdmits
         expr: |
-          (max(weightcast_origin_fleet_admitting_workers) == 0 and max(weightcast_origin_head_version) > 0)
+          (max(weightcast_origin_fleet_admitting_hosts) == 0 and max(weightcast_origin_head_version) > 0)
           or (weightcast_gateway_admitting_workers == 0 and weightcast_gateway_head_version > 0)
         for: 2m
         annotations:

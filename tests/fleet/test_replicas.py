@@ -7,6 +7,7 @@ from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.readiness import compute_readiness
 from weightcast.fleet.replica_status import summarize_replicas
 from weightcast.fleet.replicas import ReplicaPlanner
+from weightcast.fleet.status import summarize_totals
 from weightcast.format.partition import Partition
 from weightcast.versions.state import HostState, ResidentVersion, WorkerState
 
@@ -311,3 +312,17 @@ def test_leader_stays_if_a_failover_is_unsafe_or_useless(cause):
     for now_seconds in range(30):
         planner.update_plans((), now_seconds=now_seconds)
         assert planner.get_leader_address(member.address) == "a0:2"
+
+
+def test_totals_omit_idle_standbys_only_while_their_replica_has_links():
+    leader, member, standby = create_replica_with_standby()
+    worker = WorkerState("a1x:2", refusal_code="not_ready", engine_error="no link")
+    standby_member = create_report("a", 1, {2: 0}, suffix="x")
+    standby_member = replace(standby_member, state=replace(standby_member.state, workers=(worker,)))
+    for reports, expected in (
+        ([leader, member, standby, standby_member], (0, 0)),
+        ([leader, standby, standby_member], (2, 1)),
+        ([standby, standby_member], (2, 1)),
+    ):
+        totals = summarize_totals(reports, 2)
+        assert (totals.max_lag, totals.failing_worker_count) == expected

@@ -8,7 +8,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tests.support.cluster import wait_until
 from tests.support.http_api import publish_version
 from tests.support.operations import is_healthy, read_metrics, send_request
-from weightcast import roll_back_to
+from weightcast import LocalVersions, roll_back_to
 from weightcast.errors import WeightcastError
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -108,3 +108,20 @@ def test_alert_for_an_unreachable_origin_does_not_rely_only_on_connections():
     alerts = (REPOSITORY_DIRECTORY / "deploy/prometheus/alerts.yaml").read_text()
     (rule,) = (text for text in alerts.split("- alert: ") if "OriginUnreachable" in text)
     assert "count(weightcast_origin_active)" in rule
+
+
+def test_outage_alert_counts_a_host_whose_only_process_uses_local_versions(start_cluster):
+    alerts = (REPOSITORY_DIRECTORY / "deploy/prometheus/alerts.yaml").read_text()
+    (name,) = re.findall(r"(?s)WeightcastNoWorkerAdmits.*?max\((\w+)\) == 0", alerts)
+    cluster = start_cluster(origin_count=1, agent_count=1, gateway_count=0)
+    (origin,), (agent,), (worker,) = cluster.origins, cluster.agents, cluster.workers
+    publish_version(1)
+    worker.kill()
+    with LocalVersions(agent.data_directory):
+
+        def read_counts():
+            metrics = read_metrics(cluster, origin)
+            return metrics["weightcast_origin_fleet_workers"], metrics[name]
+
+        wait_until(lambda: read_counts() == (0, 1))
+    wait_until(lambda: read_counts() == (0, 0))

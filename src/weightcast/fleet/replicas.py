@@ -14,6 +14,7 @@ from weightcast.fleet.messages import HostReport, RetentionPlan
 from weightcast.fleet.planner import PlanningResult, RetentionPlanner
 from weightcast.fleet.substitutes import LinkOutage
 from weightcast.format.partition import Partition
+from weightcast.versions.state import WorkerState
 
 # For which members keep a working link to a leader that no agent reports, as during its restart.
 UNREPORTED_LEADER_TIMEOUT_SECONDS = 10.0
@@ -92,6 +93,19 @@ def find_standby_addresses(reports: Collection[HostReport]) -> set[str]:
     }
 
 
+def find_standby_member_addresses(reports: Collection[HostReport]) -> set[str]:
+    """Return the members' responsive workers without a link whose partition has one elsewhere."""
+    states = [report.state for report in reports if report.state.partition.index]
+    linked_partitions = {(s.replica, s.partition) for s in states if s.linked_leader_addresses}
+    return {
+        worker.address
+        for state in states
+        if (state.replica, state.partition) in linked_partitions
+        for worker in state.workers
+        if not (worker.is_silent or _has_leader_versions(worker))
+    }
+
+
 def _has_unreported_leader(members: Collection[HostReport], reports: Iterable[HostReport]) -> bool:
     """Return whether the members' only links are to a process that is in none of `reports`."""
     link_counts = _count_links(members)
@@ -100,13 +114,13 @@ def _has_unreported_leader(members: Collection[HostReport], reports: Iterable[Ho
     )
 
 
-def _has_linked_worker(member: HostReport) -> bool:
+def _has_leader_versions(worker: WorkerState) -> bool:
     """A member's worker repeats the leader's versions for as long as it has a link."""
-    return any(
-        (worker.serving_version or worker.loaded_version or worker.loading_version)
-        and not worker.is_silent
-        for worker in member.state.workers
-    )
+    return bool(worker.serving_version or worker.loaded_version or worker.loading_version)
+
+
+def _has_linked_worker(member: HostReport) -> bool:
+    return any(_has_leader_versions(w) and not w.is_silent for w in member.state.workers)
 
 
 def fold_reports(leader: HostReport, members: Collection[HostReport]) -> HostReport:

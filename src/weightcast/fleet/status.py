@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections import Counter
+from collections.abc import Collection
 
 import msgspec
 
@@ -17,6 +18,7 @@ from weightcast.fleet.messages import (
 )
 from weightcast.fleet.origin_selection import select_origin
 from weightcast.fleet.replica_status import ReplicaStatus, summarize_replicas
+from weightcast.fleet.replicas import find_standby_addresses, find_standby_member_addresses
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 from weightcast.transport.resolver import resolve_host
@@ -112,6 +114,8 @@ def summarize_totals(reports: list[HostReport], head_version: int) -> FleetTotal
         if worker.abort_counts:
             abort_counts.update(worker.abort_counts)
     refusing_counts = Counter(filter(None, map(HostState.get_service_refusal_code, states)))
+    standby_members = find_standby_member_addresses(reports)  # Their error is the refused link.
+    standby_addresses = find_standby_addresses(reports) | standby_members
     return FleetTotals(
         host_count=len(states),
         admitting_host_count=len(states) - refusing_counts.total(),
@@ -119,10 +123,12 @@ def summarize_totals(reports: list[HostReport], head_version: int) -> FleetTotal
         worker_count=len(workers),
         admitting_worker_count=sum(len(_list_admitting_versions(state)) for state in states),
         loading_worker_count=sum(bool(worker.loading_version) for worker in workers),
-        failing_worker_count=sum(bool(worker.engine_error) for worker in workers),
+        failing_worker_count=sum(
+            bool(w.engine_error) for w in workers if w.address not in standby_members
+        ),
         draining_worker_count=sum(worker.is_draining for worker in workers),
         keeping_worker_count=sum(bool(worker.kept_version) for worker in workers),
-        max_lag=max([0, *(_compute_lag(state, head_version) for state in states)]),
+        max_lag=max([0, *(_compute_lag(s, head_version, standby_addresses) for s in states)]),
         active_count=sum(worker.active_count for worker in workers),
         capacity=sum(worker.capacity for worker in workers),
         resident_bytes=sum(state.resident_bytes for state in states),
@@ -171,6 +177,7 @@ def summarize_fleet(update: RosterUpdate, origins: list[OriginStatus]) -> FleetS
     reports = sorted(update.reports, key=lambda report: report.address)
     # A host can learn of a version before this origin does.
     head_version = max([update.head_version, *(r.state.current_version for r in reports)])
+    standby_addresses = find_standby_addresses(reports) | find_standby_member_addresses(reports)
     return FleetStatus(
         is_initialized=update.settings is not None,
         head_version=head_version,
@@ -179,7 +186,7 @@ def summarize_fleet(update: RosterUpdate, origins: list[OriginStatus]) -> FleetS
         totals=summarize_totals(reports, head_version),
         failures=summarize_failures(reports),
         versions=summarize_versions(reports, update.session_counts),
-        hosts=[_summarize_host(report, head_version) for report in reports],
+        hosts=[_summarize_host(report, head_version, standby_addresses) for report in reports],
         departed_hosts=update.removed_addresses,
         replicas=summarize_replicas(reports),
     )
@@ -189,15 +196,19 @@ def _list_admitting_versions(state: HostState) -> list[int]:
     return [w.serving_version for w in state.workers if not state.get_worker_refusal_code(w)]
 
 
-def _compute_lag(state: HostState, head_version: int) -> int:
-    """A worker whose engine is loading or has failed trails its host. A keeper is meant to."""
+def _compute_lag(state: HostState, head_version: int, standby_addresses: Collection[str]) -> int:
+    """A worker that is loading or has failed trails its host. A keeper or a standby is meant to."""
     serving_versions = [
-        w.serving_version for w in state.workers if not (w.is_draining or w.kept_version)
+        w.serving_version
+        for w in state.workers
+        if not (w.is_draining or w.kept_version or w.address in standby_addresses)
     ]
     return head_version - min([state.current_version, *serving_versions])
 
 
-def _summarize_host(report: HostReport, head_version: int) -> HostStatus:
+def _summarize_host(
+    report: HostReport, head_version: int, standby_addresses: Collection[str]
+) -> HostStatus:
     state, refusal_code = report.state, report.state.get_service_refusal_code()
     return HostStatus(
         address=report.address,
@@ -205,7 +216,7 @@ def _summarize_host(report: HostReport, head_version: int) -> HostStatus:
         partition=str(state.partition),
         replica=state.replica,
         current_version=state.current_version,
-        lag=_compute_lag(state, head_version),
+        lag=_compute_lag(state, head_version, standby_addresses),
         is_admitting=not refusal_code,
         refusal_code=refusal_code,
         update_error=state.update_error,

@@ -33,6 +33,7 @@ def report_metrics(log: LogService, content: ContentService, fleet: FleetService
         Metric("sessions", "Open sessions.", sum(fleet.sessions.get_open_counts().values())),
         Metric("departures_total", "Hosts that left the roster.", fleet.departure_counts, "reason"),
         Metric("fleet_hosts", "Hosts in the roster.", totals.host_count),
+        Metric("fleet_admitting_hosts", "Hosts that admit.", totals.admitting_host_count),
         Metric("fleet_refusing_hosts", "Hosts that refuse.", totals.refusing_host_counts, "code"),
         Metric("fleet_failing_hosts", "Hosts that cannot update.", totals.failing_host_count),
         Metric("fleet_link_error_hosts", "Hosts that cannot exchange chunks.", link_error_count),
