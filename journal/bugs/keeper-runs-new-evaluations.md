@@ -7,4 +7,6 @@
   for the evaluation still ran it. The change was dropped.
 - **Why no fix is possible.** An engine that holds one version can run version v only while it is head - v behind. So beyond 3, no worker of such a
   fleet can both refuse by that rule and give the version that `weight_version` promises. Another keeper is equally far behind.
+- **Considered again, not built.** The planner could answer the keeper's refusal by loading the version on a worker that has served the head. That costs a reload for the same output,
+  and with two workers the request would still get 410, because one must stay on the head.
 - **Test.** `test_keeper_that_is_too_far_behind_refuses_a_new_evaluation`, an expected failure.
