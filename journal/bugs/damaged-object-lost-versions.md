@@ -23,7 +23,7 @@ A model-run checker of that fix changed a byte on MinIO's own disk. MinIO then b
 A read that fails twice with a server or I/O error, while another object is readable after each attempt, now counts as damage. Throttling and timeouts do not.
 A wrong verdict on a payload costs one full copy or one raw chunk. For an index, see [unread-index-removed-bases.md](unread-index-removed-bases.md).
 
-Still lost: a chunk with no source, such as one of a dense version that no host holds. Only a second copy or parity would keep it.
+Still lost: a chunk with no source, such as one of a dense version that no host holds, unless [parity](changed-byte-lost-dense-version.md) corrects it.
 
 **Cost.** By arithmetic, each origin reads a chain once at 64 MiB/s, and then at most 9 MiB/s. Origins hash each payload that they send from the storage.
 

@@ -28,7 +28,8 @@ def damage_first_object(archive, prefix, version, damage):
 
 
 @pytest.mark.parametrize(
-    ("version", "damage"), [(1, "corrupt"), (1, "missing"), (2, "corrupt"), (7, "truncated")]
+    ("version", "damage"),
+    [(1, "overwritten"), (1, "missing"), (2, "overwritten"), (7, "truncated")],
 )
 def test_the_scrub_finds_damage_and_a_host_repairs_it(start_archive, version, damage):
     archive = start_archive(origin_count=1)
@@ -51,7 +52,7 @@ def test_damage_in_two_packs_of_a_chain_is_repaired(start_archive):
     archive.publish_sparse(5)
     archive.wait_for_hosts(7)
     for version in (1, 2):  # The second is the full copy.
-        damage_first_object(archive, "segments", version, "corrupt")
+        damage_first_object(archive, "segments", version, "overwritten")
     archive.restart_with_scrub_interval(0.1)
     archive.wait_until_fetchable(1, 2, 7)
 
@@ -130,7 +131,7 @@ def test_a_read_through_the_origins_waits_for_the_repair_of_a_dense_version(star
     archive.wait_for_hosts(1)
     for origin in archive.origins:
         wait_until(lambda origin=origin: is_version_reported(archive, origin))
-    damage_first_object(archive, "segments", 1, "corrupt")
+    damage_first_object(archive, "segments", 1, "overwritten")
     archive.fetch(1)
     archive.assert_fetchable()
 
@@ -139,7 +140,7 @@ def test_versions_that_were_published_after_the_damage_are_repaired_from_the_lea
     archive = start_archive(origin_count=1)
     archive.publish_dense()
     archive.publish_sparse()
-    damage_first_object(archive, "segments", 1, "corrupt")
+    damage_first_object(archive, "segments", 1, "overwritten")
     archive.publish_sparse(2)
     archive.restart_with_scrub_interval(0.1)
     wait_until(lambda: "corrupt pack" in archive.origins[0].read_log())
@@ -162,7 +163,9 @@ def test_a_damaged_index_is_written_again(start_archive, damage):
     archive.wait_until_fetchable()
 
 
-@pytest.mark.parametrize(("prefix", "damage"), [("segments", "corrupt"), ("indexes", "missing")])
+@pytest.mark.parametrize(
+    ("prefix", "damage"), [("segments", "overwritten"), ("indexes", "missing")]
+)
 def test_a_full_copy_whose_bases_are_gone_is_repaired(start_archive, prefix, damage):
     archive = start_archive(
         "--max-pin-seconds=0.5", origin_count=1, origin_arguments=["--archive-limit-bytes=1"]
@@ -226,7 +229,7 @@ def test_rollback_is_refused_if_only_a_minority_has_not_found_the_damage(
     archive = start_archive()
     archive.publish_dense(2)
     archive.publisher.close()
-    damage_first_object(archive, "segments", 1, "corrupt")
+    damage_first_object(archive, "segments", 1, "overwritten")
     program = "from weightcast.origin import object_scrubber as s; s.HISTORY_INTERVAL_SECONDS = 0\n"
     for origin in archive.origins[1:]:
         archive.restart_with_program(origin, program + "s.HISTORY_BYTES_PER_SECOND = 1 << 26\n")

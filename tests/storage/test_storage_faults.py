@@ -193,13 +193,13 @@ def test_wrong_credentials_or_storage_are_named_and_change_nothing(
 
 def test_a_damaged_object_is_reported_and_loses_no_version(start_archive):
     archive = start_archive()
-    for damage in ("corrupt", "missing", "truncated"):
+    for damage in ("overwritten", "missing", "truncated"):
         archive.publish_dense()
         archive.publish_sparse()
         version = len(archive.weights)
         archive.damage_object(next(iter(archive.list_objects("segments", version - 1))), damage)
         # The read through the origins tells them of a changed byte before their scrub does.
-        for archive.is_fetch_direct in (True, False) if damage == "corrupt" else (True,):
+        for archive.is_fetch_direct in (True, False) if damage == "overwritten" else (True,):
             with pytest.raises(VersionUnavailableError, match=r"no longer archived"):
                 archive.fetch(version)
         archive.publish_sparse(2)

@@ -72,7 +72,13 @@ class StoredArchive(Archive):
 
     def damage_object(self, name: str, damage: str) -> None:
         content = bytearray(self.bucket.read_object(name))
-        content[len(content) // 2] ^= 1
+        middle = len(content) // 2
+        if damage == "overwritten":  # More than a segment's parity corrects.
+            content[middle : middle + 65536] = bytes(
+                byte ^ 0xFF for byte in content[middle : middle + 65536]
+            )
+        else:
+            content[middle] ^= 1
         if damage == "missing":
             self.open_store().delete(ROOT_PREFIX + name)
         else:

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from weightcast.archive.objects.bucket import Bucket, retry_until
 from weightcast.archive.objects.packs import SEGMENT_STRIDE, PackName
+from weightcast.archive.objects.parity import append_parity
 from weightcast.archive.pack import ChunkRecord
 from weightcast.config import MIB
 from weightcast.errors import StorageUnavailableError
@@ -134,7 +135,7 @@ class SegmentWriter:
         def write_once() -> None:
             try:
                 self._bucket.write_object(
-                    self._name.get_segment_name(segment.number), segment.payloads
+                    self._name.get_segment_name(segment.number), append_parity(segment.payloads)
                 )
             except StorageUnavailableError as error:
                 self.retry_cause = str(error)

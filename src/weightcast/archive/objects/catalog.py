@@ -20,6 +20,7 @@ from weightcast.archive.objects.packs import (
     list_pack_objects,
     parse_pack_names,
 )
+from weightcast.archive.objects.parity import correct_payload, get_parity_length, locate_parity
 from weightcast.archive.pack import ChunkRecord, PackIndex, encode_index, summarize_pack
 from weightcast.errors import (
     ChecksumMismatchError,
@@ -217,9 +218,16 @@ class ObjectCatalog(PackCatalog):
                 payload = self.bucket.read_range(object_name, offset, length)
                 if len(payload) != length:
                     raise ChecksumMismatchError(f"{object_name} is missing or truncated")
-                if hash_chunk(payload) != header.digest:
+                if hash_chunk(payload) == header.digest:
+                    return payload
+                parity_offset = locate_parity(record, pack_index.read_records())
+                parity = self.bucket.read_range(
+                    object_name, parity_offset, get_parity_length(length)
+                )
+                if (corrected := correct_payload(payload, parity, header.digest)) is None:
                     raise ChecksumMismatchError(f"chunk {index=} differs from its digest")
-            return payload
+            logger.warning("corrected a damaged payload: name=%s index=%d", object_name, index)
+            return corrected
 
         return header, read_payload
 
@@ -329,7 +337,8 @@ class ObjectCatalog(PackCatalog):
             self.call_storage(list_pack_objects, self.bucket, name),
         )
         summary = index.read_summary()
-        pack = StoredPack(summary, summary.payload_bytes + index.size)
+        parity_bytes = get_parity_length(summary.payload_bytes)
+        pack = StoredPack(summary, summary.payload_bytes + parity_bytes + index.size)
         with contextlib.suppress(ChecksumMismatchError, VersionUnavailableError):
             await self.call_storage(self._check_segments, name, pack, objects)
         return pack

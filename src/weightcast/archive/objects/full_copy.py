@@ -17,6 +17,7 @@ from weightcast.archive.objects.packs import (
     list_pack_objects,
     write_index,
 )
+from weightcast.archive.objects.parity import append_parity
 from weightcast.archive.pack import ChunkRecord
 from weightcast.codec.base_ranges import copy_bytes
 from weightcast.errors import ChecksumMismatchError
@@ -47,13 +48,15 @@ def write_own_files(
         copy_bytes(
             content := numpy.empty(segment.length, numpy.uint8).data, data.get_range(segment)
         )
+        chunks = []
         for index in indexes:
             _, offset, length = data.layout.locate_chunk(index)
             chunk = content[offset - segment.offset :][:length]
             if not data.table.get_row(index).matches_content(chunk):
                 raise ChecksumMismatchError(f"chunk {index=} has changed in the publisher's memory")
+            chunks.append(chunk)
         segment_name = name.get_segment_name(indexes.start)
-        run_request(partial(bucket.write_object, segment_name, [content]))
+        run_request(partial(bucket.write_object, segment_name, append_parity(chunks)))
         on_written(segment)
 
     def write_index_if_complete() -> None:

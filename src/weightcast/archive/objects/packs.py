@@ -1,6 +1,6 @@
 """A pack as immutable objects: segments of payloads, and one index. All functions block.
 
-    segments/NAME/NUMBER    payloads of one rank; NUMBER is the index of the first chunk
+    segments/NAME/NUMBER    one rank's payloads and their parity; NUMBER is the first chunk's index
     indexes/NAME            a pack file without payloads, written last and only if absent
     segments/NAME/INDEX.raw the content of a chunk, which replaces its damaged payload
     segments/NAME/INDEX.base the same range of the base, if that payload was a delta
