@@ -33,14 +33,3 @@ def test_publisher_reports_the_head_with_each_upload(start_cluster, monkeypatch)
         for head_version in range(3):
             publisher.publish({"weight": numpy.full(8, head_version)})
             assert create_message.call_args.args[2] == head_version
-
-
-async def test_starting_origin_adopts_a_peers_horizon_only_after_its_saved_pins(tmp_path):
-    retention = ArchiveRetention(FakeLog(), open_store(tmp_path), list)
-    progress = Mock(first_protected_version=5, head_ages=[(1e6, 9)], pinned_versions=[])
-    retention.adopt_progress(progress)
-    await retention.free_space(1 << 60)
-    assert retention.horizon.is_protected(1)
-    await retention.run_periodic_work()
-    retention.adopt_progress(progress)
-    assert not retention.horizon.is_protected(1)

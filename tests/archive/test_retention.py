@@ -148,7 +148,9 @@ async def test_sessions_of_training_pin_nothing_beyond_their_age(tmp_path, clock
     sessions = SimpleNamespace(
         get_open_counts=lambda: {1: 1, 2: 1}, get_training_versions=lambda: {2}
     )
-    fleet = SimpleNamespace(sessions=sessions, roster=Roster(), requested_versions=[3])
+    fleet = SimpleNamespace(
+        sessions=sessions, roster=Roster(), requested_versions=[3], find_evaluation_versions=set
+    )
     retention = ArchiveRetention(FakeLog(), open_store(tmp_path), list)
     retention.get_pinned_versions = PinnedVersions(fleet).find_versions
 

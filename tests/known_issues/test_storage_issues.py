@@ -2,14 +2,12 @@
 
 import contextlib
 import time
-from unittest.mock import Mock
 
 import pytest
 
 import weightcast
 from tests.storage.test_archive_consistency import read_cluster_id
 from tests.storage.test_copy_fence import bucket, create_refused_fence  # noqa: F401
-from tests.storage.test_storage_recovery import create_object_archive
 from tests.support.storage import StoredArchive, call_origin
 from weightcast.archive.messages import HoldUpload
 from weightcast.archive.objects.ownership import (
@@ -17,7 +15,7 @@ from weightcast.archive.objects.ownership import (
     register_cluster,
 )
 from weightcast.archive.retention import PinHorizon
-from weightcast.archive.retention_marks import RetentionMarks, encode_marks
+from weightcast.archive.retention_marks import RetentionMarks
 from weightcast.config import MIB
 from weightcast.errors import NotReadyError
 from weightcast.log.messages import AcquireLease, Outcome, Vote
@@ -41,10 +39,10 @@ def start_archive(start_cluster, tmp_path):
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the storage holds the only copy of a replaced chunk"
 )
-def test_a_dense_version_that_no_host_holds_outlasts_a_changed_byte(start_archive):
+def test_a_dense_version_that_no_host_holds_outlasts_a_lost_segment(start_archive):
     archive = start_archive()
     archive.publish_dense(2)
-    archive.damage_object(min(archive.list_objects("segments", 1)), "corrupt")
+    archive.damage_object(min(archive.list_objects("segments", 1)), "missing")
     result = archive.cluster.run_command("fetch", "1", str(archive.directory / "output"))
     assert result.returncode == 0, result.stderr
 
@@ -87,19 +85,16 @@ async def test_copy_at_the_same_addresses_is_refused(bucket):  # noqa: F811
     await create_refused_fence(bucket, "abc")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the storage's marks have no pins")
-async def test_restored_cluster_frees_unpinned_versions_at_once(tmp_path):
-    archive = create_object_archive(tmp_path, Mock(chosen_version=9), horizon := PinHorizon())
-    archive.catalog.bucket.write_object(
-        "retention.json", [encode_marks(RetentionMarks("cluster", 5, 9))]
-    )
-    await archive._import_marks(stored_version=2)
-    assert not horizon.is_protected(1)
-
-
 @pytest.mark.xfail(strict=True, raises=NotReadyError, reason="its origin may be only paused")
 def test_cluster_that_stopped_on_a_full_storage_blocks_no_rollback(start_archive):
     archive = start_archive()
     archive.publish_dense(5)
     archive.bucket.create_object("removers/abc.0", b"")  # Of the previous cluster's origin.
     call_origin(archive, 0, HoldUpload(archive.read_update_id(1), 6), Empty)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the marks name no host")
+def test_evaluation_on_a_cut_off_host_stays_pinned_across_a_restart():
+    RetentionMarks("cluster", 5, 9, [1]).restore_horizon(horizon := PinHorizon(), "boot", 0.0)
+    horizon.advance(now_seconds=60.0, max_pin_seconds=900.0)
+    assert horizon.is_protected(1)

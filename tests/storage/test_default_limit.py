@@ -27,6 +27,8 @@ async def test_files_of_other_programs_do_not_shrink_the_archive(start_cluster, 
         log, ObjectCatalog(archive.bucket), horizon, None, "token", AsyncMock(return_value=set())
     )
 
+    assert not (await retention.plan_removals()).packs  # The hosts may still be reconnecting.
+    horizon.has_all_pins.set()
     for _ in range(5):
         await retention.apply_removals(await retention.plan_removals())
 

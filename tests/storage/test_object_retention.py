@@ -7,10 +7,16 @@ import pytest
 from msgspec.structs import replace
 
 import weightcast
+from tests.storage.test_archive_consistency import back_up_origins, restore_origins
 from tests.support import s3
 from tests.support.cluster import wait_until
 from tests.support.operations import send_request
-from weightcast.archive.retention_marks import read_marks, write_marks
+from weightcast.archive.retention_marks import (
+    MARKS_FILE_NAME,
+    decode_marks,
+    read_marks,
+    write_marks,
+)
 from weightcast.config import MIB
 from weightcast.origin.content_service import ARCHIVE_DIRECTORY_NAME
 
@@ -152,3 +158,29 @@ def test_a_killed_cluster_blocks_only_the_version_that_it_was_removing(start_arc
     assert [weightcast.roll_back_to(version).version for version in (1, 2)] == [8, 9]
     with pytest.raises(weightcast.VersionUnavailableError):  # The origin may be only paused.
         weightcast.roll_back_to(3)
+
+
+def test_a_restore_keeps_a_version_that_was_pinned_after_the_backup(start_archive):
+    archive = start_archive(
+        "--max-pin-seconds=2", "--lease-seconds=2", origin_count=1, agent_count=1, gateway_count=1
+    )
+    archive.publish_dense(6)
+    wait_until(lambda: read_saved_marks(archive).first_protected_version == 3)
+    back_up_origins(archive)
+    archive.cluster.wait_until_serving()
+    gateway = archive.cluster.gateways[0]
+    status, text = send_request(archive.cluster, gateway, "/v1/sessions", {"weight_version": 1})
+    assert status == 200, text
+    wait_until(
+        lambda: (
+            1 in decode_marks(archive.bucket.read_object(MARKS_FILE_NAME) or b"").pinned_versions
+        )
+    )
+    archive.kill_cluster()
+    archive.origins[0].command.append("--archive-limit-bytes=1")
+
+    restore_origins(archive)
+
+    wait_until(lambda: len(archive.bucket.list_objects("indexes")) <= 5)
+    assert archive.list_objects("indexes", 1) and not archive.list_objects("indexes", 2)
+    archive.assert_fetchable(1)

@@ -1,6 +1,5 @@
 """Publishing recovers from a full storage, a power loss, damaged log records and bad settings."""
 
-import asyncio
 import json
 import os
 import threading
@@ -338,11 +337,8 @@ def create_object_archive(directory, log, horizon):
     return archive
 
 
-@pytest.mark.parametrize(("stored_version", "expected_version"), [(9, 1), (2, 5)])
-async def test_a_starting_origin_keeps_the_archived_ages(
-    tmp_path, monkeypatch, stored_version, expected_version
-):
-    monkeypatch.setattr("weightcast.origin.object_archive.EVALUATION_GRACE_SECONDS", 0.0)
+@pytest.mark.parametrize("stored_version", [9, 2])
+async def test_a_starting_origin_keeps_the_archived_ages(tmp_path, stored_version):
     log, horizon = Mock(chosen_version=stored_version, head=Mock(version=9)), PinHorizon()
     archive = create_object_archive(tmp_path, log, horizon)
     content = encode_marks(RetentionMarks("cluster", 5, 9))
@@ -350,10 +346,23 @@ async def test_a_starting_origin_keeps_the_archived_ages(
     archive._archiver = AsyncMock()
     archive._archiver.import_log.side_effect = lambda: log.configure_mock(chosen_version=9)
     await archive.import_archive()
-    await asyncio.sleep(0.01)
     await archive._store_marks()
     assert archive.catalog.bucket.read_object("retention.json") == content
-    assert horizon.first_protected_version == expected_version
+    assert horizon.first_protected_version == 5
+
+
+async def test_a_retry_of_the_import_adopts_the_archived_ages(tmp_path):
+    log, horizon = Mock(chosen_version=2), PinHorizon()
+    archive = create_object_archive(tmp_path, log, horizon)
+    content = encode_marks(RetentionMarks("cluster", 5, 9))
+    archive.catalog.bucket.write_object("retention.json", [content])
+    archive._archiver = AsyncMock()
+    archive._archiver.import_log.side_effect = lambda: log.configure_mock(chosen_version=9)
+    archive._archiver.import_revocations.side_effect = [StorageUnavailableError("outage"), set()]
+    with pytest.raises(StorageUnavailableError):
+        await archive.import_archive()
+    await archive.import_archive()
+    assert horizon.first_protected_version == 5
 
 
 async def test_an_upload_of_a_lost_epoch_supersedes_no_other(tmp_path):
@@ -364,9 +373,10 @@ async def test_an_upload_of_a_lost_epoch_supersedes_no_other(tmp_path):
     assert archive._retention.latest_order == (5, 1)
 
 
-async def test_a_restored_origin_protects_every_version_until_hosts_have_reported(tmp_path):
+async def test_restored_cluster_frees_unpinned_versions_at_once(tmp_path):
     archive = create_object_archive(tmp_path, Mock(chosen_version=9), horizon := PinHorizon())
-    content = encode_marks(RetentionMarks("cluster", 5, 9))
-    archive.catalog.bucket.write_object("retention.json", [content])
-    await archive._import_marks(stored_version=2)
-    assert horizon.is_protected(1)
+    archive.catalog.bucket.write_object(
+        "retention.json", [encode_marks(RetentionMarks("cluster", 5, 9))]
+    )
+    await archive._import_marks()
+    assert not horizon.is_protected(1)

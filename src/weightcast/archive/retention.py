@@ -1,5 +1,6 @@
 """Which packs an archive may drop, and when it stores a full copy. No I/O."""
 
+import asyncio
 from collections import deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
@@ -15,6 +16,8 @@ MAX_LAYOUT_CHANGE_COUNT = 3  # A rebuild holds one chunk of each layout in memor
 MAX_CHAIN_LAYOUT_CHANGE_COUNT = 12
 MAX_HEAD_AGE_COUNT = 4096
 PIN_REPORT_LIFETIME_SECONDS = 2.0  # Reports are repeated twice a second.
+# An evaluation's version stays pinned this long, while its requests or its hosts reconnect.
+EVALUATION_GRACE_SECONDS = 30.0
 
 
 class PinHorizon:
@@ -27,8 +30,12 @@ class PinHorizon:
 
     def __init__(self) -> None:
         self.first_protected_version = 1
+        # Set once a starting origin has its saved pins, and the hosts have had time to reconnect.
+        # Until then it removes no version that it has found at its start.
+        self.has_all_pins = asyncio.Event()
         self._heads: deque[tuple[float, int]] = deque()
         self._pin_deadlines: dict[int, float] = {}  # By version.
+        self._evaluation_versions: set[int] = set()  # A subset of those versions.
 
     @property
     def pinned_versions(self) -> list[int]:
@@ -47,6 +54,24 @@ class PinHorizon:
         for version in filter(lambda item: item > 0, versions):
             deadlines[version] = max(deadlines.get(version, 0.0), now_seconds + lifetime_seconds)
 
+    def record_evaluations(
+        self,
+        versions: Collection[int],
+        now_seconds: float,
+        lifetime_seconds: float = PIN_REPORT_LIFETIME_SECONDS,
+    ) -> None:
+        """Record pins that may outlast the protection that their versions have by age."""
+        self.record_pins(versions, now_seconds, lifetime_seconds)
+        self._evaluation_versions.update(self._pin_deadlines.keys() & versions)
+
+    def list_persistent_pins(self) -> list[int]:
+        """Return the pins that a restart must restore. The others end before they matter."""
+        return [
+            version
+            for version in self.pinned_versions
+            if version < self.first_protected_version or version in self._evaluation_versions
+        ]
+
     def observe_head(self, version: int, now_seconds: float) -> None:
         if not self._heads or version > self._heads[-1][1]:
             self._heads.append((now_seconds, version))
@@ -55,6 +80,7 @@ class PinHorizon:
         while self._heads and now_seconds - self._heads[0][0] >= max_pin_seconds:
             self.raise_to(self._heads.popleft()[1] - MAX_VERSION_LAG)
         self._pin_deadlines = {v: s for v, s in self._pin_deadlines.items() if s > now_seconds}
+        self._evaluation_versions.intersection_update(self._pin_deadlines)
 
     def list_head_ages(self, now_seconds: float) -> list[tuple[float, int]]:
         """Return pairs of a version's minimum age and its number. Any subset of them is safe."""

@@ -7,7 +7,7 @@ from typing import Self
 
 import msgspec
 
-from weightcast.archive.retention import PinHorizon
+from weightcast.archive.retention import EVALUATION_GRACE_SECONDS, PinHorizon
 from weightcast.config import MAX_VERSION_LAG
 
 logger = logging.getLogger(__name__)
@@ -17,7 +17,7 @@ MARKS_FORMAT_VERSION = 2  # Format 1 has the first two fields, and no checksum.
 
 
 class RetentionMarks(msgspec.Struct, frozen=True):
-    """Saved without fsync: lost or outdated marks only make the archive keep more."""
+    """Saved without fsync: lost ages make the archive keep more, and hosts report pins again."""
 
     cluster_id: str = ""
     first_protected_version: int = 1
@@ -44,6 +44,7 @@ class RetentionMarks(msgspec.Struct, frozen=True):
         )
 
     def restore_horizon(self, horizon: PinHorizon, boot_id: str, now_seconds: float) -> None:
+        horizon.record_evaluations(self.pinned_versions, now_seconds, EVALUATION_GRACE_SECONDS)
         horizon.raise_to(self.first_protected_version)
         saved_seconds = self.boot_seconds if self.boot_id == boot_id else now_seconds
         horizon.merge_head_ages(self.head_ages, min(saved_seconds, now_seconds))

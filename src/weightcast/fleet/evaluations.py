@@ -21,7 +21,8 @@ def find_evaluation_versions(
     The two arguments have the versions of the sessions and the waiting requests of each kind.
     """
     workers = [worker for report in reports for worker in _list_responsive_workers(report)]
-    versions = {*requested_versions, *(v for worker in workers for v in worker.evaluation_counts)}
+    versions = {v for worker in workers for v, count in worker.evaluation_counts.items() if count}
+    versions.update(requested_versions)
     versions.difference_update(training_versions)
     for report in reports if versions else ():
         training_counts = Counter({item.version: item.pin_count for item in report.state.versions})

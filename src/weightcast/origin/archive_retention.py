@@ -14,13 +14,13 @@ from weightcast.errors import ChecksumMismatchError
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.origin.log_service import LogService
 from weightcast.origin.messages import OriginProgress
-from weightcast.origin.pinned_versions import EVALUATION_GRACE_SECONDS
-from weightcast.system.runtime import get_boot_seconds, read_boot_id
+from weightcast.system.runtime import get_boot_seconds, read_boot_id, wait_for_event
 from weightcast.system.tasks import run_in_thread
 
 logger = logging.getLogger(__name__)
 
 PROPOSAL_LIFETIME_SECONDS = 5.0  # A proposer repeats a refused entry several times a second.
+PIN_WAIT_TIMEOUT_SECONDS = 35.0  # A roster settles within about 2 s, and at most 30 s.
 
 
 class ArchiveRetention:
@@ -29,6 +29,8 @@ class ArchiveRetention:
     ) -> None:
         self.horizon = PinHorizon()
         self.get_pinned_versions: Callable[[], Iterable[int]] = list
+        self.get_evaluation_versions: Callable[[], Collection[int]] = list
+        self.is_roster_settled: Callable[[], bool] = lambda: True
         # Earlier versions do not fit within the limit. Those that a full disk displaces do.
         self.first_fitting_version = 1
         self.on_full_disk: Callable[[], None] = lambda: None  # It has displaced versions.
@@ -43,6 +45,7 @@ class ArchiveRetention:
         # The log's own list of accepted entries lacks those that were refused.
         self._proposed: dict[str, tuple[LogEntry, float]] = {}
         self._saved_marks: RetentionMarks | None = None
+        self._initial_update_ids = set(store.packs)  # Protected until `horizon.has_all_pins`.
         store.free_space = self.free_space
 
     def get_version(self, update_id: str) -> int | None:
@@ -91,14 +94,14 @@ class ArchiveRetention:
             self._proposed[entry.update_id] = entry, get_boot_seconds()
 
     def adopt_progress(self, progress: OriginProgress) -> None:
-        if self._saved_marks is not None:  # Before that, the saved pins protect nothing.
-            self.horizon.raise_to(progress.first_protected_version)
+        self.horizon.raise_to(progress.first_protected_version)
         if progress.head_ages:
             self.horizon.merge_head_ages(progress.head_ages, get_boot_seconds())
         self.horizon.record_pins(progress.pinned_versions, get_boot_seconds())
 
     async def free_space(self, required_bytes: int) -> None:
         """Drop unnamed packs, then the oldest versions, until `required_bytes` fit or none may."""
+        await self._wait_for_pins(required_bytes)
         if get_version(self._log.head) < self.publisher_head_version:
             await self.drop_old_versions(required_bytes)  # An unknown entry may name any pack.
         elif self._store.available_bytes < required_bytes:
@@ -119,6 +122,7 @@ class ArchiveRetention:
         """Return whether an unprotected `version` fits, if need be in the place of older ones."""
         store = self._store
         required_bytes += self.get_head_size()
+        await self._wait_for_pins(required_bytes)
         await store.measure_capacity()
         if store.available_bytes >= required_bytes:
             return True
@@ -148,6 +152,9 @@ class ArchiveRetention:
         if self._saved_marks is None:
             await self._load_marks(settings.cluster_id)
         self._update_horizon()
+        if self.is_roster_settled():
+            self._initial_update_ids.clear()
+            self.horizon.has_all_pins.set()
         expiry_seconds = get_boot_seconds() - settings.max_pin_seconds
         expired = [
             update_id
@@ -172,6 +179,11 @@ class ArchiveRetention:
         pack = self._store.packs.get(self._log.head.update_id) if self._log.head else None
         return pack.summary.manifest.total_size if pack else 0
 
+    async def _wait_for_pins(self, required_bytes: int) -> None:
+        """Delay a write that would otherwise be refused because the origin has just started."""
+        if self._initial_update_ids and self._store.available_bytes < required_bytes:
+            await wait_for_event(self.horizon.has_all_pins, PIN_WAIT_TIMEOUT_SECONDS)
+
     def _index_entries(self) -> None:
         head_version, now_seconds = get_version(self._log.head), get_boot_seconds()
         if head_version > self._indexed_version:
@@ -191,7 +203,8 @@ class ArchiveRetention:
     def _update_horizon(self) -> None:
         self._index_entries()
         self.horizon.record_pins(self.get_pinned_versions(), get_boot_seconds())
-        if (settings := self._log.settings) is not None and self._saved_marks is not None:
+        self.horizon.record_evaluations(self.get_evaluation_versions(), get_boot_seconds())
+        if (settings := self._log.settings) is not None:
             self.horizon.advance(get_boot_seconds(), settings.max_pin_seconds)
 
     def _exclude_versions(self, last_version: int) -> None:
@@ -229,6 +242,7 @@ class ArchiveRetention:
 
     def _find_protected_packs(self) -> set[str]:
         return {
+            *self._initial_update_ids,
             *(entry.update_id for entry in self.get_pending_entries()),
             *self._store.get_writing_update_ids(),
             *self._get_upload_ids(),
@@ -257,8 +271,6 @@ class ArchiveRetention:
         if marks.cluster_id == cluster_id and marks.matches_log(get_version(self._log.head)):
             store.restore_peak(marks.peak_bytes)
             marks.restore_horizon(self.horizon, read_boot_id(), now_seconds)
-            old_versions = [v for v in marks.pinned_versions if v < marks.first_protected_version]
-            self.horizon.record_pins(old_versions, now_seconds, EVALUATION_GRACE_SECONDS)
             if marks.format_version == 1 and (head := self._log.head):
                 self.horizon.merge_head_ages(await self._estimate_ages(head), get_boot_seconds())
 
@@ -291,7 +303,7 @@ class ArchiveRetention:
             cluster_id=cluster_id,
             first_protected_version=self.horizon.first_protected_version,
             head_version=self._indexed_version,
-            pinned_versions=self.horizon.pinned_versions,
+            pinned_versions=self.horizon.list_persistent_pins(),
             peak_bytes=store.peak_bytes,
         )
         if marks == self._saved_marks:

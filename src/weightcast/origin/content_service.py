@@ -90,6 +90,8 @@ class ContentService:
         )
         self._retention = ArchiveRetention(log_service, self._store, lambda: self._receiver.uploads)
         self._retention.get_pinned_versions = pinned_versions.find_versions
+        self._retention.get_evaluation_versions = pinned_versions.find_evaluation_versions
+        self._retention.is_roster_settled = pinned_versions.is_roster_settled
         self._progress = PeerProgress(address, peers, log_service)
         self._progress.on_progress = self._retention.adopt_progress
         self._copied_head_version = 0  # The head at the last check for a due full copy.

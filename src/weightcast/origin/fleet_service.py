@@ -148,6 +148,10 @@ class FleetService:
         return self._request_deadlines.keys()
 
     @property
+    def max_pin_seconds(self) -> float:
+        return self._log.settings.max_pin_seconds if self._log.settings else math.inf
+
+    @property
     def _cluster_id(self) -> str:
         return self._log.settings.cluster_id if self._log.settings else ""
 
@@ -331,7 +335,7 @@ class FleetService:
         counts, revoked_versions = self.sessions.get_open_counts(), self._log.revoked_versions
         return {v: count for v, count in counts.items() if v not in revoked_versions}
 
-    def _find_evaluation_versions(self) -> set[int]:
+    def find_evaluation_versions(self) -> set[int]:
         versions = {*self._request_deadlines, *self.sessions.get_open_counts()}
         return versions.difference(self._training_deadlines, self.sessions.get_training_versions())
 
@@ -404,7 +408,7 @@ class FleetService:
                     awaited_engines=self._engine_deadlines,
                     outages=self._outage_deadlines,
                     session_counts=self._get_session_counts(),
-                    evaluation_versions=self._find_evaluation_versions(),
+                    evaluation_versions=self.find_evaluation_versions(),
                     is_roster_complete=self._has_roster_settled,
                     now_seconds=loop.time(),
                 )

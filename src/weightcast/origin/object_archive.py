@@ -50,7 +50,6 @@ from weightcast.origin.object_repair import ObjectRepair
 from weightcast.origin.object_retention import ObjectRetention
 from weightcast.origin.object_scrubber import ObjectScrubber
 from weightcast.origin.pause_fence import PauseFence
-from weightcast.origin.pinned_versions import EVALUATION_GRACE_SECONDS
 from weightcast.origin.upload_announcer import UploadAnnouncer
 from weightcast.origin.upload_receiver import STALL_TIMEOUT_SECONDS
 from weightcast.system.runtime import get_boot_seconds, read_boot_id, wait_for_event
@@ -62,6 +61,7 @@ logger = logging.getLogger(__name__)
 
 SCAN_INTERVAL_SECONDS = 10.0  # And after each commit.
 RETRY_SECONDS = 0.2
+PIN_POLL_SECONDS = 0.5
 LAST_HEARTBEAT_TIMEOUT_SECONDS = 3.0
 SCAN_PAUSE_MULTIPLE = 4  # Of a scan's duration, so that a long archive is not listed continuously.
 
@@ -90,7 +90,8 @@ class ObjectArchive:
         self._is_storage_reachable = True  # As of the last heartbeat or successful scan.
         self._heartbeat_error: WeightcastError | None = None  # Of the last one.
         self._upload_error: WeightcastError | None = None  # If the last upload did not fit.
-        self._marked_version = 0  # The head as of this origin's last write of the marks.
+        # The head and the pins of the marks that this origin has last read or written.
+        self._marked_state: tuple[int, list[int]] = 0, []
         self._horizon = horizon
         self._archiver = LogArchiver(log, self.catalog, settings.cluster_id, self._fence)
         self._retention = ObjectRetention(
@@ -126,20 +127,19 @@ class ObjectArchive:
         ]
         steps += (partial(self._run_as_owner, step) for step in owner_steps)
         try:
-            await run_all([self._pause_fence.run(), *map(self._repeat, steps)])
+            await run_all([self._pause_fence.run(), self._watch_pins(), *map(self._repeat, steps)])
         finally:  # A cluster that continues the archive then waits for no released lease.
             if self._log.is_active and self._is_storage_reachable:
                 with contextlib.suppress(WeightcastError, TimeoutError):
                     await asyncio.wait_for(self._store_heartbeat(), LAST_HEARTBEAT_TIMEOUT_SECONDS)
 
     async def import_archive(self) -> None:
-        stored_version = self._log.chosen_version
         try:
             if has_copy_run := await self._fence.take_ownership():
                 self._log.assume_unknown_hosts()
             await self._archiver.import_log()
             await self._archiver.import_revocations()
-            await self._import_marks(stored_version)
+            await self._import_marks()
             if has_copy_run:  # Last, so that the retries of a failing step append no claims.
                 await self._archiver.append_claim()
         except WeightcastError as error:
@@ -352,39 +352,36 @@ class ObjectArchive:
         self._pause_fence.finish_heartbeat(version, start_seconds)
         is_stored.set()
 
+    async def _watch_pins(self) -> None:
+        """Start a scan once removals may begin, and whenever the marks need other pins."""
+        await self._horizon.has_all_pins.wait()
+        while True:
+            versions = self._horizon.list_persistent_pins()
+            self._scan_requested.set()
+            while self._horizon.list_persistent_pins() == versions:
+                await asyncio.sleep(PIN_POLL_SECONDS)
+
     async def _store_marks(self) -> None:
-        """A cluster that continues the archive adopts them. Outdated ones protect more."""
-        if (head_version := get_version(self._log.head)) > self._marked_version:
-            marks = RetentionMarks(
-                self._cluster_id, self._horizon.first_protected_version, head_version
-            )
-            content = encode_marks(
-                marks.add_ages(self._horizon, read_boot_id(), get_boot_seconds())
-            )
+        """Restored origins and a cluster that continues the archive adopt them."""
+        horizon = self._horizon
+        state = get_version(self._log.head), horizon.list_persistent_pins()
+        if horizon.has_all_pins.is_set() and state != self._marked_state:
+            marks = RetentionMarks(self._cluster_id, horizon.first_protected_version, *state)
+            content = encode_marks(marks.add_ages(horizon, read_boot_id(), get_boot_seconds()))
             with contextlib.suppress(InsufficientSpaceError):
                 await self.catalog.call_storage(
                     self.catalog.bucket.write_object, MARKS_FILE_NAME, [content]
                 )
-                self._marked_version = head_version
+                self._marked_state = state
 
-    async def _import_marks(self, stored_version: int) -> None:
-        self._marked_version = self._log.chosen_version  # The horizon is incomplete at a start.
+    async def _import_marks(self) -> None:
         with contextlib.suppress(ChecksumMismatchError):
             content = await self.catalog.call_storage(
                 self.catalog.bucket.read_object, MARKS_FILE_NAME
             )
-            marks = decode_marks(content or b"")
-            # Current disks have the same marks, together with the pinned versions.
-            is_on_disk = (
-                marks.cluster_id == self._cluster_id and marks.head_version <= stored_version
-            )
-            if not is_on_disk and marks.matches_log(self._log.chosen_version):
-                arguments = self._horizon, read_boot_id(), get_boot_seconds()
-                if marks.cluster_id == self._cluster_id:  # Its hosts must first report their pins.
-                    loop = asyncio.get_running_loop()
-                    loop.call_later(EVALUATION_GRACE_SECONDS, marks.restore_horizon, *arguments)
-                else:
-                    marks.restore_horizon(*arguments)
+            if (marks := decode_marks(content or b"")).matches_log(self._log.chosen_version):
+                marks.restore_horizon(self._horizon, read_boot_id(), get_boot_seconds())
+                self._marked_state = marks.head_version, marks.pinned_versions
 
     async def _archive_chosen_entry(self) -> None:
         self._log.archiving_requested.clear()

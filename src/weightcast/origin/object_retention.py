@@ -246,6 +246,8 @@ class ObjectRetention:
         version_size = max((manifest.total_size for manifest in manifests), default=0)
         if self._has_default_limit:
             self._update_default_limit(version_size, used_bytes, free_bytes)
+        if not self._horizon.has_all_pins.is_set():
+            return []
         sizes = dict.fromkeys(catalog.packs, 0)
         for name, pack in catalog.stored_packs.items():
             sizes[name.update_id] += pack.size

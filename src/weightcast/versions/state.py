@@ -87,7 +87,8 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     reload_seconds: float = 0.0  # Expected, for the hand-offs and the load.
     # Reloads in a row that fit before the worker's deadline; 0 unless it could reload now.
     remaining_reload_count: int = 0
-    evaluation_counts: dict[int, int] = {}  # Of any worker: requests that named their version.
+    # Of any worker: requests that named their version. 0 for a while after a direct one.
+    evaluation_counts: dict[int, int] = {}
     # Direct requests that were admitted after a newer version's publication.
     late_request_count: int = 0
     # Of any worker: the hash of its `engine_parameters`. Empty until it has opened a version.

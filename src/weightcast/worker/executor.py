@@ -46,6 +46,7 @@ STALL_TIMEOUT_SECONDS = 120.0
 # A retry that unloads the version in service waits until that has served for this multiple of
 # the time that the last attempt cost.
 _SERVICE_TO_RETRY_RATIO = 10
+EVALUATION_REPORT_SECONDS = 10.0  # More than the heartbeat interval of 2,000 hosts.
 _MAX_DRAIN_HANDOFF_SECONDS = 1.0
 _CLOSE_TIMEOUT_SECONDS = 10.0
 
@@ -73,6 +74,7 @@ class Executor:
         self._served: list[ServedVersion] = []  # Includes those that are retiring.
         self._failures = LoadFailures()
         self._rotation = VersionRotation()
+        self._evaluation_deadlines: dict[int, float] = {}  # By version, of direct requests.
         # The last that new requests got. No other old version can return to service (P3).
         self._admitted_version, self._admitted_digest = 0, ""
         self._fallback_file = FallbackFile(agent_directory, address)
@@ -177,6 +179,9 @@ class Executor:
         generation = served.start_generation(
             request, sink, self._counters, self._revocations, is_queued=is_full
         )
+        if request.is_evaluation and not request.can_hand_off:  # A gateway reports its own.
+            deadline_seconds = get_boot_seconds() + EVALUATION_REPORT_SECONDS
+            self._evaluation_deadlines[served.version] = deadline_seconds
         if not served.pin.is_copied:
             self._versions.report_pin(served.version)
         if is_full:
@@ -207,6 +212,17 @@ class Executor:
             return error
         return None
 
+    def _count_evaluations(self) -> dict[int, int]:
+        """A count of 0 tells the archive of a request that may have ended between heartbeats."""
+        now_seconds = get_boot_seconds()
+        self._evaluation_deadlines = {
+            version: seconds
+            for version, seconds in self._evaluation_deadlines.items()
+            if seconds > now_seconds
+        }
+        counts = {s.version: n for s in self._served if (n := s.evaluation_count)}
+        return dict.fromkeys(self._evaluation_deadlines, 0) | counts
+
     def get_state(self) -> WorkerState:
         refusal, serving = self.get_refusal(), self._get_serving_version()
         loading = self._get_loading_version()
@@ -220,7 +236,7 @@ class Executor:
             completed_count=self._counters.completed_count,
             handoff_count=self._counters.handoff_count,
             abort_counts=dict(self._counters.abort_counts),
-            evaluation_counts={s.version: n for s in self._served if (n := s.evaluation_count)},
+            evaluation_counts=self._count_evaluations(),
             is_single_version=self._is_single_version,
             refusal_code=refusal.code if refusal else "",
             engine_error=self._stall_message or self._failures.unresolved_message,

@@ -1,0 +1,130 @@
+"""The archive keeps an evaluation's version between its requests, and across a restart."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from tests.archive.test_retention import (
+    MAX_PIN_SECONDS,
+    FakeLog,
+    clock,  # noqa: F401
+    store_upload,
+)
+from tests.support.cluster import wait_until_async
+from tests.support.host import install_version, open_host, run_executor, wait_for_serving_version
+from tests.support.packs import open_store
+from tests.worker.test_executor_slow_engine import start_request
+from weightcast.archive.retention import EVALUATION_GRACE_SECONDS
+from weightcast.config import MIB
+from weightcast.engines.standin import StandinEngine
+from weightcast.fleet.evaluations import find_evaluation_versions
+from weightcast.fleet.messages import HostReport, RequestVersion
+from weightcast.fleet.roster import Roster
+from weightcast.origin import pinned_versions
+from weightcast.origin.archive_retention import ArchiveRetention
+from weightcast.origin.fleet_service import FleetService
+from weightcast.origin.pinned_versions import PinnedVersions
+from weightcast.versions.state import HostState, WorkerState
+from weightcast.worker import executor as executor_module
+
+LIMIT_BYTES = int(6.5 * MIB)  # Five versions, and the space for the next.
+
+
+async def create_full_archive(directory, clock):  # noqa: F811
+    """Return a log of 6 versions, of which 1 and 2 are protected until MAX_PIN_SECONDS."""
+    log, store = FakeLog(), open_store(directory, LIMIT_BYTES)
+    retention = ArchiveRetention(log, store, list)
+    for _ in range(6):
+        log.append_entry(await store_upload(store))
+        await retention.run_periodic_work()
+    clock.seconds = MAX_PIN_SECONDS - 10.0
+    return log, retention
+
+
+async def test_restart_keeps_an_evaluations_version_whose_age_protection_ends(tmp_path, clock):  # noqa: F811
+    log, retention = await create_full_archive(tmp_path, clock)
+    retention.get_pinned_versions, retention.get_evaluation_versions = lambda: [1, 2], lambda: [1]
+    await retention.run_periodic_work()
+    clock.seconds += 20
+
+    retention = ArchiveRetention(log, store := open_store(tmp_path, MIB), list)
+    await retention.run_periodic_work()
+
+    assert store.packs.keys() == set(log.update_ids) - {log.get_update_id(2)}
+    clock.seconds += EVALUATION_GRACE_SECONDS
+    await retention.run_periodic_work()
+    assert store.packs.keys() == set(log.update_ids[2:])
+
+
+async def test_starting_origin_removes_no_version_until_hosts_have_reconnected(tmp_path, clock):  # noqa: F811
+    log, _ = await create_full_archive(tmp_path, clock)
+    clock.seconds += 20
+    retention = ArchiveRetention(log, store := open_store(tmp_path, LIMIT_BYTES), list)
+    retention.adopt_progress(Mock(first_protected_version=3, head_ages=[], pinned_versions=[]))
+    await retention.drop_old_versions(MIB)  # Before it has loaded its marks.
+    retention.is_roster_settled = lambda: False
+    upload = asyncio.create_task(retention.free_space(MIB))
+    await retention.run_periodic_work()
+    assert store.packs.keys() == set(log.update_ids) and not upload.done()
+
+    retention.get_pinned_versions, retention.is_roster_settled = lambda: [1], lambda: True
+    await retention.run_periodic_work()
+
+    await upload
+    assert store.packs.keys() == set(log.update_ids) - {log.get_update_id(2)}
+
+
+@pytest.mark.parametrize(("is_evaluation", "expected_versions"), [(True, {1}), (False, set())])
+async def test_request_that_no_heartbeat_reports_starts_the_grace_period(
+    tmp_path, monkeypatch, is_evaluation, expected_versions
+):
+    monkeypatch.setattr(pinned_versions, "get_boot_seconds", get_seconds := Mock(return_value=0.0))
+    fleet = FleetService(Mock(), "origin:1", Mock(), [], Mock(), tmp_path)
+    pins = PinnedVersions(fleet)
+    fleet._request_version(RequestVersion(1, is_evaluation))
+    assert pins.find_versions() == {1}
+
+    fleet._request_deadlines.clear()
+    get_seconds.return_value = EVALUATION_GRACE_SECONDS - 1
+    assert pins.find_versions() == expected_versions
+    get_seconds.return_value = EVALUATION_GRACE_SECONDS + 1
+    assert pins.find_versions() == set()
+
+
+@pytest.mark.parametrize("does_host_return", [False, True])
+def test_evaluation_of_a_departed_host_stays_pinned(monkeypatch, does_host_return):
+    def find_versions_at(seconds: float) -> set[int]:
+        get_seconds.return_value = seconds
+        return pins.find_evaluation_versions()
+
+    monkeypatch.setattr(pinned_versions, "get_boot_seconds", get_seconds := Mock())
+    fleet = Mock(roster=Roster(), find_evaluation_versions=set, max_pin_seconds=MAX_PIN_SECONDS)
+    pins, worker = PinnedVersions(fleet), WorkerState("worker:1", evaluation_counts={1: 1, 2: 0})
+    fleet.roster.record_report(HostReport("host:1", "", HostState(9, workers=(worker,))), 0.0)
+    assert find_versions_at(0.0) == {1, 2}
+    fleet.roster.remove_host("host:1")
+    assert find_versions_at(100.0) == {1}
+
+    if does_host_return:
+        fleet.roster.record_report(HostReport("host:1", "", HostState(9)), 100.0)
+    assert find_versions_at(MAX_PIN_SECONDS - 1) == (set() if does_host_return else {1})
+    assert find_versions_at(MAX_PIN_SECONDS + EVALUATION_GRACE_SECONDS) == set()
+
+
+async def test_worker_reports_a_direct_evaluation_that_has_ended(tmp_path, monkeypatch):
+    async with open_host(tmp_path, 4) as host, run_executor(tmp_path, StandinEngine(0)) as executor:
+        for version in (1, 2):
+            await install_version(host, version)
+        await wait_for_serving_version(executor, 2)
+        for report_seconds, expected_versions in ((600.0, {1}), (0.0, set())):
+            monkeypatch.setattr(executor_module, "EVALUATION_REPORT_SECONDS", report_seconds)
+            start_request(executor, version=1, is_evaluation=True, max_tokens=1)
+            await wait_until_async(lambda: not executor.active_count)
+            state = HostState(2, workers=(executor.get_state(),))
+            report = HostReport("host:1", "", state)
+            fleet = Mock(roster=Roster(), find_evaluation_versions=set)
+            fleet.roster.reports[report.address] = report
+
+            assert PinnedVersions(fleet).find_evaluation_versions() == expected_versions
+            assert find_evaluation_versions([report], [], []) == set()  # It keeps no slot.
