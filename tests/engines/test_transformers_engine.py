@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import sys
+import threading
 from pathlib import Path
 from unittest import mock
 
@@ -24,6 +25,7 @@ from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.registry import EngineOptions, create_engine, open_recomputer
 from weightcast.engines.transformers_loader import ModelLoader
 from weightcast.errors import InvalidRequestError
+from weightcast.worker import executor as executor_module
 
 SAMPLING = {"logprobs": 0, "ignore_eos": True}
 
@@ -169,6 +171,61 @@ async def test_resumption_is_bit_identical(executor, recomputers, prefix_length)
     assert sink.token_ids == expected.token_ids[prefix_length:]
     assert sink.logprobs == expected.logprobs[prefix_length:]
     assert sink.text == "".join(expected.token_texts[prefix_length:])
+
+
+async def test_load_precedes_the_passes_that_are_waiting(
+    host, executor, model_directories, monkeypatch
+):
+    def describe_prompt(*arguments):
+        events.append("pass")
+        assert may_continue.wait(60)
+        return transformers_decoder.describe_prompt(*arguments)
+
+    def load_model(*arguments):
+        events.append("load")
+        return original_load(*arguments)
+
+    events, may_continue = [], threading.Event()
+    original_load = transformers_engine._load_and_test_model
+    monkeypatch.setattr(transformers_engine, "describe_prompt", describe_prompt)
+    monkeypatch.setattr(transformers_engine, "_load_and_test_model", load_model)
+    thread = executor.engine._thread
+    monkeypatch.setattr(thread, "submit", submit := mock.Mock(wraps=thread.submit))
+    request = GenerationRequest(
+        "hello", 1, parameters={"prompt_logprobs": 0}, needs_prompt_details=True
+    )
+    sinks = [start_request(executor, request) for _ in range(20)]
+    await wait_until_async(lambda: events)
+    await install_version(host, 2, read_files(model_directories[2]))
+    await wait_until_async(lambda: load_model in (call.args[0] for call in submit.call_args_list))
+    may_continue.set()
+    await wait_for_serving_version(executor, 2)
+    assert events[:2] == ["pass", "load"]
+    for sink in sinks:
+        assert await sink.wait_for_outcome() in ("length", "stop")
+
+
+async def test_replay_is_not_a_stall(executor, monkeypatch):
+    def generate_steps(*arguments):
+        for step in transformers_decoder.generate_steps(*arguments):
+            assert may_step.acquire(timeout=60)
+            yield step
+
+    def is_stalled() -> bool:
+        executor._detect_stall()
+        return "no token" in executor.get_state().engine_error
+
+    may_step = threading.Semaphore(0)
+    monkeypatch.setattr(transformers_engine, "generate_steps", generate_steps)
+    monkeypatch.setattr(executor_module, "STALL_TIMEOUT_SECONDS", 0.5)
+    sink = start_request(executor, GenerationRequest("hello", 3, 3, SAMPLING, 1, None, (5, 6)))
+    await wait_until_async(is_stalled)
+    monkeypatch.setattr(executor_module, "STALL_TIMEOUT_SECONDS", 1000)
+    may_step.release()
+    await wait_until_async(lambda: not is_stalled())
+    assert not sink.token_ids
+    may_step.release(2)
+    assert await sink.wait_for_outcome() == "length"
 
 
 async def test_invalid_requests_are_rejected(executor):

@@ -120,6 +120,8 @@ class Engine(ABC):
     copies_weights: bool = False
     handoff_window_seconds: float = 5.0  # Requests that cannot move are aborted after it.
     load_timeout_seconds: float = 600.0
+    # Increase it for work that yields no token, such as a replay, so that it is not a stall.
+    progress_count: int = 0
     # In a replica, what steps have read from this host's partition.
     partition_read_count: int = 0
     partition_read_bytes: int = 0

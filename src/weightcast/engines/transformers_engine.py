@@ -71,7 +71,7 @@ def _load_and_test_model(loader: ModelLoader, directory: Path, thread_count: int
 
 
 class TransformersEngine(Engine):
-    """One thread runs every load and step in FIFO order, so requests take turns.
+    """One thread runs every load and step. Requests take turns, and a load precedes them.
 
     A load cannot overlap a step, because `from_pretrained` changes torch's global default dtype.
     """
@@ -85,6 +85,13 @@ class TransformersEngine(Engine):
         self.loader = ModelLoader(self.copies_weights)
         self.running_limit = asyncio.Semaphore(MAX_RUNNING_REQUEST_COUNT)
         self._thread = ThreadPool(1, thread_name_prefix="weightcast-transformers")
+        self._request_lock = asyncio.Lock()  # Requests wait here, not in the thread's queue.
+
+    async def run_for_request(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
+        async with self._request_lock:
+            result = await self.run_on_thread(function, *arguments)
+        self.progress_count += 1
+        return result
 
     async def run_on_thread(self, function: Callable[..., ResultT], *arguments: Any) -> ResultT:
         return await asyncio.get_running_loop().run_in_executor(self._thread, function, *arguments)
@@ -132,7 +139,7 @@ class _TransformersModel(Model):
     async def _generate(
         self, model: LoadedModel, request: GenerationRequest, sink: GenerationSink
     ) -> None:
-        run_on_thread = self._engine.run_on_thread
+        run_on_thread = self._engine.run_for_request
         prefill = None
         if request.group_id:
             prefill = self._prefills.setdefault(request.group_id, SharedPrefill())

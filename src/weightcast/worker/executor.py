@@ -447,7 +447,8 @@ class Executor:
             self._skipped_version = version
 
     def _detect_stall(self) -> None:
-        now, step_count = get_boot_seconds(), self._counters.step_count
+        now = get_boot_seconds()
+        step_count = self._counters.step_count + self._engine.progress_count
         loaded = [served for served in self._served if served.is_loaded]
         is_running = any(not item.is_queued for served in loaded for item in served.generations)
         if not is_running or step_count != self._progress_step_count:
