@@ -10,6 +10,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from tests.support.forgery import create_checksum_collision
 from tests.support.packs import (
     create_random_version,
     create_successor,
@@ -303,3 +304,14 @@ async def test_chunks_are_rebuilt_on_a_full_disk(store, monkeypatch, fault):
         monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
 
     assert_rebuilt(store, chain[-1])
+
+
+async def test_full_copy_gets_no_chunk_that_only_has_the_right_checksum(store, monkeypatch):
+    def decode_to_collision(chunk, content):
+        decode_payload(chunk, content)
+        content[:] = create_checksum_collision(content)
+
+    _, head = await store_chain(store, MIB, [256 * KIB] * 2)
+    monkeypatch.setattr("weightcast.archive.rebuild.decode_payload", decode_to_collision)
+    with pytest.raises(ChecksumMismatchError):
+        PackSource.open_pack(store, head.update_id).read_independent_payload(1)

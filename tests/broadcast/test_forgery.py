@@ -41,7 +41,7 @@ def forge_all_columns(swarm, upload, encoding):
 
 
 def forge_payload_digest(swarm, upload, encoding):
-    """The version digest stays right, so only the table digest shows the forgery."""
+    """The row names this payload, and the result has the row's checksum."""
     header, payload = forge_all_columns(swarm, upload, encoding)
     row = upload.table.get_row(INDEX)._replace(payload_digest=header.digest)
     return header._replace(row=row), payload
@@ -100,8 +100,6 @@ async def start_forged_download(swarm, forge, encoding, changed_share=0.01):
     [
         (forge_all_columns, Encoding.RAW),
         (forge_all_columns, Encoding.DELTA),
-        (forge_payload_digest, Encoding.DELTA),
-        (forge_checksum_and_payload_digest, Encoding.DELTA),
         (forge_checksum_of_right_content, Encoding.RAW),
     ],
 )
@@ -132,6 +130,18 @@ async def test_trusted_table_replaces_self_consistent_wrong_rows(
 async def test_wrong_payload_with_the_right_row_is_rejected(swarm, forge, encoding):
     upload, receiver, download = await start_forged_download(swarm, forge, encoding)
     await wait_until_async(lambda: receiver.node.rejected_chunk_count >= 2)
+    assert not download.transfer.verified >> INDEX & 1
+    receiver.node.set_origin_fallback(True)
+    await assert_downloaded(upload, download)
+
+
+@pytest.mark.parametrize("changed_share", [0.01, 0.0], ids=["changed", "frozen"])
+@pytest.mark.parametrize("forge", [forge_payload_digest, forge_checksum_and_payload_digest])
+async def test_wrong_payload_that_its_row_names_is_rejected(swarm, forge, changed_share):
+    upload, receiver, download = await start_forged_download(
+        swarm, forge, Encoding.DELTA, changed_share
+    )
+    await wait_until_async(lambda: receiver.node.rejected_chunk_count)
     assert not download.transfer.verified >> INDEX & 1
     receiver.node.set_origin_fallback(True)
     await assert_downloaded(upload, download)

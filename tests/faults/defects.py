@@ -31,7 +31,7 @@ def disable_verification() -> None:
         (content, "decode_and_checksum_chunk", lambda *args: decode_chunk(*args) and mock.ANY),
         (content, "hash_chunk", lambda _: mock.ANY),
         (rebuild, "hash_chunk", lambda _: mock.ANY),
-        (ChunkRow, "matches_content", lambda *_: True),
+        (ChunkRow, "matches_checksum", lambda *_: True),
         (ChunkRow, "matches_digest", lambda *_: True),
         (UploadDigests, "__eq__", lambda *_: True),
         (UploadDigests, "__ne__", lambda *_: False),

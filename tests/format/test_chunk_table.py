@@ -1,3 +1,5 @@
+import random
+
 import pytest
 
 from weightcast.config import KIB
@@ -54,8 +56,18 @@ def test_table_of_format_1_has_no_table_digest_and_accepts_no_added_column():
 def test_row_detects_changed_content(column_count):
     row = ChunkRow(*ChunkRow.from_content(CONTENT)[:column_count])
     assert ChunkRow.decode(row.encode()) == row
-    assert row.matches_content(CONTENT)
-    assert not row.matches_content(memoryview(bytes(CONTENT[:-1]) + b"\xff"))
+    for matches_row in (row.matches_content, row.matches_checksum):
+        assert matches_row(CONTENT)
+        assert not matches_row(memoryview(bytes(CONTENT[:-1]) + b"\xff"))
+
+
+def test_host_detects_every_change_of_two_bytes():
+    content = bytearray(random.Random(0).randbytes(4096))
+    # These words equal those of XXH3's secret, so the words before them enter only through a sum.
+    content[4:8], content[68:72] = bytes.fromhex("23a44bbe"), bytes.fromhex("f721ad1c")
+    row = ChunkRow.from_content(memoryview(content))
+    content[0], content[64] = content[64], content[0]
+    assert not row.matches_content(memoryview(content))
 
 
 @pytest.mark.parametrize("size", [0, 4 * ROW_SIZE - 1, 5 * ROW_SIZE])

@@ -1,24 +1,11 @@
 """Open bugs of verification. Each test asserts the correct behavior."""
 
-import random
-
 import pytest
 
 from tests.archive.conftest import start_archive  # noqa: F401
 from tests.archive.test_origin_archive import create_record
 from tests.support.cluster import wait_until
 from weightcast.config import MIB
-from weightcast.format.chunk_table import ChunkRow
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rebuilt chunks get only XXH3")
-def test_host_detects_every_change_of_two_bytes():
-    content = bytearray(random.Random(0).randbytes(4096))
-    # These words equal those of XXH3's secret, so the words before them enter only through a sum.
-    content[4:8], content[68:72] = bytes.fromhex("23a44bbe"), bytes.fromhex("f721ad1c")
-    row = ChunkRow.from_content(memoryview(content))
-    content[0], content[64] = content[64], content[0]
-    assert not row.matches_content(memoryview(content))
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the archive is bounded")

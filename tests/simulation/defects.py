@@ -282,7 +282,9 @@ SIMULATED_DEFECTS = {
         [Defect(ArchiveRefill._compare_packs_with_log, "!= pack.summary.digests", "is None")],
     ),
     "rebuilt_checksum_is_not_compared": SimulatedDefect(
-        "flipped_bit", "P1", [Defect(ContentStore.rebuild_chunk, "== row.checksum", "is not None")]
+        "flipped_bit",
+        "P1",
+        [Defect(ContentStore.rebuild_chunk, "checksum != row.checksum or", "False and")],
     ),
     "recheck_does_not_revoke": SimulatedDefect(
         "flipped_bit", "P1", [Defect(SlotMonitor._repeat_recheck, "if cause:", "if False:")]
@@ -506,7 +508,7 @@ UNIT_TESTED_DEFECTS = {
     ),
     "rebuilt_chunk_is_not_verified": UnitTestedDefect(
         "broadcast/test_node.py::test_wrong_base_content_falls_back_to_raw_chunks",
-        [Defect(ContentStore.rebuild_chunk, "if not is_intact:", "if False:")],
+        [Defect(ContentStore.rebuild_chunk, "checksum != row.checksum or", "False and")],
     ),
     "two_agents_share_a_directory": UnitTestedDefect(
         "versions/test_slots.py::test_second_agent_is_refused",

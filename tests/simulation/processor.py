@@ -59,7 +59,7 @@ class ProcessorModel:
         wrap_function(Socket, "recv_into", self._receive_bytes)
         wrap_function(os, "sendfile", self._send_file)
         wrap_function(ContentStore, "rebuild_chunk", self._rebuild_chunk)
-        wrap_function(ChunkRow, "matches_content", self._compare_checksum)
+        wrap_function(ChunkRow, "matches_checksum", self._compare_checksum)
         wrap_function(ChunkRow, "matches_digest", self._compare_digest)
         wrap_function(LazyMappedFile, "_reserve_step", self._reserve_step)
         wrap_function(Pacer, "set_spare_rate", self._record_sample)

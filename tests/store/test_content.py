@@ -2,11 +2,14 @@
 
 import random
 
+import numpy
 import pytest
 from msgspec.structs import replace
 
+from tests.support.forgery import create_checksum_collision
 from tests.support.swarm import CHUNK_SIZE, Versions, assert_equal_content
 from tests.support.weights import read_payload_bytes
+from weightcast.codec import chunk_decoder
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.digest import hash_chunk
@@ -142,6 +145,31 @@ def test_delta_on_a_changed_base_fails_and_raw_content_replaces_it(
         write_chunk(sink, INDEX, *read_chunk(upload, INDEX, sink.base_update_id))
     write_chunk(sink, INDEX, *(raw_chunk := read_chunk(upload, INDEX, None)))
     assert read_chunk(sink, INDEX, sink.base_update_id) == raw_chunk
+
+
+@pytest.mark.parametrize("changed_share", [0.0, 0.01])
+def test_delta_on_a_changed_base_fails_although_the_checksum_matches(versions, base, changed_share):
+    upload = versions.create_upload(1, base, changed_share=changed_share)
+    sink, content = create_sink(versions, upload, base), upload.data.get_chunk(INDEX)
+    base_words, words, colliding_words = (
+        numpy.frombuffer(buffer, numpy.uint16)
+        for buffer in (base.data.get_chunk(INDEX), content, create_checksum_collision(content))
+    )
+    base_words += colliding_words - words
+    with pytest.raises(ChecksumMismatchError, match=f"index={INDEX} "):
+        write_chunk(sink, INDEX, *read_chunk(upload, INDEX, sink.base_update_id))
+    assert upload.table.get_row(INDEX).matches_checksum(sink.data.get_chunk(INDEX))
+
+
+def test_fault_of_the_decompressor_fails_although_the_checksum_matches(versions, monkeypatch):
+    upload = versions.create_upload(1, size=SIZE, compress=True)
+
+    def write_collision(_, content):
+        content[:] = create_checksum_collision(upload.data.get_chunk(INDEX))
+
+    monkeypatch.setattr(chunk_decoder, "decode_payload", write_collision)
+    with pytest.raises(ChecksumMismatchError, match=f"index={INDEX} "):
+        write_chunk(create_sink(versions, upload), INDEX, *read_chunk(upload, INDEX, None))
 
 
 @pytest.mark.parametrize("is_original", [False, True])

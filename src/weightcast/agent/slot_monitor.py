@@ -134,7 +134,8 @@ class SlotMonitor:
             if not causes and data in self._versions:
                 self._wait_for_budget()
                 row = data.table.get_row(index)
-                matches_row = row.matches_digest if index in digest_indexes else row.matches_content
+                is_digest_due = index in digest_indexes
+                matches_row = row.matches_digest if is_digest_due else row.matches_checksum
                 if not matches_row(data.get_chunk(index)):
                     causes.append(f"chunk {index=} differs from its checksum")
 

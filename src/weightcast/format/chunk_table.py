@@ -38,7 +38,12 @@ class ChunkRow(NamedTuple):
         return b"".join(self)
 
     def matches_content(self, content: memoryview) -> bool:
-        """Detect accidental damage. Bytes from a peer need `digest` or `payload_digest` instead."""
+        """Compare both hashes, which also detects a corrupt row."""
+        has_checksum = self.checksum != _NO_CHECKSUM
+        return self.matches_digest(content) and (not has_checksum or self.matches_checksum(content))
+
+    def matches_checksum(self, content: memoryview) -> bool:
+        """Detect most accidental damage. Bytes that are served or stored need `digest` too."""
         if self.checksum == _NO_CHECKSUM:
             return self.matches_digest(content)
         return xxh3_128_digest(content) == self.checksum

@@ -51,7 +51,7 @@ class Base:
         corrupt_indexes = []
 
         def check_chunk(index: int) -> None:
-            if not self.data.table.get_row(index).matches_content(self.data.get_chunk(index)):
+            if not self.data.table.get_row(index).matches_checksum(self.data.get_chunk(index)):
                 corrupt_indexes.append(index)
             self.unmap_range(self.data.layout.locate_chunk(index))
 

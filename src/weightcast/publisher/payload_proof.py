@@ -59,7 +59,7 @@ class PayloadProof:
             subtract_delta(payload, self._data.get_range(byte_range), output)
             if self._is_base_content(byte_range, output):
                 decode_payload(EncodedChunk(encoding, payload), output)
-                return row.matches_content(output) and hash_chunk(output) == row.digest
+                return row.matches_checksum(output) and hash_chunk(output) == row.digest
         return False
 
     def _is_base_content(self, byte_range: ChunkRange, content: memoryview) -> bool:
@@ -70,6 +70,6 @@ class PayloadProof:
         for index in layout.find_chunks(byte_range):
             _, offset, length = layout.locate_chunk(index)
             start = offset - byte_range.offset
-            if start < 0 or not table.get_row(index).matches_content(content[start:][:length]):
+            if start < 0 or not table.get_row(index).matches_checksum(content[start:][:length]):
                 return False
         return True

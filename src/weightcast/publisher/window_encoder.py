@@ -182,7 +182,7 @@ class WindowEncoder:
         decode_payload(EncodedChunk(Encoding.DELTA, payload), output)
         row = ChunkRow(hash_chunk(output), checksum, payload_digest)
         result = ChunkResult(row, Encoding.DELTA, payload, False, row.encode())
-        return result if row.matches_content(output) else _REJECTED_DELTA
+        return result if row.matches_checksum(output) else _REJECTED_DELTA
 
 
 def _is_base_intact(job: WindowJob) -> bool:
@@ -221,6 +221,6 @@ def _encode_full_chunk(content: memoryview, staging: memoryview, *, compress: bo
     result = ChunkResult(encoded_row, chunk.encoding, payload, False, encoded_row.encode())
     with contextlib.suppress(ChecksumMismatchError):
         decode_payload(EncodedChunk(chunk.encoding, payload), staging)
-        if row.matches_content(staging):
+        if row.matches_checksum(staging):
             return result
     return ChunkResult.from_raw_row(row, is_rejected=True)

@@ -90,16 +90,14 @@ class ContentStore:
             self._cache.add_payload(index, held, self.data.size)
 
     def rebuild_chunk(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
-        """A peer cannot influence the result of the publisher's own payload, so XXH3 suffices."""
+        """The checksum alone misses some changes of the base, and some faults of the decoder."""
         chunk, row = EncodedChunk(header.encoding, payload), header.row
+        checksum = row.checksum
         if header.digest == row.payload_digest:
-            is_intact = (
-                decode_and_checksum_chunk(chunk, self.data, index, self.base) == row.checksum
-            )
+            checksum = decode_and_checksum_chunk(chunk, self.data, index, self.base)
         else:
             decode_chunk(chunk, self.data, index, self.base)
-            is_intact = row.matches_digest(self.data.get_chunk(index))
-        if not is_intact:
+        if checksum != row.checksum or not row.matches_digest(self.data.get_chunk(index)):
             raise ChecksumMismatchError(
                 f"chunk {index=} does not rebuild to digest={row.digest.hex()} "
                 f"from base_update_id={self.base_update_id}"
