@@ -85,6 +85,35 @@ def test_chain_does_not_cross_a_dense_update_or_another_layout(options):
     assert find_chain(cache, 5, 3) == [4, 5]
 
 
+@pytest.mark.parametrize(
+    "options", [{"encoding": Encoding.COMPRESSED}, {"base_extents": ()}, {"base_update_id": None}]
+)
+@pytest.mark.parametrize("served_versions", [[], [6], [2, 6], [3, 5], [4, 7]])
+def test_removal_of_unreachable_payloads_shortens_no_chain(options, served_versions):
+    def list_chains():
+        return [find_chain(cache, v, base) for v in served_versions for base in range(1, v)]
+
+    cache = PayloadCache()
+    add_updates(cache, [1, 2])
+    add_updates(cache, [3], **options)
+    add_updates(cache, [4, 5, 6, 7])
+    chains = list_chains()
+    cache.remove_unreachable_payloads(set(map(str, served_versions)))
+    assert list_chains() == chains
+    versions = {version for version, _ in list_payloads(cache)}
+    assert versions >= set(served_versions)
+    assert (1 in versions, 7 in versions) == (2 in served_versions, 7 in served_versions)
+
+
+def test_delta_of_one_chunk_of_a_dense_update_keeps_only_the_chain_of_that_chunk():
+    cache = PayloadCache()
+    add_updates(cache, [1, 2])
+    for index in range(1, CHUNK_COUNT):
+        cache.remove_payload("2", index)
+    cache.remove_unreachable_payloads({"2"})
+    assert list_payloads(cache) == [(1, 0), (2, 0)]
+
+
 def test_chain_continues_through_a_payload_that_is_a_chain():
     cache = PayloadCache()
     add_updates(cache, [4], base_update_id="1")

@@ -13,7 +13,7 @@ from weightcast.store.content import ContentStore
 from weightcast.store.deltas import PayloadCache
 from weightcast.system.tasks import call_on_loop
 
-IDLE_SECONDS = 5.0  # Without traffic for this long, compressed payloads are freed.
+IDLE_SECONDS = 5.0  # After this long without traffic, the cache keeps only deltas that are of use.
 # After a download has begun to refill a slot, a chunk that is being sent from it arrives corrupt.
 # A link that finishes the chunk within this time is cheaper to keep than to dial again.
 WITHDRAWN_SEND_TIMEOUT_SECONDS = 0.1
@@ -44,6 +44,7 @@ class Relay:
                 byte_count = self.node.uploaded_bytes + self.node.downloaded_bytes
                 if byte_count == previous_count:
                     self._cache.remove_compressed_payloads()
+                    self._cache.remove_unreachable_payloads(self._served_copies)
         finally:
             self.node.close()
 

@@ -1,8 +1,8 @@
 """Recent encoded payloads, and chains of deltas for a receiver that is several versions behind."""
 
 import threading
-from collections import OrderedDict
-from collections.abc import Callable
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Container
 from typing import NamedTuple
 
 from weightcast.config import MIB
@@ -25,6 +25,10 @@ class HeldPayload(NamedTuple):
     payload: bytes | memoryview
 
 
+def _is_chainable(held: HeldPayload) -> bool:
+    return held.header.encoding is Encoding.DELTA and held.manifest.base_extents is None
+
+
 def join_deltas(
     newest: HeldPayload,
     base_update_id: str | None,
@@ -42,8 +46,7 @@ def join_deltas(
         payloads.append(held.payload)
         chain_bytes += len(held.payload)
         if (
-            held.header.encoding is not Encoding.DELTA
-            or held.manifest.base_extents is not None
+            not _is_chainable(held)
             or held.manifest.chunk_size != newest.manifest.chunk_size
             or chain_bytes >= content_length
         ):
@@ -95,6 +98,18 @@ class PayloadCache:
             for update_id, payloads in list(self._updates.items()):
                 for index, held in list(payloads.items()):
                     if held.header.encoding is not Encoding.DELTA:
+                        self._remove_payload(update_id, index)
+
+    def remove_unreachable_payloads(self, served_update_ids: Container[str]) -> None:
+        """Keep the payloads of the served uploads, and the chains of deltas that lead to them."""
+        linked_indexes: defaultdict[str | None, set[int]] = defaultdict(set)  # By base update ID.
+        with self._lock:
+            for update_id, payloads in reversed(list(self._updates.items())):
+                is_served = update_id in served_update_ids
+                for index, held in list(payloads.items()):
+                    if _is_chainable(held) and (is_served or index in linked_indexes[update_id]):
+                        linked_indexes[held.base_update_id].add(index)
+                    elif not is_served:
                         self._remove_payload(update_id, index)
 
     def _remove_payload(self, update_id: str, index: int) -> None:
