@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import math
 import os
 import subprocess
@@ -111,6 +112,39 @@ async def test_resized_quota_is_read_again(measure_rates, tmp_path):
 @pytest.mark.parametrize("group", ["none", "version 2"])
 async def test_own_time_is_not_available_on_a_core_without_idle_time(measure_rates, group):
     assert await measure_rates([{2}] * 2, group) == [MIN_SPARE_SHARE]
+
+
+@pytest.mark.parametrize(
+    ("used_and_own_shares", "expected_rates"),
+    [
+        ([(1.0, 0.0), (1.0, 0.5), (0.97, 0.9)], [MIN_SPARE_SHARE] * 3),
+        ([(1.0, 0.0), (0.03, 0.03), (1.0, 1.0)], [MIN_SPARE_SHARE, 1.0, 1.0]),
+    ],
+    ids=["displaced load", "ended load"],
+)
+async def test_saturation_ends_only_with_idle_time(
+    monkeypatch, used_and_own_shares, expected_rates
+):
+    rates, totals = [], SimpleNamespace(used_seconds=0.0, own_seconds=0.0)
+
+    async def advance_clock(_):
+        if len(rates) == len(used_and_own_shares):
+            raise StopAsyncIteration
+        used_share, own_share = used_and_own_shares[len(rates)]
+        totals.used_seconds += used_share
+        totals.own_seconds += own_share
+
+    seconds = itertools.count()
+    clock = SimpleNamespace(monotonic=seconds.__next__, process_time=lambda: totals.own_seconds)
+    monkeypatch.setattr(cpu_load, "time", clock)
+    monkeypatch.setattr(cpu_load, "asyncio", SimpleNamespace(sleep=advance_clock))
+    monkeypatch.setattr(
+        cpu_load, "read_cpu_budgets", lambda now: [cpu_load.CpuBudget(1, totals.used_seconds, now)]
+    )
+    pacer = SimpleNamespace(set_spare_rate=lambda rate, is_saturated: rates.append(rate))
+    with pytest.raises(StopAsyncIteration):
+        await cpu_load.monitor_cpu_load(pacer, lambda: True, lambda: True)
+    assert rates == pytest.approx(expected_rates)
 
 
 async def test_load_is_ignored_on_a_host_without_inference(measure_rates):

@@ -88,6 +88,11 @@ def test_nodes_converge_while_publishing_continues(seed: int, scenarios: list[st
     assert get_violations(results) == {}
 
 
+def test_busy_host_that_catches_up_keeps_its_throughput():
+    (result,) = run_simulations("busy_host_recovery", "--seed=22").values()
+    assert result.violations == {}
+
+
 @pytest.mark.parametrize("seed", [5, 233])
 def test_slow_host_catches_up_although_its_relays_evict_the_version(seed: int):
     (result,) = run_simulations("host_recovery", f"--seed={seed}").values()

@@ -17,6 +17,7 @@ from weightcast.broadcast.state.pacing import MIN_SPARE_SHARE, compute_spare_rat
 from weightcast.system.control_group import read_cpu_quotas
 
 SAMPLE_SECONDS = 0.25
+MAX_SATURATED_IDLE_SHARE = 0.05  # Above one tick of /proc/stat in a sample of one core.
 STAT_PATH = Path("/proc/stat")
 
 
@@ -48,9 +49,15 @@ def read_cpu_budgets(now_seconds: float) -> Iterator[CpuBudget]:
         yield CpuBudget(core_count, used_seconds, core_count * now_seconds)
 
 
-def _compute_load_share(old: CpuBudget, new: CpuBudget, own_cpu_seconds: float) -> float:
-    other_seconds = max(new.used_seconds - old.used_seconds - own_cpu_seconds, 0.0)
-    return other_seconds / (new.total_seconds - old.total_seconds)
+def _compute_load_share(
+    old: CpuBudget, new: CpuBudget, own_cpu_seconds: float, was_saturated: bool
+) -> float:
+    """A saturated host stays so until it has idle time: `own_cpu_seconds` displaced its load."""
+    total_seconds = new.total_seconds - old.total_seconds
+    used_share = (new.used_seconds - old.used_seconds) / total_seconds
+    if was_saturated and used_share > 1 - MAX_SATURATED_IDLE_SHARE:
+        return used_share
+    return max(used_share - own_cpu_seconds / total_seconds, 0.0)
 
 
 async def monitor_cpu_load(
@@ -61,20 +68,23 @@ async def monitor_cpu_load(
     If the counters are hidden or constant, a host that `has_requests()` counts as saturated.
     """
     previous: list[CpuBudget] = []
-    previous_cpu_seconds = 0.0
+    previous_cpu_seconds, is_saturated = 0.0, False
     while True:
         cpu_seconds, budgets = time.process_time(), list(read_cpu_budgets(time.monotonic()))
         if not has_inference():
+            is_saturated = False
             pacer.set_spare_rate(math.inf, is_saturated=False)
         elif [item[0] for item in budgets] == [item[0] for item in previous]:
+            own_seconds = cpu_seconds - previous_cpu_seconds
             loads = [
-                (new.core_count, _compute_load_share(old, new, cpu_seconds - previous_cpu_seconds))
+                (new.core_count, _compute_load_share(old, new, own_seconds, is_saturated))
                 for old, new in zip(previous, budgets, strict=True)
                 if new.total_seconds > old.total_seconds
             ] or [(len(os.sched_getaffinity(0)), float(has_requests()))]
             rate, core_count = min(
                 (compute_spare_rate(count, share), count) for count, share in loads
             )
-            pacer.set_spare_rate(rate, is_saturated=rate <= MIN_SPARE_SHARE * core_count)
+            is_saturated = rate <= MIN_SPARE_SHARE * core_count
+            pacer.set_spare_rate(rate, is_saturated=is_saturated)
         previous, previous_cpu_seconds = budgets, cpu_seconds
         await asyncio.sleep(SAMPLE_SECONDS)
