@@ -48,4 +48,4 @@ On a shared machine, and one run each unless stated.
 | `Fatal error on SSL protocol` | Not reproduced in a campaign of 58 faults, nor by 44 ways to close or cancel a connection. In uvloop's source, that path only logs, and closes the connection |
 | Origins that are killed twice as they first open the data of 0.1.0 | 12 of 12 runs then pass the upgrade's test |
 | Traffic in deep trees: 12 replicas of 2 hosts | Hosts sent 12.75 copies of the first version, with headers, where 11 suffice |
-| The `cadence` soak | No violation in 132,708 outputs, but **it exits with 1:** agents grew from 35.8 to 43.6 MiB. That is the cache of deltas, which holds 201 updates, and not 17 as the manual said. At one version a second, 100 versions gave 39.8 to 61.5 MiB; with a cache of 4 updates, 60 gave 37.8 to 37.9. The check is unchanged. Filling the cache first, with 201 quick publishes, exceeds the preset's archive limit |
+| The `cadence` soak | No violation in 132,708 outputs, but **it exits with 1:** agents grew from 35.8 to 43.6 MiB. That is the cache of deltas, which holds 201 updates, and not 17 as the manual said. At one version a second, 100 versions gave 39.8 to 61.5 MiB; with a cache of 4 updates, 60 gave 37.8 to 37.9. The check is unchanged. Filling the cache first, with 201 quick publishes, exceeds the preset's archive limit. Since [unusable deltas are freed](bugs/unusable-deltas-stayed-cached.md), one run has passed |

@@ -13,4 +13,3 @@
 
   The ranges overlap, and `costly_update` still took 16.2 to 17.8% in three seeds, so the change was discarded. In all six runs, the worst second began within 1.5 s of the first update's publish call. The agents then took only 2.6 to 4.3%, while the machine's other processes, which include the learner and the origins, used two more cores. A learner on its own machine is untried.
 - **Test:** `test_update_that_needs_12_percent_of_a_core_never_takes_15` remains an expected failure. The machine's variation has no deterministic test.
-- **Also open:** in 1 of 50 seeds of `busy_host_recovery`, a catching-up agent takes 23% of a second. The cause was not examined. Its test is `test_busy_host_that_catches_up_keeps_its_throughput`, an expected failure.

@@ -1,0 +1,16 @@
+# Agents kept deltas that no chain could use
+
+- **Found by:** the project's `cadence` soak, which exited with 1: agents grew from 35.8 to 43.6 MiB.
+- **Cause:** the product, not the check. No chain crosses a dense or reshaping update, yet the deltas before one stayed until the cache was full. [The first data path freed them](../soak.md#the-causes-of-that-growth), and the second had lost that.
+- **Fix:** an idle relay keeps only the payloads of the versions that it serves, and the chains that lead to those. No request can read another payload. The soak's check is unchanged.
+- **Cost:** one more pass over the cache every 5 s without traffic. If a rollback or reload brings an evicted version back, its earlier deltas may be gone, and its chunks are relayed raw.
+- **Measured,** an agent's private MiB in the five windows, one run each at a load average of up to 90:
+
+  | Run | Agent | Exit status |
+  |---|---|---|
+  | `cadence` with 8 hosts and 15 s between versions, before | 35.5, 38.5, 39.7, 40.8, 43.5 | 1, also for a worker's mappings |
+  | The same, after | 35.8, 37.5, 37.3, 37.3, 38.2 | 1, only for the publisher: 171 to 184 MiB |
+  | `cadence`, after | 35.6, 37.2, 37.2, 37.4, 37.8 | 0. The publisher rose from 182 to 192 MiB, against a tolerance of 192.5 |
+
+- **Not examined:** the publisher's memory rises in a few steps, and ended at 184 MiB both before and after. It can fail another run of `cadence`.
+- **Tests:** `test_idle_relay_frees_the_deltas_before_a_dense_update`, `test_removal_of_unreachable_payloads_shortens_no_chain`.
