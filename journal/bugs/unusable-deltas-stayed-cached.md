@@ -12,5 +12,6 @@
   | The same, after | 35.8, 37.5, 37.3, 37.3, 38.2 | 1, only for the publisher: 171 to 184 MiB |
   | `cadence`, after | 35.6, 37.2, 37.2, 37.4, 37.8 | 0. The publisher rose from 182 to 192 MiB, against a tolerance of 192.5 |
 
-- **Not examined:** the publisher's memory rises in a few steps, and ended at 184 MiB both before and after. It can fail another run of `cadence`.
+- **The publisher** rises at reshaping updates, and levels off: over 150 versions 0.5 s apart, its minimum in each ten stayed at 199 to 206 MiB after the first ten. The 20 versions of `cadence` can end before that, so another run can exit with 1.
+- **An agent that is never idle** for 5 s still fills its cache, up to the documented bound: from 44 to 77 MiB in that run.
 - **Tests:** `test_idle_relay_frees_the_deltas_before_a_dense_update`, `test_removal_of_unreachable_payloads_shortens_no_chain`.
