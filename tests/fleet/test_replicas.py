@@ -326,3 +326,38 @@ def test_totals_omit_idle_standbys_only_while_their_replica_has_links():
     ):
         totals = summarize_totals(reports, 2)
         assert (totals.max_lag, totals.failing_worker_count) == expected
+
+
+@pytest.mark.parametrize("event", ["hosts are cut off", "worker dies"])
+def test_standby_needs_a_version_that_the_leader_may_have_admitted_after_its_last_report(event):
+    leader, member = (link_report(create_report("a", i, {1: 0}), "a0:2") for i in range(2))
+    standby = create_report("a", 0, {1: 0}, suffix="x")
+    planner = create_planner(leader, member, standby)
+    planner.update_plans(())
+    if event == "hosts are cut off":
+        planner.remove_host(leader.address)
+        planner.remove_host(member.address)
+        planner.update_plans(())
+    else:
+        state = replace(leader.state, current_version=2)
+        for item in (state, replace(state, workers=(), linked_leader_addresses=())):
+            planner.update_host(replace(leader, state=item), is_follower=True, adopts_plan=False)
+    member = replace(member, state=replace(member.state, linked_leader_addresses=()))
+    for version, expected_address in ((1, ""), (2, "a0x:2")):
+        for report in (member, create_report("a", 0, {version: 0}, suffix="x")):
+            planner.update_host(report, is_follower=True, adopts_plan=False, head_version=2)
+        planner.update_plans(())
+        assert planner.get_leader_address(member.address) == expected_address
+
+
+def test_publishes_do_not_delay_the_failover_from_a_leader_that_only_some_members_reach():
+    planner = create_planner(create_report("a", 2, {1: 0}, 3))
+    for now_seconds in range(12):  # The standby activates each version one second later.
+        version = 2 + now_seconds // 2
+        reports = [link_report(create_report("a", i, {version: 0}, 3), "a0:2") for i in range(2)]
+        reports[0] = replace(reports[0], state=replace(reports[0].state, is_admitting=False))
+        reports.append(create_report("a", 0, {version - 1 + now_seconds % 2: 0}, 3, "x"))
+        for report in reports:
+            planner.update_host(report, is_follower=True, adopts_plan=False)
+        assert planner.update_plans((), now_seconds=now_seconds).next_planning_seconds > now_seconds
+        assert planner.get_leader_address("a2:1") == ("a0x:2" if now_seconds == 11 else "a0:2")

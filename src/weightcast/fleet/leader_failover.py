@@ -21,11 +21,13 @@ class LeaderFailover:
         ranked_address: str,
         candidates: Mapping[str, HostReport],
         members: Collection[HostReport],
+        min_version: int,
         now_seconds: float,
     ) -> str:
         """Return `ranked_address`, or another key of `candidates` while that process is impaired.
 
-        `candidates` has the host of each process that may lead, including `ranked_address`.
+        `candidates` has the host of each responsive process with partition 0, and of
+        `ranked_address`. After the deadline, the first whose host has `min_version` takes over.
         """
         is_impaired = bool(_list_standbys(ranked_address, candidates, members))
         if not (is_impaired and self._address in candidates):
@@ -34,7 +36,8 @@ class LeaderFailover:
             self.deadline_seconds = math.inf
         elif self.deadline_seconds == math.inf:
             self.deadline_seconds = now_seconds + FAILOVER_TIMEOUT_SECONDS
-        elif now_seconds >= self.deadline_seconds:
+        standbys = [a for a in standbys if candidates[a].state.current_version >= min_version]
+        if standbys and now_seconds >= self.deadline_seconds:
             self._address = min(standbys, key=lambda address: (address < self._address, address))
             self.deadline_seconds = now_seconds + FAILOVER_TIMEOUT_SECONDS
         return self._address

@@ -163,22 +163,29 @@ class _Replica:
     served_version: int = 0  # The newest on which it may have admitted requests.
     # Until a link is reported, or the roster is complete: it may have served the head unobserved.
     is_history_unknown: bool = True
+    has_lost_leader: bool = False  # The same until the next report: that host may only be cut off.
     failover: LeaderFailover = field(default_factory=LeaderFailover)
 
     def record_report(self, report: HostReport, head_version: int) -> None:
         self.reports[report.address] = report
         state = report.state
-        if self.is_history_unknown:
+        if self.is_history_unknown or self.has_lost_leader:
             self.served_version = max(self.served_version, head_version)
+            self.has_lost_leader = False
         if state.linked_leader_addresses:
             self.is_history_unknown = False
             versions = [worker.serving_version for worker in state.workers]
-            if state.client_addresses and not state.partition.index:  # They report no version.
+            if not state.partition.index:  # The leader may admit it before the next report.
                 versions.append(state.current_version)
             self.served_version = max([self.served_version, *versions])
         if state.current_version < self.served_version:  # A restore of the log lowers all hosts.
             newest_version = max(item.state.current_version for item in self.reports.values())
             self.served_version = min(self.served_version, max(newest_version, head_version))
+
+    def remove_report(self, address: str) -> None:
+        state = self.reports.pop(address).state
+        self.has_lost_leader |= bool(state.linked_leader_addresses) and not state.partition.index
+        self.follower_addresses.discard(address)
 
     def list_eligible_hosts(self) -> list[HostReport]:
         """Omit a host whose process would admit an older version if it became the leader (P3)."""
@@ -198,11 +205,12 @@ class _Replica:
             item: report
             for report in self.reports.values()
             if report.state.partition == leader.state.partition
-            and report.state.current_version >= self.served_version
             for item in _list_responsive_addresses(report)
         }
         candidates[address] = leader
-        address = self.failover.select_leader(address, candidates, members, now_seconds)
+        address = self.failover.select_leader(
+            address, candidates, members, self.served_version, now_seconds
+        )
         return candidates[address], address
 
 
@@ -255,8 +263,7 @@ class ReplicaPlanner:
 
     def remove_host(self, address: str) -> None:
         if key := self._keys.pop(address):
-            del self._replicas[key].reports[address]
-            self._replicas[key].follower_addresses.discard(address)
+            self._replicas[key].remove_report(address)
             self._changed_keys[key] = None
         else:
             self._planner.remove_host(address)
@@ -296,7 +303,7 @@ class ReplicaPlanner:
         failover_times = {
             key: replica.failover.deadline_seconds
             for key, replica in self._replicas.items()
-            if replica.failover.deadline_seconds < math.inf
+            if now_seconds < replica.failover.deadline_seconds < math.inf
         }
         self._changed_keys = dict.fromkeys([*takeover_times, *failover_times])
         result = self._planner.update_plans(
