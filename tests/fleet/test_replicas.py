@@ -361,3 +361,13 @@ def test_publishes_do_not_delay_the_failover_from_a_leader_that_only_some_member
             planner.update_host(report, is_follower=True, adopts_plan=False)
         assert planner.update_plans((), now_seconds=now_seconds).next_planning_seconds > now_seconds
         assert planner.get_leader_address("a2:1") == ("a0x:2" if now_seconds == 11 else "a0:2")
+
+
+def test_unlinked_leader_is_withdrawn_once_the_origin_learns_of_a_newer_head():
+    member = create_report("a", 1, {2: 0})
+    leaders = create_report("a", 0, {1: 0}), create_report("a", 0, {2: 0}, suffix="x")
+    planner = create_planner(member, *leaders)
+    for head_version, expected_address in ((1, "a0:2"), (2, "a0x:2")):
+        planner.update_host(member, is_follower=True, adopts_plan=False, head_version=head_version)
+        planner.update_plans((), is_roster_complete=False)
+        assert planner.get_leader_address(member.address) == expected_address

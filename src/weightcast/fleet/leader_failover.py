@@ -30,13 +30,16 @@ class LeaderFailover:
         `ranked_address`. After the deadline, the first whose host has `min_version` takes over.
         """
         is_impaired = bool(_list_standbys(ranked_address, candidates, members))
-        if not (is_impaired and self._address in candidates):
+        eligible_addresses = {
+            a for a, host in candidates.items() if host.state.current_version >= min_version
+        }
+        if not (is_impaired and self._address in eligible_addresses | {ranked_address}):
             self._address, self.deadline_seconds = ranked_address, math.inf
         if not (standbys := _list_standbys(self._address, candidates, members)):
             self.deadline_seconds = math.inf
         elif self.deadline_seconds == math.inf:
             self.deadline_seconds = now_seconds + FAILOVER_TIMEOUT_SECONDS
-        standbys = [a for a in standbys if candidates[a].state.current_version >= min_version]
+        standbys = [address for address in standbys if address in eligible_addresses]
         if standbys and now_seconds >= self.deadline_seconds:
             self._address = min(standbys, key=lambda address: (address < self._address, address))
             self.deadline_seconds = now_seconds + FAILOVER_TIMEOUT_SECONDS
