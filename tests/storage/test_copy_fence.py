@@ -1,11 +1,12 @@
 """The takeover of an archive by a cluster's backup or by a new cluster, on a directory."""
 
 import asyncio
+import shutil
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from tests.storage.test_archive_consistency import back_up_origins, start_copy
+from tests.storage.test_archive_consistency import back_up_origins, read_replica_state, start_copy
 from tests.support.cluster import wait_until
 from tests.support.log_scenarios import create_entry
 from weightcast.archive.objects import ownership
@@ -18,6 +19,7 @@ from weightcast.errors import (
     PublisherFencedError,
     StorageUnavailableError,
 )
+from weightcast.log.lease_file import create_table_id
 from weightcast.log.messages import LeaseRecord
 from weightcast.origin import copy_fence, log_archiver
 from weightcast.origin.copy_fence import CopyFence
@@ -52,6 +54,53 @@ async def create_refused_fence(bucket, origins="def"):
 
 async def test_copy_with_a_common_address_is_refused(bucket):
     await create_refused_fence(bucket, "ade")
+
+
+async def test_copy_at_the_same_addresses_is_refused(bucket):
+    await create_refused_fence(bucket, "abc")
+
+
+async def test_refused_copy_at_the_same_addresses_reports_the_original(bucket):
+    assert await (await create_refused_fence(bucket, "abc")).take_ownership()
+
+
+async def test_origin_watches_no_heartbeat_of_its_own_directory(bucket, tmp_path):
+    ownership.write_heartbeat(bucket, 0, "cluster", "a,b,c", [], create_table_id(tmp_path))
+    fence = CopyFence(ObjectCatalog(bucket), "cluster", "abc", create_table_id(tmp_path))
+    assert not await fence.take_ownership()
+    assert not copy_fence.asyncio.sleep.called
+
+
+def test_backup_is_refused_while_its_origin_writes_heartbeats_elsewhere(start_archive):
+    archive = start_archive(origin_count=1)
+    archive.publish_dense()
+    back_up_origins(archive)
+    (origin,) = archive.origins
+    origin.kill()
+    heartbeat = ownership.read_heartbeat(archive.bucket, 0)
+    origin.data_directory.rename(f"{origin.data_directory}.original")
+    shutil.copytree(f"{origin.data_directory}.backup", origin.data_directory)
+    origin.start()
+
+    def is_refused():
+        identity = heartbeat.cluster_id, heartbeat.addresses
+        ownership.write_heartbeat(archive.bucket, 0, *identity, [], heartbeat.lease_table_id)
+        return "stop one of the two" in origin.read_log()
+
+    wait_until(is_refused)
+    assert not read_replica_state(archive, 0).is_active
+
+
+def test_replacement_in_a_running_cluster_watches_no_heartbeat(start_archive):
+    archive = start_archive()
+    archive.publish_dense()
+    archive.wait_for_origins()
+    origin = archive.origins[0]
+    origin.kill()
+    origin.data_directory.rename(f"{origin.data_directory}.original")
+    origin.start()
+    archive.wait_for_origins()
+    assert not archive.bucket.list_objects("owners")  # A watch writes its probe there.
 
 
 async def test_copy_does_not_take_over_while_writes_fail(bucket, monkeypatch):

@@ -54,6 +54,17 @@ def get_marker_pattern(directory: Path) -> str:
     return f"{MARKER_DIRECTORY}/{_MARKER_PREFIX}{_hash_path(directory).hex()}*"
 
 
+def create_table_id(directory: Path) -> str:
+    """Return a new ID whose prefix is equal only for this `directory` in this boot."""
+    status = directory.stat()
+    directory_id = blake3(f"{read_boot_id()} {status.st_dev} {status.st_ino}".encode()).hexdigest(8)
+    return f"{directory_id}-{secrets.token_hex(16)}"
+
+
+def get_directory_id(table_id: str) -> str:
+    return table_id.partition("-")[0]
+
+
 def _compute_checksum(directory: Path, body: bytes) -> bytes:
     """It covers the log file's inode and change time, so it fails in a copy of `directory`."""
     status = (directory / LOG_FILE_NAME).stat()

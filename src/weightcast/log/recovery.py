@@ -67,6 +67,7 @@ class Recovery:
         self._replica = replica
         self._peer_indexes = [i for i in range(replica.origin_count) if i != own_index]
         self._majority_count = get_majority_count(replica.origin_count)
+        self.has_found_active_quorum = False  # As of the last `wait_for_peers`.
 
     def recover_state(self) -> Operation[None]:
         """Return when the replica may be stored and activated. No timeout overrides the rule."""
@@ -121,7 +122,8 @@ class Recovery:
         """Return the incarnations of enough peers to recover from."""
         while True:
             states = yield from self._read_states(self._peer_indexes)
-            if self._select_peers(states) is not None:
+            if (selection := self._select_peers(states)) is not None:
+                self.has_found_active_quorum = self._has_active_quorum(selection[1])
                 return {index: state.incarnation for index, state in states.items()}
             self._replica.inactive_reason = self._describe_wait(states)
             yield Backoff(self._replica.inactive_reason)

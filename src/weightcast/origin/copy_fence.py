@@ -1,14 +1,15 @@
-"""Keeps a cluster and its backup at other addresses, which share a cluster_id, apart."""
+"""Keeps a cluster and its backup, which share a cluster_id, apart."""
 
 import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 from blake3 import blake3
 
 from weightcast.archive.objects import ownership
 from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.errors import ConfigurationError, InsufficientSpaceError
+from weightcast.log.lease_file import get_directory_id
 from weightcast.log.rounds import get_majority_count
 from weightcast.system.runtime import get_boot_seconds
 
@@ -20,6 +21,7 @@ class CopyFence:
         cluster_id: str,
         origins: Sequence[str],
         lease_table_id: str | None = None,
+        origin_index: int = 0,
     ) -> None:
         """A heartbeat with `lease_table_id` is this origin's own, even with another origin list."""
         self.addresses = ",".join(origins)
@@ -28,6 +30,8 @@ class CopyFence:
         self._cluster_id = cluster_id
         self._origins = frozenset(origins)
         self._lease_table_id = lease_table_id
+        self._origin_index = origin_index
+        self._stopped_heartbeats: set[ownership.Heartbeat] = set()  # With this origin's address.
         self._predecessors: set[frozenset[str]] = set()  # The origin lists that this one replaces.
         self._owner_addresses = ""  # As of the last read.
         self._read_seconds = -math.inf  # The boot time at the start of that read.
@@ -47,10 +51,11 @@ class CopyFence:
                 f"archive {self._bucket.url}, so these origins can change nothing more"
             )
 
-    async def take_ownership(self) -> bool:
+    async def take_ownership(self, *, has_active_quorum: bool = False) -> bool:
         """Call it at each start. Return whether a copy has run since this cluster last did.
 
-        Raises ConfigurationError while any origin of a copy runs.
+        Raises ConfigurationError while any origin of a copy runs. With `has_active_quorum`, the
+        peers have already found that none has the same addresses.
         """
         if self._has_seen_running_copy and await self._read_addresses(
             self._get_replacement_marker_name(self._origins)
@@ -60,7 +65,9 @@ class CopyFence:
         if heartbeats := await self._read_copy_heartbeats():
             # A peer may overwrite the owner during the watch.
             self._record_predecessors(await self._read_addresses(self._cluster_id), heartbeats)
-            await self._watch_heartbeats(heartbeats)
+            await self._watch_heartbeats(heartbeats, self._read_copy_heartbeats)
+        if not has_active_quorum:
+            await self._watch_own_address()
         await self._read_owner()
         self._record_predecessors(self._owner_addresses, heartbeats)
         self._is_takeover_due = bool(self._predecessors)
@@ -96,13 +103,36 @@ class CopyFence:
         """The object exists once another origin list has taken over from `origins`."""
         return f"{self._cluster_id}.{blake3(','.join(sorted(origins)).encode()).hexdigest(16)}"
 
-    async def _watch_heartbeats(self, heartbeats: set[ownership.Heartbeat]) -> None:
+    async def _watch_own_address(self) -> None:
+        """A copy in another network can have the same origin list."""
+        if heartbeats := await self._read_same_address_heartbeats() - self._stopped_heartbeats:
+            await self._watch_heartbeats(heartbeats, self._read_same_address_heartbeats)
+            self._stopped_heartbeats = heartbeats
+
+    async def _read_same_address_heartbeats(self) -> set[ownership.Heartbeat]:
+        """Omit one from this origin's data directory: the lock shows that its writer has ended."""
+        heartbeat = await self._catalog.call_storage(
+            ownership.read_heartbeat, self._bucket, self._origin_index
+        )
+        own_directory_id = get_directory_id(self._lease_table_id or "")
+        is_foreign = (
+            heartbeat.cluster_id == self._cluster_id
+            and not self._is_copy(heartbeat.addresses)
+            and get_directory_id(heartbeat.lease_table_id) != own_directory_id
+        )
+        return {heartbeat} if is_foreign else set()
+
+    async def _watch_heartbeats(
+        self,
+        heartbeats: set[ownership.Heartbeat],
+        read_heartbeats: Callable[[], Awaitable[set[ownership.Heartbeat]]],
+    ) -> None:
         """Each step writes and reads, so that an outage of the storage does not count as a stop."""
         # After an outage, a running origin needs some seconds to repeat its write.
         for _ in range(ownership.HEARTBEAT_TIMEOUT_SECONDS * (1 + self._has_seen_running_copy)):
             await self._try_writing_addresses(f"{self._cluster_id}.probe")
             await asyncio.sleep(1)
-            if new_heartbeats := await self._read_copy_heartbeats() - heartbeats:
+            if new_heartbeats := await read_heartbeats() - heartbeats:
                 self._has_seen_running_copy = self._has_copy_run = True
                 self._is_takeover_due = False
                 addresses = new_heartbeats.pop().addresses

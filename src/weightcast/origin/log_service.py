@@ -26,7 +26,7 @@ from weightcast.log import messages
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import ClusterSettings, LogEntry, get_version
 from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT, EvictedEntriesError
-from weightcast.log.lease_file import consume_leases, save_leases
+from weightcast.log.lease_file import consume_leases, create_table_id, save_leases
 from weightcast.log.lease_holder import USABLE_LEASE_FRACTION
 from weightcast.log.reads import read_page
 from weightcast.log.recovery import Recovery, catch_up, record_checkpoint, resolve_next_version
@@ -102,7 +102,7 @@ class LogService:
         self._peers = peers
         self._data_directory = data_directory
         saved_leases, table_id = consume_leases(data_directory)
-        self.lease_table_id = table_id or secrets.token_hex(16)
+        self.lease_table_id = table_id or create_table_id(data_directory)
         self._has_loaded_leases = saved_leases is not None
         self._storage = storage = LogStorage(data_directory)
         if (settings := storage.acceptor.settings) and settings.origin_count != len(peers):
@@ -121,6 +121,7 @@ class LogService:
             evicted=storage.evicted,
             saved_leases=saved_leases,
         )
+        self._recovery = Recovery(self._replica, self._own_index)
         self._storage_thread = ThreadPool(1, thread_name_prefix="log-storage")
         self._storage_lock = asyncio.Lock()
         self._saved_acceptor = storage.acceptor
@@ -147,6 +148,11 @@ class LogService:
     def is_active(self) -> bool:
         """Whether recovery has finished. Until then the other properties may be outdated."""
         return self._replica.is_active
+
+    @property
+    def has_found_active_quorum(self) -> bool:
+        """Whether this origin joins a running cluster, rather than starts with its peers."""
+        return self._recovery.has_found_active_quorum
 
     @property
     def inactive_reason(self) -> str:
@@ -482,7 +488,7 @@ class LogService:
                 await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
 
     async def _wait_for_peers(self) -> None:
-        waiting = Recovery(self._replica, self._own_index).wait_for_peers()
+        waiting = self._recovery.wait_for_peers()
         await run_operation(
             self._peers, waiting, "recover", RECOVERY_ATTEMPT_SECONDS, self._log_wait
         )
@@ -491,7 +497,7 @@ class LogService:
     async def _recover_from_peers(self) -> None:
         await run_operation(
             self._peers,
-            Recovery(self._replica, self._own_index).recover_state(),
+            self._recovery.recover_state(),
             "recover",
             RECOVERY_ATTEMPT_SECONDS,
             self._log_wait,

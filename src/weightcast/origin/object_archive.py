@@ -85,7 +85,11 @@ class ObjectArchive:
         self._origin_index = origin_index
         self._cluster_id = settings.cluster_id
         self._fence = CopyFence(
-            self.catalog, settings.cluster_id, peers.config.origins, log.lease_table_id
+            self.catalog,
+            settings.cluster_id,
+            peers.config.origins,
+            log.lease_table_id,
+            origin_index,
         )
         self._is_storage_reachable = True  # As of the last heartbeat or successful scan.
         self._heartbeat_error: WeightcastError | None = None  # Of the last one.
@@ -135,7 +139,9 @@ class ObjectArchive:
 
     async def import_archive(self) -> None:
         try:
-            if has_copy_run := await self._fence.take_ownership():
+            if has_copy_run := await self._fence.take_ownership(
+                has_active_quorum=self._log.has_found_active_quorum
+            ):
                 self._log.assume_unknown_hosts()
             await self._archiver.import_log()
             await self._archiver.import_revocations()
