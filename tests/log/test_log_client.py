@@ -8,6 +8,13 @@ import sqlite3
 import msgspec
 import pytest
 
+from tests.log.test_abandoned_log import (
+    append_everywhere,
+    replace_directory,
+    restore_backup,
+    start_origins,
+    stop_origins,
+)
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, run_log_origins
 from weightcast.errors import (
@@ -33,6 +40,38 @@ from weightcast.transport.router import Role
 async def origins(tmp_path):
     async with run_log_origins(tmp_path) as running:
         yield running
+
+
+async def test_epoch_that_a_restore_has_reassigned_stays_fenced_after_a_restart(origins):
+    await restore_backup(origins)
+    survivor = await append_everywhere(origins)
+    await stop_origins(origins, 0, 1, 2)
+    for index in range(3):
+        replace_directory(origins, index, "backup")
+    await start_origins(origins, 0, 1, 2)
+    successor = await append_everywhere(origins)
+    assert successor.epoch == survivor.epoch
+    for index in range(3):
+        await origins.stop_origin(index, erase_data=True)
+        await start_origins(origins, index)
+    await stop_origins(origins, 0, 1, 2)
+    await start_origins(origins, 0, 1, 2)
+    with pytest.raises(PublisherFencedError, match="since a restore"):
+        await survivor.append("survivor")
+    assert (await successor.append("successor")).version == 2
+
+
+async def test_grant_of_a_minority_to_another_publisher_fences_none(origins):
+    rival = messages.AcquireEpoch("cluster", 1, "rival")
+    await origins.connect()[0].call(rival, messages.Vote, timeout_seconds=60)
+    await stop_origins(origins, 0)
+    appender = await Appender(origins).take_over()
+    assert appender.epoch == rival.epoch
+    await start_origins(origins, 0)
+    await stop_origins(origins, 1)
+    await origins.stop_origin(2, erase_data=True)
+    await start_origins(origins, 1, 2)
+    assert (await appender.append("first")).version == 1
 
 
 @pytest.mark.parametrize("origin_count", [1, 2, 3, 5])

@@ -94,6 +94,28 @@ def test_publishers_with_earlier_clocks_take_different_epochs(restore_origins, m
     test_publisher_that_starts_after_the_restore_fences_the_survivor(restore_origins)
 
 
+def test_learners_that_draw_the_same_epoch_fence_each_other(restore_origins, monkeypatch):
+    monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
+    monkeypatch.setattr(private_random, "randint", min)
+    test_publisher_that_starts_after_the_restore_fences_the_survivor(restore_origins)
+
+
+def test_survivor_with_the_same_epoch_supersedes_no_upload(restore_origins, monkeypatch):
+    monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
+    monkeypatch.setattr(private_random, "randint", min)
+    with Publisher() as survivor, Publisher() as new_publisher:
+        for step in (2, 3, 4):
+            survivor.publish(create_weights(step))
+        restore_origins()
+        assert new_publisher.publish(create_weights(5)).version == 2
+        with monkeypatch.context() as patch:
+            patch.setattr(LogClient, "append", append := Mock(side_effect=AssertionError))
+            with pytest.raises(weightcast.PublisherFencedError):
+                survivor.publish(create_weights(6))
+        assert not append.called
+        assert new_publisher.publish(create_weights(7)).version == 3
+
+
 def test_late_upload_of_a_lost_epoch_fences_no_publisher(cluster):
     async def begin_uploads():
         manifest = Manifest("0" * 32, (FileSpec("file", 1),), MIN_CHUNK_SIZE)

@@ -3,6 +3,7 @@
 import secrets
 import time
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -50,7 +51,15 @@ class LogClient:
     async def read_head(
         self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     ) -> LogEntry | None:
-        return await self._run(reads.read_head, _READ_DESCRIPTION, timeout_seconds)
+        read = reads.read_head
+        if self._epoch is not None:
+            read = partial(read, on_tails=self._epoch.observe_tails)
+        return await self._run(read, _READ_DESCRIPTION, timeout_seconds)
+
+    def raise_if_epoch_is_reassigned(self) -> None:
+        """Raise PublisherFencedError if `read_head` has found another publisher with this epoch."""
+        if self._epoch is not None:
+            self._epoch.raise_if_reassigned()
 
     async def read_entries(
         self, first_version: int = 1, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
@@ -125,7 +134,9 @@ class LogClient:
     ) -> int:
         """Fence every earlier publisher. Read the head afterward: they may have moved it."""
         self._epoch = await self._run(
-            lambda quorum: proposer.acquire_epoch(quorum, min_epoch, increment),
+            lambda quorum: proposer.acquire_epoch(
+                quorum, min_epoch, increment, secrets.token_hex(16)
+            ),
             "acquire a publisher epoch",
             timeout_seconds,
         )
@@ -186,13 +197,10 @@ class LogClient:
         start_time = time.monotonic()
         quorum = Quorum(await self.read_settings(timeout_seconds=timeout_seconds))
         remaining_seconds = timeout_seconds - (time.monotonic() - start_time)
-        may_skip_prepare = (
-            self._epoch is not None
-            and self._epoch.number == epoch
-            and self._epoch.claim_first_round(entry.version)
-        )
+        own_epoch = self._epoch if self._epoch and self._epoch.number == epoch else None
+        may_skip_prepare = own_epoch is not None and own_epoch.claim_first_round(entry.version)
         attempt = proposer.Proposer(quorum, epoch, expected_head, secrets.token_hex(16))
-        operation = attempt.append_entry(entry, may_skip_prepare)
+        operation = attempt.append_entry(entry, may_skip_prepare, own_epoch)
         try:
             description = f"commit version {entry.version}"
             return await run_operation(self._origins, operation, description, remaining_seconds)

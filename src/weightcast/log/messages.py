@@ -41,6 +41,13 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     incarnations: tuple[str, ...] = ()
 
 
+class EpochGrant(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """Origins that have lost an epoch in a restore can grant its number to another publisher."""
+
+    epoch: int
+    publisher_id: str
+
+
 class AcceptorState(msgspec.Struct, frozen=True):
     """What a replica stores besides its chosen entries. Only `head + 1` can be undecided."""
 
@@ -51,6 +58,7 @@ class AcceptorState(msgspec.Struct, frozen=True):
     revoked_versions: tuple[int, ...] = ()  # Ascending.
     discarded: Ballot = Ballot()  # No proposal with a lower ballot is ever chosen.
     checkpoint: Checkpoint = Checkpoint()  # Its version is stored on the same disk.
+    epoch_grants: tuple[EpochGrant, ...] = ()  # The last one, or several that recovery has merged.
 
 
 class LeaseRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -92,6 +100,7 @@ class ClusterRequest(msgspec.Struct, frozen=True):
 
 class AcquireEpoch(ClusterRequest, frozen=True):
     epoch: int
+    publisher_id: str = ""
 
 
 class Prepare(ClusterRequest, frozen=True):
@@ -162,6 +171,7 @@ class LogTail(msgspec.Struct, frozen=True):
     accepted_version: int
     revoked_versions: tuple[int, ...] = ()
     has_granted_epoch: bool = False  # Since the start of the replica's process.
+    epoch_grants: tuple[EpochGrant, ...] = ()
 
 
 class ReadEntries(ClusterRequest, frozen=True):

@@ -16,6 +16,8 @@ from weightcast.log.messages import (
     Ballot,
     Commit,
     DiscardProposals,
+    EpochGrant,
+    LogTail,
     Outcome,
     Prepare,
     Proposal,
@@ -43,6 +45,21 @@ class PublisherEpoch:
 
     number: int
     first_unused_version: int
+    publisher_id: str = ""
+    is_reassigned: bool = False  # Since a restore, another publisher has the same `number`.
+
+    def observe_tails(self, tails: Iterable[LogTail]) -> None:
+        """`tails` are a majority's, so without a restore one has this grant or a later one."""
+        grants = [grant for tail in tails for grant in tail.epoch_grants]
+        if grants and max(grants).epoch == self.number:
+            self.is_reassigned |= EpochGrant(self.number, self.publisher_id) not in grants
+
+    def raise_if_reassigned(self) -> None:
+        if self.is_reassigned:
+            raise PublisherFencedError(
+                f"a newer publisher has taken this one's epoch={self.number} since a restore of "
+                "the origins"
+            )
 
     def claim_first_round(self, version: int) -> bool:
         """Return whether round 0 is free for `version`. A ballot carries one value only."""
@@ -52,18 +69,18 @@ class PublisherEpoch:
 
 
 def acquire_epoch(
-    quorum: Quorum, min_epoch: int = 1, increment: int = 1
+    quorum: Quorum, min_epoch: int = 1, increment: int = 1, publisher_id: str = ""
 ) -> Operation[PublisherEpoch]:
     """Take `min_epoch` if it exceeds the current epoch, or else add `increment` to that."""
     while True:
         tails = yield from read_majority_tails(quorum)
         current_epoch = max(tail.epoch for tail in tails)
         epoch = min_epoch if min_epoch > current_epoch else current_epoch + increment
-        request = AcquireEpoch(quorum.cluster_id, epoch)
+        request = AcquireEpoch(quorum.cluster_id, epoch, publisher_id)
         votes = yield from quorum.request_votes(request)
         if (yield from quorum.confirm_votes(request, votes)):
             accepted_version = max(vote.accepted_version for vote in select_granted(votes).values())
-            return PublisherEpoch(request.epoch, accepted_version + 1)
+            return PublisherEpoch(request.epoch, accepted_version + 1, publisher_id)
         yield Backoff(f"no majority granted epoch {request.epoch}", is_contended=True)
 
 
@@ -94,7 +111,9 @@ class Proposer:
         self.has_discarded = False  # Whether a majority has granted DiscardProposals.
         self.chosen: LogEntry | None = None
 
-    def append_entry(self, entry: LogEntry, may_skip_prepare: bool) -> Operation[LogEntry]:
+    def append_entry(
+        self, entry: LogEntry, may_skip_prepare: bool, own_epoch: PublisherEpoch | None = None
+    ) -> Operation[LogEntry]:
         """Return the chosen entry with the request_id of `entry`.
 
         PublisherFencedError, HeadChangedError and VersionUnavailableError mean that `entry` is
@@ -102,6 +121,9 @@ class Proposer:
         """
         # One round trip without a disk write, after which fencing is a certain failure.
         tails = yield from read_majority_tails(self._quorum)
+        if own_epoch is not None:
+            own_epoch.observe_tails(tails)
+            own_epoch.raise_if_reassigned()
         log_epoch = max(tail.epoch for tail in tails)
         if log_epoch < self._epoch and any(tail.has_granted_epoch for tail in tails):
             raise PublisherFencedError(

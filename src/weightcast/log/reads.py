@@ -1,6 +1,7 @@
 """Operations that read the log. They change nothing, so the fleet token is enough. No I/O."""
 
 from collections import Counter
+from collections.abc import Callable, Iterable
 
 from weightcast.errors import ConfigurationError
 from weightcast.log.entry import ClusterSettings, LogEntry, get_version
@@ -65,7 +66,9 @@ def is_head_decided(quorum: Quorum, tails: dict[int, LogTail]) -> bool:
     return count >= quorum.majority_count
 
 
-def read_head(quorum: Quorum) -> Operation[LogEntry | None]:
+def read_head(
+    quorum: Quorum, on_tails: Callable[[Iterable[LogTail]], None] = lambda _: None
+) -> Operation[LogEntry | None]:
     """Return the latest entry, linearizably. The origins resolve an undecided one meanwhile."""
     request = ReadTail(quorum.cluster_id)
     while True:
@@ -73,6 +76,7 @@ def read_head(quorum: Quorum) -> Operation[LogEntry | None]:
             request, LogTail, quorum.indexes, lambda tails: is_head_decided(quorum, tails)
         )
         if is_head_decided(quorum, tails):
+            on_tails(tails.values())
             return get_highest_head(tails)
         if quorum.has_majority(tails):
             yield Backoff(f"version {get_version(get_highest_head(tails)) + 1} is undecided")

@@ -211,6 +211,7 @@ class Replica:
         acceptors = [self.acceptor]
         acceptors += [s.acceptor for s in states if s.page.head_version == self.head_version]
         proposals = [acceptor.accepted for acceptor in acceptors if acceptor.accepted]
+        grants = set(self.acceptor.epoch_grants).union(*(s.acceptor.epoch_grants for s in states))
         self.acceptor = AcceptorState(
             settings,
             epoch=max([self.acceptor.epoch, *(state.acceptor.epoch for state in states)]),
@@ -219,6 +220,7 @@ class Replica:
             revoked_versions=self.acceptor.revoked_versions,
             discarded=max(acceptor.discarded for acceptor in acceptors),
             checkpoint=self.acceptor.checkpoint,
+            epoch_grants=tuple(sorted(g for g in grants if g.epoch == max(grants).epoch)),
         )
         own_leases = self.leases.get_records()
         self.leases = LeaseTable(settings.lease_seconds, self._clock)
@@ -274,8 +276,8 @@ class Replica:
                     known_versions = set(self.acceptor.revoked_versions).intersection(versions)
                     self._record_host(holder_id, tuple(known_versions))
                 return None
-            case messages.AcquireEpoch(_, epoch):
-                return self._grant_epoch(epoch)
+            case messages.AcquireEpoch(_, epoch, publisher_id):
+                return self._grant_epoch(epoch, publisher_id)
             case messages.Prepare(_, ballot, parent):
                 return self._check_ballot(ballot, parent) or self._promise_ballot(ballot)
             case messages.Accept(_, proposal, parent, is_completion):
@@ -299,6 +301,7 @@ class Replica:
                     self.accepted_version,
                     self.acceptor.revoked_versions,
                     self._has_granted_epoch,
+                    self.acceptor.epoch_grants,
                 )
             case messages.ReadEntries(_, first_version, last_version):
                 return self._get_page(first_version, last_version)
@@ -321,10 +324,11 @@ class Replica:
             self.learn_entry(entry)
         self._highest_chosen_version = max(self._highest_chosen_version, entry.version)
 
-    def _grant_epoch(self, epoch: int) -> Vote:
+    def _grant_epoch(self, epoch: int, publisher_id: str) -> Vote:
         if epoch <= self.acceptor.epoch:
             return self._create_vote(Outcome.PREEMPTED)
-        self.acceptor = replace(self.acceptor, epoch=epoch)
+        grants = (messages.EpochGrant(epoch, publisher_id),)
+        self.acceptor = replace(self.acceptor, epoch=epoch, epoch_grants=grants)
         self._has_granted_epoch = True
         return self._create_vote(Outcome.GRANTED)
 

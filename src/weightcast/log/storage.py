@@ -26,7 +26,7 @@ from weightcast.system.directories import sync_directory
 
 logger = logging.getLogger(__name__)
 
-LOG_FORMAT_VERSION = 4  # Earlier formats have the same tables, and records with fewer fields.
+LOG_FORMAT_VERSION = 5  # Earlier formats have the same tables, and records with fewer fields.
 LOG_FILE_NAME = "log.sqlite3"
 _SCHEMA = """
 CREATE TABLE acceptor (

@@ -433,7 +433,9 @@ class LogService:
         versions = tuple(
             v for v in acceptor.revoked_versions if v < last_version or v in saved.revoked_versions
         )
-        state = replace(acceptor if count else saved, epoch=acceptor.epoch)
+        state = replace(
+            acceptor if count else saved, epoch=acceptor.epoch, epoch_grants=acceptor.epoch_grants
+        )
         return replace(state, revoked_versions=versions), entries[:count]
 
     async def _save_full_page(self) -> None:
