@@ -7,6 +7,7 @@ import pytest
 
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, LogOrigins, run_log_origins
+from weightcast.log.lease_file import consume_leases
 from weightcast.origin import log_service
 from weightcast.origin.log_service import LogService
 
@@ -82,6 +83,18 @@ async def test_origin_with_an_abandoned_log_stays_inactive(
         assert await appender.client.read_head() == appender.head
 
 
+async def test_abandoned_disk_without_a_checkpoint_stays_inactive(tmp_path, monkeypatch):
+    monkeypatch.setattr(log_service, "record_checkpoint", skip_checkpoint)
+    async with run_log_origins(tmp_path) as origins:
+        await restore_backup(origins)
+        await stop_origins(origins, 0, 1)
+        consume_leases(origins.directories[1])
+        replace_directory(origins, 0, "abandoned")
+        await origins.start_origin(0)
+        await start_origins(origins, 1)
+        assert origins.services[1].head.version == 1
+
+
 async def test_origins_wait_if_no_majority_shows_which_log_is_abandoned(tmp_path):
     async with run_log_origins(tmp_path) as origins:
         await restore_backup(origins)
@@ -104,13 +117,18 @@ async def test_origins_wait_if_no_majority_shows_which_log_is_abandoned(tmp_path
         assert await appender.client.read_head() == appender.head
 
 
-async def test_only_copy_of_a_version_is_kept_if_the_active_peer_has_lagged(tmp_path, monkeypatch):
+@pytest.mark.parametrize("last_started_index", [0, 2])
+async def test_only_copy_of_a_version_is_kept_if_the_active_peer_has_lagged(
+    tmp_path, monkeypatch, last_started_index
+):
     async with run_log_origins(tmp_path) as origins:
         appender = await append_everywhere(origins, "first")
         await wait_until_async(lambda: has_current_checkpoint(origins.services[0]))
         await stop_origins(origins, 2)
         shutil.copytree(origins.directories[2], tmp_path / "old")
         await start_origins(origins, 2)
+        await stop_origins(origins, last_started_index)
+        await start_origins(origins, last_started_index)
         origins.indexes_without_content.add(2)
         monkeypatch.setattr(origins.services[2], "_run_repair", AsyncMock(return_value=False))
         await wait_until_async(lambda: origins.services[2]._run_repair.called)

@@ -59,6 +59,9 @@ class AcceptorState(msgspec.Struct, frozen=True):
     discarded: Ballot = Ballot()  # No proposal with a lower ballot is ever chosen.
     checkpoint: Checkpoint = Checkpoint()  # Its version is stored on the same disk.
     epoch_grants: tuple[EpochGrant, ...] = ()  # The last one, or several that recovery has merged.
+    # Of the process that learned the head, and then of every peer that its recovery read.
+    # Empty unless all peers answered.
+    recovery_incarnations: tuple[str, ...] = ()
 
 
 class LeaseRecord(msgspec.Struct, frozen=True, array_like=True):

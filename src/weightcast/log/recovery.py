@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from weightcast.log.entry import ClusterSettings, LogEntry, get_version
 from weightcast.log.messages import (
+    AcceptorState,
     Checkpoint,
     ConfirmIncarnation,
     LogTail,
@@ -43,12 +44,23 @@ def _have_conflicting_pages(states: Iterable[ReplicaState]) -> bool:
     )
 
 
-def _is_checkpoint_lost(checkpoint: Checkpoint, peers: Iterable[ReplicaState]) -> bool:
+def _get_earlier_version(disk: AcceptorState, head_version: int, peer: ReplicaState) -> int:
+    """Return a version of `disk` that was chosen before the recovery of the active `peer`, or 0."""
+    own, other = disk.recovery_incarnations, peer.acceptor.recovery_incarnations
+    # Of two processes that run at once, the later one reads the earlier one.
+    if own and other and own[0] not in other and other[0] not in own:
+        return head_version
+    return 0 if peer.incarnation in disk.checkpoint.incarnations else disk.checkpoint.version
+
+
+def _has_lost_version(
+    disk: AcceptorState, head_version: int, peers: Iterable[ReplicaState]
+) -> bool:
     """Recovery finds every version that was chosen before it began, unless a restore lost it."""
     return any(
         peer.is_active
-        and peer.incarnation not in checkpoint.incarnations
-        and peer.page.head_version + (peer.acceptor.accepted is not None) < checkpoint.version
+        and peer.page.head_version + (peer.acceptor.accepted is not None)
+        < _get_earlier_version(disk, head_version, peer)
         for peer in peers
     )
 
@@ -90,7 +102,9 @@ class Recovery:
                 replica.inactive_reason = _describe_conflict(replica)
                 yield Backoff(replica.inactive_reason)
                 continue
-            if any(_is_checkpoint_lost(peer.acceptor.checkpoint, peers) for peer in peers):
+            if any(
+                _has_lost_version(peer.acceptor, peer.page.head_version, peers) for peer in peers
+            ):
                 yield Backoff("a peer has not yet found that its log is from before a restore")
                 continue
             for peer in peers:
@@ -101,12 +115,19 @@ class Recovery:
                 if self._has_active_quorum(peers):  # A saved table lacks the later releases.
                     replica.discard_saved_leases()
                 replica.merge_states(settings, peers, has_every_lease)
+                self._record_incarnations(incarnations.values())
                 return
+
+    def _record_incarnations(self, peer_incarnations: Iterable[str]) -> None:
+        replica = self._replica
+        incarnations = (replica.incarnation, *sorted(peer_incarnations))
+        if len(set(incarnations)) == replica.origin_count:
+            replica.acceptor = replace(replica.acceptor, recovery_incarnations=incarnations)
 
     def _is_own_log_abandoned(self, peers: list[ReplicaState]) -> bool:
         """After a restore, a disk can return with chosen entries that the cluster has lost."""
         replica = self._replica
-        if _is_checkpoint_lost(replica.acceptor.checkpoint, peers):
+        if _has_lost_version(replica.acceptor, replica.head_version, peers):
             return True
         conflict_count = sum(map(replica.conflicts_with, peers))
         if not self._has_active_quorum(peers):

@@ -162,6 +162,8 @@ class Replica:
             self.acceptor = replace(
                 self.acceptor, promised=Ballot(), accepted=None, discarded=Ballot()
             )
+            if self.acceptor.recovery_incarnations[:1] != (self.incarnation,):
+                self.acceptor = replace(self.acceptor, recovery_incarnations=())
         elif 0 < entry.version <= self.head_version and not self._matches_entry(entry):
             raise ProtocolError(f"two different entries are chosen as version {entry.version}")
 
