@@ -1,7 +1,9 @@
-# A backup at the same addresses in another network shares the running cluster's archive (open)
+# A backup at the same addresses in another network shared the running cluster's archive
 
 - **Found by:** a model-run developer, as the remainder of [an earlier fix](restored-copy-shared-the-archive.md).
-- **Symptom:** the copy is not refused, so both clusters append to one archive.
-- **Cause:** only the origin list tells a copy from the original.
-- **Why it stays:** no code was tried. A copy from disk snapshots has the same state as the original after a reboot, so a refusal needs a watch of the heartbeats, 7 s, at each such start. That would still not fence an original that was paused during the watch. Fencing needs an owner ID on which the origins agree in recovery, and which a replacement inherits. The case also breaks the manual's assumption of one process for each origin address.
-- **Test:** `test_copy_at_the_same_addresses_is_refused`, as an expected failure.
+- **Symptom:** the copy was not refused, so both clusters appended to one archive.
+- **Cause:** only the origin list told a copy from the original.
+- **Fix:** a heartbeat's table ID begins with a hash of the boot ID and the data directory's inode. A starting origin that finds another prefix in its own heartbeat watches it for 7 s, and stays inactive while it changes. An equal prefix needs no watch, because the directory's lock shows that the writer has ended. Nor does an origin that recovers from an active quorum.
+- **Cost:** 7 s when a majority starts after a reboot, a restore or an upgrade.
+- **What remains:** an original that was paused or cut off during the watch is not fenced. No code was tried for that. An owner object for each address would not do: a fenced origin that restarts among its active peers would take its address back, just as a replacement must. So the origins would have to agree on an owner ID in recovery. The case breaks the manual's assumption of one process for each origin address.
+- **Tests:** in `tests/storage/test_copy_fence.py`, `test_copy_at_the_same_addresses_is_refused` and `test_backup_is_refused_while_its_origin_writes_heartbeats_elsewhere`. The remainder is the expected failure `test_original_that_resumes_after_a_copy_at_its_addresses_is_fenced`.

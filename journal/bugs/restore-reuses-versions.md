@@ -15,3 +15,23 @@
 Origins could sign each revocation with the publish token, so that a surviving host can return it without being trusted. That helps only if a host survives, and only after it
 has reconnected. If the revoked version is the restored head, the fleet would serve nothing, although the manual promises that it serves that head.
 A signed entry could return in the same way, but not the lost entries before it, nor weights that no host holds, and the log has no gaps. Neither was built.
+
+## Proofs for the three tests
+
+Each compares the test's run R with a run N that has no restore. In N, every origin loses power at the moment of the backup and restarts.
+A snapshot keeps inodes and times, and wall clocks may not matter, so the origins start from equal disks and empty memory in both.
+
+| Test | What N requires | Why R must do the same |
+|---|---|---|
+| Version numbers | The next publish gets the backup's head + 1 (LOG-1) | The new learner knows nothing, and the old one sends nothing more. So R gives that number a second time |
+| Revocation | Version 1 stays usable (B3) | `revoke` has returned and sends nothing more. The origins get equal messages, so they report no revocation |
+| Cut-off host | The host admits through 73% of its lease while it reaches no origin (LOG-7) | It receives no message in either run, so it admits in R too. Origins could stay inactive until its lease ends, but then also in N, which ends admission on every connected host |
+
+Survivors cannot close the gap. A run in which one is slow equals, until it speaks, a run in which it has died, where the origins must not wait for it.
+Even when it speaks first, what it knows is not enough:
+
+| Survivor | Knows | Why the origins cannot use it |
+|---|---|---|
+| Agent | Its head's entry, a few versions' weights, the revoked numbers | Unsigned, any holder of the fleet token could raise the head or revoke (SEC-1). Signed, it lacks the entries and weights between the backup and its head (LOG-1, P2). A revocation of the restored head contradicts OPS-1 |
+| Gateway | Version numbers and digests | The same, without weights |
+| `Publisher` | Its last entry and those weights | It may write, but could only fill the lost numbers with other weights, which is the reuse itself. It sees no revocation when it is made |

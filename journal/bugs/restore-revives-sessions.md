@@ -12,3 +12,9 @@
 
 - Ending every earlier session at a restore contradicts `tests/faults/test_restore_faults.py`, which requires a session from before the backup to continue. It would abort open trajectories to refuse turns on deleted ones, which get their own version's weights.
 - Surviving gateways could send their deletions again. Each would keep them for `max_pin_seconds`, 600,000 in all at the brief's rate, and send them on every reconnection. Another gateway could still answer first, and a stopped one sends nothing. It was not built.
+
+## Survivors
+
+The proof holds with them. In the test, the client that deleted the session has ended. One that survives may be paused, and until it speaks the origins
+cannot tell that run from the power loss with a dead gateway, in which another gateway must get the session (LOG-5). Hosts never learn a session's deletion:
+they see only which versions to retain.

@@ -12,19 +12,24 @@ from tests.archive.test_retention import FakeLog, clock  # noqa: F401
 from tests.log.test_abandoned_log import (
     append_everywhere,
     replace_directory,
-    restore_backup,
-    skip_checkpoint,
     start_origins,
     stop_origins,
 )
 from tests.log.test_log_follower import run_host
+from tests.storage.test_copy_fence import bucket  # noqa: F401
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, LogOrigins, run_log_origins
 from tests.support.log_scenarios import create_log
-from weightcast.errors import OperationTimeoutError, VersionUnavailableError, WeightcastError
+from weightcast.archive.objects.catalog import ObjectCatalog
+from weightcast.errors import (
+    ConfigurationError,
+    OperationTimeoutError,
+    VersionUnavailableError,
+    WeightcastError,
+)
 from weightcast.log.evicted_entries import EvictedEntries
 from weightcast.log.lease_file import consume_leases
-from weightcast.origin import log_service
+from weightcast.origin.copy_fence import CopyFence
 
 
 def mark_open_bug(reason: str) -> pytest.MarkDecorator:
@@ -160,14 +165,31 @@ def test_version_that_no_host_holds_survives_corruption_on_every_origin(start_ar
     assert directory is not None
 
 
-@mark_open_bug("the same disks result if one origin has lagged and another has an old disk")
-async def test_abandoned_disk_without_a_checkpoint_stays_inactive(tmp_path, monkeypatch):
-    monkeypatch.setattr(log_service, "record_checkpoint", skip_checkpoint)
-    async with run_log_origins(tmp_path) as origins:
-        await restore_backup(origins)
-        await stop_origins(origins, 0, 1)
-        consume_leases(origins.directories[1])
+@mark_open_bug("neither a checkpoint nor the recovery has recorded every origin")
+async def test_abandoned_disk_of_five_that_missed_a_peer_stays_inactive(tmp_path):
+    async with run_log_origins(tmp_path, origin_count=5) as origins:
+        appender = await append_everywhere(origins, "first")
+        await stop_origins(origins, 0, 4)
+        shutil.copytree(origins.directories[4], tmp_path / "backup")
+        await start_origins(origins, 0)
+        await appender.append("lost")
+        await wait_until_async(lambda: origins.services[0].head == appender.head)
+        await stop_origins(origins, 0, 1, 2, 3)
+        shutil.copytree(origins.directories[0], tmp_path / "abandoned")
+        for index in range(5):
+            replace_directory(origins, index, "backup")
+        await start_origins(origins, *range(5))
+        await stop_origins(origins, 0, 1, 2)
         replace_directory(origins, 0, "abandoned")
         await origins.start_origin(0)
-        await start_origins(origins, 1)
+        await start_origins(origins, 1, 2)
         assert origins.services[1].head.version == 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="owners are address lists")
+async def test_original_that_resumes_after_a_copy_at_its_addresses_is_fenced(bucket):  # noqa: F811
+    original = CopyFence(ObjectCatalog(bucket), "cluster", "abc", "table")
+    await original.take_ownership()
+    await CopyFence(ObjectCatalog(bucket), "cluster", "abc", "copy").take_ownership()
+    with pytest.raises(ConfigurationError):
+        await original.confirm_ownership()
