@@ -142,6 +142,7 @@ class LogWriter:
             )
             if existing_entry is not None:
                 return LogState(head, existing_entry, self._epoch, request.request_id)
+        self._log.raise_if_epoch_is_reassigned()
         if head is not None and await self._is_newer_epoch(head.publisher_epoch, request):
             raise PublisherFencedError(
                 f"a newer publisher (epoch={head.publisher_epoch}) has published version "

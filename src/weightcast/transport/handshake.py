@@ -8,7 +8,7 @@ import msgspec
 from weightcast.config import ClusterConfig
 from weightcast.transport.router import Role
 
-PROTOCOL_VERSION = 7
+PROTOCOL_VERSION = 8
 NONCE_SIZE = 16
 
 # The first byte that a dialer sends. Neither starts an HTTP request or a TLS record.
