@@ -17,7 +17,7 @@ from weightcast.log.lease_file import LEASE_FILE_NAME, consume_leases
 BLOCKED_IMPORT_PROGRAM = """
 import asyncio
 from weightcast.origin.copy_fence import CopyFence
-CopyFence.take_ownership = lambda _: asyncio.sleep(600)
+CopyFence.take_ownership = lambda _, **options: asyncio.sleep(600)
 from weightcast.cli.main import main; main()
 """
 FAILED_SCAN_PROGRAM = """
