@@ -21,6 +21,7 @@ from weightcast.api.server import SHUTDOWN_TIMEOUT_SECONDS
 from weightcast.api.token_format import decode_token
 from weightcast.api.trajectory import TokenBatch, Trajectory
 from weightcast.config import load_config
+from weightcast.gateway.worker_link import WorkerLink
 
 # The `openai` client marks its completions method as deprecated.
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
@@ -202,6 +203,18 @@ async def test_pins_and_sessions_expire(start_api):
     assert (status, response["error"]["code"]) == (410, "pin_timeout")
     status, response = await api.complete(session_id=session["session_id"], prompt="a")
     assert (status, response["error"]["code"]) == (410, "session_expired")
+
+
+async def test_session_ages_while_its_creator_is_paused_after_the_admission(start_api, monkeypatch):
+    def pause_before_admission(*arguments, function=WorkerLink._handle_admission):
+        time.sleep(1)
+        function(*arguments)
+
+    api = await start_api(agent_count=1, init_arguments=["--max-pin-seconds", "900"])
+    monkeypatch.setattr(WorkerLink, "_handle_admission", pause_before_admission)
+    async with weightcast.Client() as client, client.open_session() as session:
+        status, state = await api.call("GET", f"/v1/sessions/{session.session_id}")
+    assert status == 200 and state["expires_in_seconds"] <= 899
 
 
 async def open_dated_stream(api, server):

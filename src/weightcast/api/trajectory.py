@@ -182,11 +182,20 @@ class Trajectory:
         )
 
     def set_source(
-        self, version: int, digest: str, engine_parameters: dict[str, Any], worker_id: str = ""
+        self,
+        version: int,
+        digest: str,
+        engine_parameters: dict[str, Any],
+        worker_id: str = "",
+        request_seconds: float | None = None,
     ) -> None:
-        """Record what produces the next tokens, or refuse a source that would mix the output."""
+        """Record what produces the next tokens, or refuse a source that would mix the output.
+
+        A new pin dates from `request_seconds`, the boot time at which a worker was asked: this
+        process may read the admission long after it, when the version is no longer recent.
+        """
         fingerprint = compute_engine_fingerprint(engine_parameters)
-        pin = self.pin or TrajectoryPin(version, digest, get_boot_seconds())
+        pin = self.pin or TrajectoryPin(version, digest, request_seconds or get_boot_seconds())
         if (version, digest) != (pin.version, pin.digest):
             raise RequestRefusedError(
                 f"the worker has {version=} with {digest=}, "

@@ -162,7 +162,7 @@ class Dispatcher:
         self._check_not_revoked(pin.version)
         with _convert_session_errors():
             return await self._sessions.create_session(
-                pin.version, pin.digest, is_evaluation=bool(version)
+                pin.version, pin.digest, is_evaluation=bool(version), age_seconds=pin.age_seconds
             )
 
     async def get_session(self, session_id: str) -> SessionRecord:

@@ -52,6 +52,7 @@ class _Attempt:
     trajectory: Trajectory
     outcome: asyncio.Future[GenerationError | None]  # None on success.
     is_probe: bool
+    start_seconds: float
     is_admitted: bool = False
 
 
@@ -84,7 +85,8 @@ class WorkerLink:
         A probe only pins.
         """
         attempt_id = next(self._attempt_ids)
-        attempt = _Attempt(trajectory, asyncio.get_running_loop().create_future(), is_probe)
+        outcome = asyncio.get_running_loop().create_future()
+        attempt = _Attempt(trajectory, outcome, is_probe, get_boot_seconds())
         if is_probe:
             self._send(link.Probe(attempt_id))
         else:
@@ -244,7 +246,11 @@ class WorkerLink:
         try:
             self._check_cluster(message.cluster_id)
             attempt.trajectory.set_source(
-                message.version, message.digest, message.engine_parameters, self._worker.address
+                message.version,
+                message.digest,
+                message.engine_parameters,
+                self._worker.address,
+                attempt.start_seconds,
             )
         except RequestRefusedError as error:
             self._end_attempt(message.attempt_id, error)

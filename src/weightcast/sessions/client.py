@@ -47,30 +47,39 @@ class SessionClient:
         self._cluster_id = ""
 
     async def create_session(
-        self, version: int, digest: str = "", *, is_evaluation: bool = False
+        self,
+        version: int,
+        digest: str = "",
+        *,
+        is_evaluation: bool = False,
+        age_seconds: float = 0.0,
     ) -> SessionRecord:
-        """Pin `version` for `max_pin_seconds`. `digest` is stored for the caller, unchecked."""
+        """Pin `version` for `max_pin_seconds`. `digest` is stored for the caller, unchecked.
+
+        `age_seconds` is the time since `version` was selected, which counts toward that limit.
+        """
+        creation_seconds = get_boot_seconds() - age_seconds
         cluster_id = await self._read_cluster_id()
         try:
-            return await self._create_session(version, digest, is_evaluation)
+            return await self._create_session(version, digest, is_evaluation, creation_seconds)
         except ConnectionFailedError:
             if await self._read_cluster_id() == cluster_id:
                 raise
-        return await self._create_session(version, digest, is_evaluation)
+        return await self._create_session(version, digest, is_evaluation, creation_seconds)
 
     async def _create_session(
-        self, version: int, digest: str, is_evaluation: bool
+        self, version: int, digest: str, is_evaluation: bool, creation_seconds: float
     ) -> SessionRecord:
         session_id = (EVALUATION_ID_PREFIX if is_evaluation else "") + secrets.token_hex(16)
-        record = SessionRecord(session_id, version, digest, age_seconds=0.0)
         cluster_id = await self._read_cluster_id()
+        record = SessionRecord(session_id, version, digest, get_boot_seconds() - creation_seconds)
         try:
             await self._write_record(cluster_id, record)
         except BaseException:  # No caller will learn the ID, so nothing else would delete it.
             for origin in self._origins:
                 origin.send(WriteSession(cluster_id, SessionRecord(session_id, 0, "", 0.0)))
             raise
-        return record
+        return replace(record, age_seconds=get_boot_seconds() - creation_seconds)
 
     async def get_session(self, session_id: str) -> SessionRecord | None:
         """Return None for an unknown, deleted or expired session. Every later call then does."""
