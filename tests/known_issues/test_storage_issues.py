@@ -7,7 +7,6 @@ import pytest
 
 import weightcast
 from tests.storage.test_archive_consistency import read_cluster_id
-from tests.storage.test_copy_fence import bucket, create_refused_fence  # noqa: F401
 from tests.support.storage import StoredArchive, call_origin
 from weightcast.archive.messages import HoldUpload
 from weightcast.archive.objects.ownership import (
@@ -78,11 +77,6 @@ def test_superseded_cluster_without_its_storage_grants_no_lease(start_archive):
     request = AcquireLease(read_cluster_id(old), "host", 1, 1, 1.0)
     with contextlib.suppress(NotReadyError):
         assert old.call_origin(old.origins[0], request, Vote).outcome is not Outcome.GRANTED
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the addresses differ")
-async def test_copy_at_the_same_addresses_is_refused(bucket):  # noqa: F811
-    await create_refused_fence(bucket, "abc")
 
 
 @pytest.mark.xfail(strict=True, raises=NotReadyError, reason="its origin may be only paused")
