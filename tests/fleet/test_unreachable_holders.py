@@ -144,23 +144,3 @@ def test_training_prefers_a_free_slot_of_a_third_kind_of_engine_to_an_evaluation
         host.engine_fingerprint = fingerprint
     fleet.converge([1, 2], outages=create_outages({"h0:1"}, 2), evaluation_versions={1})
     assert fleet.get_retained()[1:] == [(1,), (2,)]
-
-
-def test_request_continues_if_one_of_two_workers_is_an_unreachable_keeper():
-    fleet = test_engine_planner.Fleet((1, 0), (test_engine_planner.HEAD_VERSION, 0))
-    fleet.run(20.0, [1], outages=create_outages(list(fleet.workers)[:1], 1))
-    assert fleet.start_times
-    assert [worker.loaded_version for worker in fleet.workers.values()] == [HEAD_VERSION, 1]
-    assert len(fleet.start_times) == 2
-
-
-@pytest.mark.parametrize("cause", ["running request", "evaluation", "lagging keeper"])
-def test_unreachable_keeper_of_two_workers_stays_if_its_replacement_would_harm_others(cause):
-    fleet = test_engine_planner.Fleet((1, int(cause == "running request")), (HEAD_VERSION, 0))
-    address = next(iter(fleet.workers))
-    if cause == "lagging keeper":
-        fleet.host_versions[address] = 2
-    evaluation_versions = {1} if cause == "evaluation" else ()
-    outages = create_outages([address], 1)
-    fleet.run(20.0, [1], outages=outages, evaluation_versions=evaluation_versions)
-    assert (fleet.list_keepers(1), fleet.start_times) == ([address], [])

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from tests.fleet import test_engine_planner, test_planner
 from tests.fleet.test_engine_load_eviction import create_load_plan, create_shared_host
 from tests.fleet.test_engine_planner import HEAD_VERSION
-from tests.fleet.test_unreachable_holders import create_outages
 from tests.support.cluster import wait_until_async
 from tests.support.host import (
     RecordingSink,
@@ -88,10 +87,3 @@ async def test_keeper_that_is_too_far_behind_refuses_a_new_evaluation(tmp_path):
         except RequestRefusedError as error:
             refusal_code = error.code
         assert refusal_code == "version_lag_exceeded"
-
-
-@expect_failure("its requests may be unable to move, and one worker must serve the head")
-def test_request_continues_if_one_of_two_workers_is_a_busy_unreachable_keeper():
-    fleet = test_engine_planner.Fleet((1, 1), (HEAD_VERSION, 0))
-    fleet.run(20.0, [1], outages=create_outages(list(fleet.workers)[:1], 1))
-    assert fleet.start_times

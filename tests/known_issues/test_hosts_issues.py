@@ -11,6 +11,8 @@ import pytest
 from tests.agent import test_deferred_update as deferral
 from tests.broadcast import test_schedule_fleet as fleet_model
 from tests.broadcast.test_schedule_fleet import each_update  # noqa: F401
+from tests.fleet import test_engine_planner
+from tests.fleet.test_unreachable_holders import create_outages
 from tests.support.cluster import wait_until_async
 from tests.support.host import (
     create_files,
@@ -162,3 +164,10 @@ def test_an_origin_uploads_at_most_four_copies_when_roots_relay_nothing():
         fleet.run_update()
         upload_counts += (origin.upload_count for origin in fleet.origins)
     assert max(upload_counts) / fleet_model.CHUNK_COUNT <= 4
+
+
+@expect_failure("the unreachable keeper counts, and one worker must serve new requests")
+def test_request_continues_if_one_of_two_workers_is_an_unreachable_keeper():
+    fleet = test_engine_planner.Fleet((1, 0), (test_engine_planner.HEAD_VERSION, 0))
+    fleet.run(20.0, [1], outages=create_outages(list(fleet.workers)[:1], 1))
+    assert fleet.start_times

@@ -10,7 +10,7 @@
 5. Direct requests that were admitted after a newer version's publication are load, but no demand.
 6. If the workers' `engine_parameters` differ, the requests of each kind get their own keepers.
 7. A host that refuses new requests starts no evaluation, so an awaited version gets another keeper.
-   So does one whose keeper a gateway cannot reach. If no worker is left, an idle one is replaced.
+   So does one whose keeper a gateway cannot reach.
 """
 
 import itertools
@@ -219,14 +219,9 @@ class KeeperSelection:
                 self._load_version(version, fingerprint)
         for version, fingerprint, _, holders in demands:
             if version in awaited_versions and holders:
-                is_replaceable = self._is_replaceable(keeper := holders[0], version)
-                if is_replaceable:
-                    self._remove_keeper(keeper)
                 self._add_substitutes(
                     version, fingerprint, holders, version not in unloadable_versions
                 )
-                if is_replaceable:
-                    self._add_keeper(keeper, version)  # It fails only if there is a substitute.
         for version, holders in self._holders.items():
             for engine in holders:
                 if engine.assignment.kept_version and self._is_costly_to_move(engine):
@@ -286,21 +281,6 @@ class KeeperSelection:
         if engine not in self._keepers and self._can_keep(engine, version):
             self._keepers[engine] = version
             self._head_engines.discard(engine)
-
-    def _remove_keeper(self, engine: PlannedEngine) -> None:
-        del self._keepers[engine]
-        if engine.can_serve_head(self._newest_version):
-            self._head_engines.add(engine)
-
-    def _is_replaceable(self, keeper: PlannedEngine, version: int) -> bool:
-        """Return whether it is idle and unreachable, and no further worker can keep `version`."""
-        return (
-            len(self._keepers) == len(self._engines) - 1
-            and self._keepers.get(keeper) == version
-            and version not in self._evaluation_versions
-            and any(outage.version == version for outage in keeper.outages)
-            and not keeper.state.active_count
-        )
 
     def _can_keep(self, engine: PlannedEngine, version: int) -> bool:
         if len(self._keepers) >= len(self._engines) - 1:
