@@ -8,6 +8,9 @@ import pytest
 import safetensors.numpy
 
 from weightcast.archive.fetch import fetch_version
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.log import ArchivedLog, LogRecord
+from weightcast.errors import ConfigurationError
 
 FIXTURE_PATH = Path(__file__).parent / "fixtures/archive-format-1.tar.xz"
 
@@ -30,3 +33,16 @@ async def test_uploads_deltas_and_a_full_copy_are_read(tmp_path, version):
     assert entry.metadata == {"step": version}
     actual = safetensors.numpy.load_file(tmp_path / "files/model.safetensors")
     np.testing.assert_equal(actual, create_weights(version))
+
+
+def test_log_continues_from_format_1_and_refuses_a_later_format(tmp_path):
+    with tarfile.open(FIXTURE_PATH) as fixture:
+        fixture.extractall(tmp_path, filter="data")
+    log = ArchivedLog(Bucket(tmp_path.as_uri()))
+    last = log.find_last_record()
+    assert last == LogRecord(last.number, last.cluster_id, 34, last.entry)
+    assert log.append_record(LogRecord(last.number + 1, "next", 34, None)).format_version == 2
+    assert len(log.read_entries(range(1, 35))) == 34
+    log.restore_record(LogRecord(last.number + 2, "later", 34, None, format_version=3))
+    with pytest.raises(ConfigurationError, match="format_version=3; this release reads 1 to 2"):
+        log.find_last_record()

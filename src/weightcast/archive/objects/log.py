@@ -18,7 +18,7 @@ from weightcast.format.digest import DIGEST_SIZE
 from weightcast.log.entry import LogEntry
 from weightcast.system.threads import ThreadPool
 
-ARCHIVE_FORMAT_VERSION = 1
+ARCHIVE_FORMAT_VERSION = 2  # The segments of format 1 have no parity.
 LOG_PREFIX = "log"
 READ_THREAD_COUNT = 16
 _RECORD_NAME = re.compile(r"[0-9]{12}")
@@ -109,14 +109,16 @@ class ArchivedLog:
         if blake3(body).digest() != content[:DIGEST_SIZE]:
             raise ChecksumMismatchError(f"{location} is corrupt")
         format_version = msgspec.msgpack.decode(body, type=_FormatVersion).format_version
-        if format_version != ARCHIVE_FORMAT_VERSION:
+        if not 1 <= format_version <= ARCHIVE_FORMAT_VERSION:
             raise ConfigurationError(
-                f"{location} has {format_version=}; this release reads {ARCHIVE_FORMAT_VERSION}"
+                f"{location} has {format_version=}; "
+                f"this release reads 1 to {ARCHIVE_FORMAT_VERSION}"
             )
         record = msgspec.msgpack.decode(body, type=LogRecord)
         if _get_name(record.number) != name:
             raise ChecksumMismatchError(f"{location} holds the record of number={record.number}")
-        return record
+        # Records of either format are equal if their content is.
+        return msgspec.structs.replace(record, format_version=ARCHIVE_FORMAT_VERSION)
 
 
 def _encode_record(record: LogRecord) -> bytes:
