@@ -14,12 +14,17 @@ _WINDOW_FLAG_MODEL_PREFIXES = ("qwen", "deepseek_ocr")
 APPLIED_WINDOW_SETTING = "sliding_window (use_sliding_window is ignored)"
 
 
+def _ignores_window_flag(settings: dict[str, Any]) -> bool:
+    if settings.keys() >= {"auto_map", "max_window_layers"}:  # Custom code on a Qwen configuration.
+        return False
+    model_type = str(settings.get("model_type") or "")
+    return bool(model_type) and not model_type.startswith(_WINDOW_FLAG_MODEL_PREFIXES)
+
+
 def flatten_settings(settings: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
     yield f"{prefix}rope_type", "default"
     if settings.get("use_sliding_window") is False:
-        model_type = str(settings.get("model_type") or "")
-        ignores_flag = model_type and not model_type.startswith(_WINDOW_FLAG_MODEL_PREFIXES)
-        if ignores_flag and "sliding_window" in settings:
+        if "sliding_window" in settings and _ignores_window_flag(settings):
             yield prefix + APPLIED_WINDOW_SETTING, settings["sliding_window"]
         settings = settings | {"sliding_window": None}
     for name, value in settings.items():

@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 from pathlib import Path
+from unittest import mock
 
 import aiohttp
 import pytest
@@ -291,30 +292,38 @@ async def test_grammar_that_the_server_cannot_parse_is_refused(tmp_path, host, e
         assert (await complete_request(executor, [1], 64, **fields)).outcome == outcome, fields
 
 
-async def test_grammar_that_crashes_the_server_is_not_retried(
+async def complete_after_restart(executor, list_servers, **fields) -> str:
+    """Return the outcome of a request that ends the server, once another one serves."""
+    (pid,) = list_servers()
+    sink = await complete_request(executor, [1], 8, **fields)
+    await wait_until_async(lambda: pid not in (pids := list_servers()) and pids)
+    await wait_for_serving_version(executor, 1)
+    return sink.outcome
+
+
+async def test_grammar_that_crashes_the_server_twice_is_refused(
     tmp_path, list_servers, host, executor
 ):
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
-    assert list_servers()
-    executor.start(GenerationRequest([1], 2000, parameters={"ignore_eos": True}), RecordingSink())
     schema = {"type": "integer", "minimum": 5, "maximum": 2}
-    assert (
-        await complete_request(executor, [1], 8, json_schema=schema)
-    ).outcome == "invalid_request"
+    for outcome in ("worker_lost", "invalid_request"):
+        request = GenerationRequest([1], 2000, parameters={"ignore_eos": True})
+        executor.start(request, RecordingSink())  # Its failure is noticed at the same time.
+        assert await complete_after_restart(executor, list_servers, json_schema=schema) == outcome
 
 
-async def test_grammar_is_retried_if_the_server_is_killed_during_its_check(
-    tmp_path, list_servers, host, executor, monkeypatch
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGABRT])
+async def test_valid_grammar_is_retried_if_the_server_ends_during_its_check(
+    tmp_path, list_servers, host, executor, signal_number
 ):
     async def kill_and_sample(*arguments):
-        os.kill(list_servers()[0], signal.SIGKILL)
+        os.kill(list_servers()[0], signal_number)
         return await sample_token(*arguments)
 
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
-    sample_token = ServerProbes._sample_token
-    monkeypatch.setattr(ServerProbes, "_sample_token", kill_and_sample)
-    sink = await complete_request(executor, [1], 8, grammar='root ::= "a"')
-    assert sink.outcome == "worker_lost"
+    sample_token, fields = ServerProbes._sample_token, {"grammar": 'root ::= "a"'}
+    with mock.patch.object(ServerProbes, "_sample_token", kill_and_sample):
+        assert (await complete_request(executor, [1], 8, **fields)).outcome == "worker_lost"
 
 
 async def test_rare_fields_and_values_are_applied_or_refused(tmp_path, host, executor):

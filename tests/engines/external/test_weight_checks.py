@@ -452,3 +452,12 @@ def test_disabled_window_counts_if_the_architecture_ignores_the_flag(tmp_path, m
     expectation = pytest.raises(InvalidWeightsError, match="sliding_window")
     with expectation if applied_window else contextlib.nullcontext():
         check_initial_checkpoint(str(tmp_path / "server"), tmp_path / "version")
+
+
+def test_disabled_window_of_a_custom_qwen_configuration_may_become_null(tmp_path):
+    settings = {"model_type": "mimo", "auto_map": {}, "max_window_layers": 2}
+    for name, window in {"server": 4, "version": None}.items():
+        settings |= {"use_sliding_window": False, "sliding_window": window}
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "config.json").write_text(json.dumps(settings))
+    check_initial_checkpoint(str(tmp_path / "server"), tmp_path / "version")

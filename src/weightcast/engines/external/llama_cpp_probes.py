@@ -36,6 +36,9 @@ class ServerProbes:
         self._eos_texts: dict[int, str] | None = None
         # Tells a crash of the server from a signal that ended it. The process's owner sets it.
         self.has_server_crashed: Callable[[], Awaitable[bool]] | None = None
+        # Of grammars during whose last check a server crashed. The owner keeps it across servers.
+        self.suspected_digests: set[bytes] = set()
+        self._first_suspected_digest = b""  # Concurrent checks of it count as one crash.
         self._running_checks: dict[asyncio.Future[None], bytes] = {}  # Their grammars' digests.
 
     async def wait_for_checks(self, timeout_seconds: float) -> None:
@@ -59,13 +62,14 @@ class ServerProbes:
         except ServerError as error:
             if not error.status and await self._was_crashed_by(digest):
                 raise InvalidRequestError(
-                    f"llama.cpp has crashed on the grammar of {name!r}, as it does on an empty "
+                    f"llama.cpp has crashed twice on the grammar of {name!r}, as on an empty "
                     "range or a recursive `allOf`"
                 ) from error
             raise
         finally:
             del self._running_checks[check]
             check.set_result(None)
+        self.suspected_digests.discard(digest)
         if reply.content == "\0":
             raise InvalidRequestError(
                 f"llama.cpp cannot parse the grammar of {name!r}. It needs a `root` rule, defined "
@@ -86,10 +90,16 @@ class ServerProbes:
         return self._eos_texts
 
     async def _was_crashed_by(self, digest: bytes) -> bool:
-        """A gateway would crash every server with it. Of several grammars, none is blamed."""
+        """Return True at its second crash: on a busy server, a check is often pending by chance."""
         if {*self._running_checks.values()} != {digest}:
-            self.has_server_crashed = None  # The last of them to fail must not be blamed either.
-        return self.has_server_crashed is not None and await self.has_server_crashed()
+            self.has_server_crashed = None  # Of several grammars, not even the last is suspected.
+        if self.has_server_crashed is None or not await self.has_server_crashed():
+            return False
+        if digest in self.suspected_digests and digest != self._first_suspected_digest:
+            return True
+        self.suspected_digests.add(digest)
+        self._first_suspected_digest = digest
+        return False
 
     async def _detokenize(self, token_id: int) -> str:
         return (await self._client.post("/detokenize", {"tokens": [token_id]}, _Reply)).content

@@ -96,6 +96,7 @@ class ProcessEngine(Engine):
                 f"every local user could replace the weights of {api_class.server_name} on a TCP "
                 "port: in --server-command, use --uds {socket} instead of {port}"
             )
+        self.suspected_grammar_digests: set[bytes] = set()  # At most one for each crash.
         self.verified_loader_input: object = None  # A server has loaded all of such a version.
 
     def open_model(self, pin: VersionPin) -> Model:
@@ -114,6 +115,7 @@ class _ProcessModel(ExternalModel):
         await self._wait_for_server(self._start_server())
         if isinstance(self.api, LlamaCppApi):
             self.api.probes.has_server_crashed = self._has_server_crashed
+            self.api.probes.suspected_digests = self._engine.suspected_grammar_digests
             await self.api.check_files(self.pin.directory, self._engine.options.ignored_weights)
         elif isinstance(self.api, ReloadableServerApi):
             await self._check_weights(self.api)
