@@ -3,14 +3,17 @@
 import tarfile
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 import safetensors.numpy
+from msgspec.structs import replace
 
 from weightcast.archive.fetch import fetch_version
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.log import ArchivedLog, LogRecord
 from weightcast.errors import ConfigurationError
+from weightcast.format.digest import DIGEST_SIZE
 
 FIXTURE_PATH = Path(__file__).parent / "fixtures/archive-format-1.tar.xz"
 
@@ -35,14 +38,27 @@ async def test_uploads_deltas_and_a_full_copy_are_read(tmp_path, version):
     np.testing.assert_equal(actual, create_weights(version))
 
 
+def read_format_version(bucket, number):
+    content = bucket.read_object(f"log/{number:012d}")
+    return msgspec.msgpack.decode(content[DIGEST_SIZE:])["format_version"]
+
+
 def test_log_continues_from_format_1_and_refuses_a_later_format(tmp_path):
     with tarfile.open(FIXTURE_PATH) as fixture:
         fixture.extractall(tmp_path, filter="data")
-    log = ArchivedLog(Bucket(tmp_path.as_uri()))
+    log = ArchivedLog(bucket := Bucket(tmp_path.as_uri()))
     last = log.find_last_record()
-    assert last == LogRecord(last.number, last.cluster_id, 34, last.entry)
-    assert log.append_record(LogRecord(last.number + 1, "next", 34, None)).format_version == 2
-    assert len(log.read_entries(range(1, 35))) == 34
-    log.restore_record(LogRecord(last.number + 2, "later", 34, None, format_version=3))
+    record = LogRecord(last.number + 1, last.cluster_id, 35, replace(last.entry, version=35))
+    assert log.append_record(record) == record
+    assert read_format_version(bucket, record.number) == 2
+    assert len(log.read_entries(range(1, 36))) == 35
+    log.restore_record(replace(record, format_version=3))
     with pytest.raises(ConfigurationError, match="format_version=3; this release reads 1 to 2"):
         log.find_last_record()
+
+
+def test_earlier_release_can_read_the_claim_that_fences_it(tmp_path):
+    (bucket := Bucket(tmp_path.as_uri())).create_directory()
+    claim = LogRecord(1, "cluster", 0, None)
+    assert ArchivedLog(bucket).append_record(claim) == claim
+    assert read_format_version(bucket, 1) == 1

@@ -122,6 +122,8 @@ class ArchivedLog:
 
 
 def _encode_record(record: LogRecord) -> bytes:
+    if record.entry is None:  # A claim must also fence a paused origin that reads only format 1.
+        record = msgspec.structs.replace(record, format_version=1)
     body = msgspec.msgpack.encode(record)
     return blake3(body).digest() + body
 
