@@ -36,20 +36,26 @@ class ReloadObserver:
     async def close(self):
         await self._dispatcher.links.close()
 
-    async def count_progress_bytes(self, end_offset, error_type, version=1):
-        """Run an attempt that raises `error_type`; return the bytes after which no abort came."""
+    async def count_progress_bytes(self, end_offset, error_type, version=1, reported_offsets=None):
+        """Run an attempt that raises `error_type`; return the bytes after which no abort came.
+
+        The host reports at `reported_offsets`, by default every one, and between attempts.
+        """
 
         async def read_version(entry, data, handle_progress, select_batch):
             for done_bytes in range(1, end_offset + 1):
                 handle_progress(done_bytes, 1000)
-                results.append(self._is_request_waiting(version, updater.reloaded_bytes))
+                if done_bytes in reported_offsets:
+                    results.append(self._is_request_waiting(version, updater.reloaded_bytes))
             raise error_type
 
+        reported_offsets = reported_offsets or range(1, end_offset + 1)
         results, updater = [], create_reloading_updater(self._host, read_version)
         self._is_request_waiting(version, updater.reloaded_bytes)
         with contextlib.suppress(asyncio.CancelledError):
             await updater.retention._run_reload(version)
-        assert (len(results), updater.reloaded_bytes) == (end_offset, 0)
+        assert len(results) == len(reported_offsets)
+        self._is_request_waiting(version, updater.reloaded_bytes)
         return sum(results)
 
     def _is_request_waiting(self, version, reloaded_bytes):
@@ -98,3 +104,12 @@ async def test_reload_that_keeps_failing_at_the_same_byte_reports_no_more_progre
         for end_offset, version in zip([0, 0, 0, 5, 5, 5, 5, 5, 8, 5], [1] * 9 + [2], strict=True)
     ]
     assert counts == [0, 0, 0, 5, 5, 5, 0, 0, 3, 5]
+
+
+@pytest.mark.parametrize("error_type", [asyncio.CancelledError, OSError])
+async def test_later_heartbeat_in_an_equal_attempt_is_no_progress(observer, error_type):
+    counts = [
+        await observer.count_progress_bytes(100, error_type, reported_offsets=[offset])
+        for offset in range(10, 70, 10)
+    ]
+    assert counts == [1, 1, 1, 0, 0, 0]

@@ -61,7 +61,8 @@ class Updater:
     def __init__(self, origins: OriginConnections, relay: Relay, host: Host) -> None:
         self.retention = RetentionController(host, self._reload_version)
         self.activation_durations = DurationHistogram()
-        self.reloaded_bytes = 0  # Of the reload in progress.
+        # Of the latest reload. It outlasts the attempt, so that a heartbeat reports the end offset.
+        self.reloaded_bytes = 0
         self._relay = relay
         self._node = relay.node
         self._host = host
@@ -386,6 +387,7 @@ class Updater:
             await self._read_from_archive(entry, data)
 
     async def _read_from_archive(self, entry: LogEntry, data: VersionData) -> None:
+        self.reloaded_bytes = 0
         try:
             deadline_seconds = time.monotonic() + MAX_UPDATE_SECONDS
             (throttle := self._reload_throttle).start_reload(data.manifest.chunk_size)
@@ -408,5 +410,4 @@ class Updater:
             self._host.commit(data, entry)
             self._relay.serve_version(data)
         finally:
-            self.reloaded_bytes = 0
             await self._host.discard_download(data)

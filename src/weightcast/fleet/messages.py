@@ -38,7 +38,7 @@ class HostReport(msgspec.Struct, frozen=True, array_like=True):
     failed_reload_versions: tuple[int, ...] = ()
     link_error: str = ""  # Why it cannot exchange chunks with other hosts.
     cluster_id: str = ""  # Of the log that it follows; empty until it has read one.
-    reloaded_bytes: int = 0  # Of the reload in progress. Requests wait for as long as it grows.
+    reloaded_bytes: int = 0  # Of its latest reload. Requests wait for as long as it grows.
     # Reloads that failed for a transient cause. Another host tries, but none is given up for these.
     deferred_reload_versions: tuple[int, ...] = ()
 
