@@ -9,7 +9,6 @@
 - **Cost:** a copy in progress counts twice, so near a limit loads take turns. One that has waited 10 s fails, and the worker retries it.
 - **Not fixed:** agents, learners and `fetch` reserve nothing. An agent allocates its spare slots in the background, without a bound on the time. A learner does
   not retry, so the double count could fail a publish that fits. Both need reservations that shrink with each allocated step.
-- **Narrowed later:** agents and `fetch` now check again after each 32 MiB of a file that its rest still fits, as learners did. Two that start together then get `InsufficientSpaceError`, and an agent retries.
-  A check takes 0.5 ms. It was tested with a mock limit, not with the kernel's. Files of up to 32 MiB get no second check, and an agent's leaves no margin for buffers, so two that nearly fit can still be killed.
-  Reservations for agents were not built: a load counts twice while it copies, and an agent that is refused evicts a retained version.
-- **Tests:** `test_agents_that_allocate_at_once_stop_below_their_shared_limit`, `test_file_stops_growing_once_another_process_has_taken_its_memory`, `tests/deployment/test_memory_reservation.py`, `test_load_does_not_count_on_reserved_memory`; `test_agents_or_learners_do_not_both_count_on_the_same_memory` is an expected failure.
+- **Tried and undone:** agents and `fetch` checked after each 32 MiB that the rest of a file still fits. With a mock limit, two that started together then stopped below it. But under the kernel's limit,
+  a model-run tester's process held 280 MiB for 6 s without reaching it, and the agent discarded its download and evicted a pinned version, in 3 of 3 runs. That trigger is more common than the bug's.
+- **Tests:** `tests/deployment/test_memory_reservation.py`, `test_load_does_not_count_on_reserved_memory`; `test_agents_or_learners_do_not_both_count_on_the_same_memory` is an expected failure.

@@ -12,16 +12,11 @@ from tests.support.cluster import wait_until_async
 from tests.support.host import create_files, create_manifest, install_version, open_host
 from weightcast import InsufficientSpaceError, Publisher
 from weightcast.agent import memory_limit, retention
-from weightcast.agent.slot_pool import SlotPool
 from weightcast.config import GIB, MIB
 from weightcast.fleet.messages import RetentionPlan
-from weightcast.system import available_memory, mapped_file
+from weightcast.system import available_memory
 from weightcast.system.mapped_file import MappedFile
 from weightcast.system.tasks import cancel_tasks
-
-
-def count_used_bytes(directory):
-    return sum(path.stat().st_blocks * 512 for path in directory.rglob("*"))
 
 
 @pytest.fixture
@@ -36,7 +31,8 @@ def limit_memory(monkeypatch, tmpfs_directory):
 
     def set_limit(limit_bytes):
         def read_headrooms(*arguments):
-            yield limit_bytes - count_used_bytes(tmpfs_directory)
+            used_bytes = sum(path.stat().st_blocks * 512 for path in tmpfs_directory.rglob("*"))
+            yield limit_bytes - used_bytes
 
         monkeypatch.setattr(available_memory, "read_memory_headrooms", read_headrooms)
 
@@ -96,52 +92,6 @@ def test_limit_applies_only_to_files_in_memory(tmpfs_directory, limit_memory):
         MappedFile.open_path(tmpfs_directory / "weights", 2 * MIB)
     with open("/proc/self/status") as file:
         available_memory.check_file_memory(file.fileno(), 2 * MIB)
-
-
-@pytest.fixture
-def check_every_second_step(monkeypatch):
-    monkeypatch.setattr(mapped_file, "MEMORY_CHECK_INTERVAL_BYTES", 4 * MIB)
-
-
-@pytest.mark.usefixtures("check_every_second_step")
-async def test_agents_that_allocate_at_once_stop_below_their_shared_limit(
-    tmpfs_directory, limit_memory, monkeypatch
-):
-    monkeypatch.setattr(SlotPool, "_allocate_pages", lambda _: None)  # The test orders the steps.
-    limit_memory(48 * MIB)
-    files = create_files(1, 32 * MIB)
-    for name in "ab":
-        (tmpfs_directory / name).mkdir()
-    async with (
-        open_host(tmpfs_directory / "a") as first,
-        open_host(tmpfs_directory / "b") as second,
-    ):
-        slots = [await host.acquire_slot(create_manifest(files)) for host in (first, second)]
-        with pytest.raises(InsufficientSpaceError, match="memory limit"):
-            for index in range(slots[0].layout.chunk_count):
-                for data in slots:
-                    data.get_chunk(index)
-        assert count_used_bytes(tmpfs_directory) < 48 * MIB
-        for host, data in zip((first, second), slots, strict=True):
-            await host.discard_download(data)
-        with pytest.raises(InsufficientSpaceError, match="memory limit"):
-            await install_version(first, 1, files)  # It frees its pages, so the other's retry fits.
-        await install_version(second, 1, files)
-
-
-@pytest.mark.usefixtures("check_every_second_step")
-def test_file_stops_growing_once_another_process_has_taken_its_memory(
-    tmpfs_directory, limit_memory, monkeypatch
-):
-    def allocate_in_another_process(*_):
-        with (tmpfs_directory / "other").open("ab") as file:
-            file.write(bytes(6 * MIB))
-
-    monkeypatch.setattr(mapped_file, "allocate_huge_pages", allocate_in_another_process)
-    limit_memory(40 * MIB)
-    with pytest.raises(InsufficientSpaceError, match="memory limit"):
-        MappedFile.open_path(tmpfs_directory / "weights", 16 * MIB)
-    assert count_used_bytes(tmpfs_directory) < 40 * MIB
 
 
 def test_learner_gets_an_error_and_can_publish_later(start_cluster, tmpfs_directory, limit_memory):

@@ -52,12 +52,12 @@ def read_headrooms_by_limit() -> dict[Path, float]:
     return {Path(MEMINFO_PATH): _read_machine_headroom(), **dict(read_memory_limits())}
 
 
-def check_file_memory(descriptor: int, size: int, *, includes_buffers: bool = True) -> None:
+def check_file_memory(descriptor: int, size: int) -> None:
     """Raise MemoryLimitError unless the file can grow to `size`, beside a transfer's buffers."""
     missing_bytes = size - os.fstat(descriptor).st_blocks * STAT_BLOCK_SIZE
     if missing_bytes > 0 and is_in_memory(descriptor):
         buffer_bytes = min(size, _MIN_BUFFER_BYTES + size // 8, _MAX_BUFFER_BYTES)
-        check_memory_limit(missing_bytes + (buffer_bytes if includes_buffers else 0))
+        check_memory_limit(missing_bytes + buffer_bytes)
 
 
 def _read_machine_headroom() -> float:

@@ -18,8 +18,6 @@ from weightcast.system.memory_files import create_anonymous_file
 
 NO_DESCRIPTOR = -1
 ALLOCATION_STEP_BYTES = HUGE_PAGE_SIZE  # The pacer cannot pause a thread within a step.
-# Other processes under the same memory limit may allocate after the first check.
-MEMORY_CHECK_INTERVAL_BYTES = 16 * ALLOCATION_STEP_BYTES
 _MAP_FIXED = 0x10
 _MADV_POPULATE_WRITE = 23
 _call_mmap = ctypes.CFUNCTYPE(
@@ -133,16 +131,11 @@ class MappedFile:
         self._close_descriptor()
 
     def _reserve_file(self) -> None:
-        self._check_memory()
+        check_file_memory(self.descriptor, self.size)
         for offset in range(0, self.size, ALLOCATION_STEP_BYTES):
             self._reserve_step(offset)
 
-    def _check_memory(self) -> None:
-        check_file_memory(self.descriptor, self.size)
-
     def _reserve_step(self, offset: int) -> None:
-        if offset and offset % MEMORY_CHECK_INTERVAL_BYTES == 0:
-            self._check_memory()
         length = min(ALLOCATION_STEP_BYTES, self.size - offset)
         allocate_huge_pages(self.descriptor, offset, length)
         os.posix_fallocate(self.descriptor, offset, length)
@@ -189,9 +182,6 @@ class LazyMappedFile(MappedFile):
                 return
             try:
                 self._reserve_step(offset)
-            except MemoryLimitError as error:
-                message = f"no memory for {self._path}: {error.strerror}"
-                raise InsufficientSpaceError(message) from error
             except OSError as error:
                 if error.errno not in (errno.ENOSPC, errno.EDQUOT):
                     raise
@@ -215,10 +205,6 @@ class LazyMappedFile(MappedFile):
     def close(self) -> None:
         self.end_allocation()
         super().close()
-
-    def _check_memory(self) -> None:
-        """The transfer that fills the file may already have its buffers."""
-        check_file_memory(self.descriptor, self.size, includes_buffers=False)
 
     def _reserve_file(self) -> None:
         keeps_descriptor = not _is_near_descriptor_limit(self.descriptor)
