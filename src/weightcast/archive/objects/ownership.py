@@ -65,23 +65,44 @@ def read_heartbeats(bucket: Bucket) -> dict[str, bytes | None]:
 
 
 def read_previous_leases(bucket: Bucket) -> list[LeaseRecord]:
-    """Return those in the last heartbeats of the cluster that owns the archive."""
+    """Return those in the last heartbeats of the cluster that owns the archive.
+
+    An owner's heartbeats include the records that it has inherited. Until it writes one, those
+    exist only in the heartbeats of the earlier clusters.
+    """
     if (last := ArchivedLog(bucket).find_last_intact_record()) is None:
         return []
-    tables: list[list[LeaseRecord]] = []
-    origin_count = 0
+    cluster_heartbeats: dict[str, list[Heartbeat]] = {}
     for name in filter(str.isdecimal, bucket.list_objects(_HEARTBEAT_PREFIX)):
-        if (heartbeat := read_heartbeat(bucket, int(name))).cluster_id == last.cluster_id:
-            origin_count = len(heartbeat.addresses.split(","))
-            with contextlib.suppress(msgspec.DecodeError):
-                tables.append(msgspec.json.decode(heartbeat.leases, type=list[LeaseRecord]))
+        heartbeat = read_heartbeat(bucket, int(name))
+        cluster_heartbeats.setdefault(heartbeat.cluster_id, []).append(heartbeat)
+    cluster_ids = {last.cluster_id} & cluster_heartbeats.keys() or cluster_heartbeats.keys()
+    records = [r for key in cluster_ids for r in _select_majority_records(cluster_heartbeats[key])]
+    return [
+        LeaseRecord(
+            holder_id=f"{PREVIOUS_CLUSTER_PREFIX}{last.head_version}",
+            sequence=0,
+            version=min(record.version for record in group),
+            remaining_seconds=max(record.remaining_seconds for record in group),
+        )
+        for group in ([r for r in records if r.version > 0], [r for r in records if r.version < 0])
+        if group
+    ]
+
+
+def _select_majority_records(heartbeats: list[Heartbeat]) -> list[LeaseRecord]:
+    """`heartbeats` must be of one cluster."""
+    tables: list[list[LeaseRecord]] = []
+    for heartbeat in heartbeats:
+        with contextlib.suppress(msgspec.DecodeError):
+            tables.append(msgspec.json.decode(heartbeat.leases, type=list[LeaseRecord]))
+    origin_count = len(heartbeats[-1].addresses.split(","))
     # A majority has granted each lease, so the outdated heartbeats of a minority add none.
     count = max(1, get_majority_count(origin_count) - (origin_count - len(tables)))
     records = sorted((record for table in tables for record in table), key=lambda r: r.version)
     leases = [record for record in records if record.version > 0][count - 1 : count]
     hosts = [record for record in records if record.version < 0][count - 1 :]
-    holder_id = f"{PREVIOUS_CLUSTER_PREFIX}{last.head_version}"
-    return [msgspec.structs.replace(record, holder_id=holder_id) for record in leases + hosts]
+    return leases + hosts
 
 
 def write_owner_addresses(bucket: Bucket, cluster_id: str, addresses: str) -> None:
