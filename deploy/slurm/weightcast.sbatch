@@ -102,7 +102,22 @@ split_arguments() {
     wait $! # Fails for an unmatched quote.
 }
 
+# usage: list_steps ROLE
+list_steps() {
+    timeout 5 squeue --steps --jobs="$SLURM_JOB_ID" --noheader --format='%j %i' | sed -n "s/^$1 //p"
+}
+
 stop_servers() {
+    # In any other order, the archive's next cluster waits for this one's hosts.
+    for role in worker agent; do
+        mapfile -t step_ids < <(list_steps $role)
+        [[ ${step_ids[*]} ]] || continue
+        timeout 5 scancel --signal=TERM "${step_ids[@]}" || break
+        for ((deadline = SECONDS + 15; SECONDS < deadline; )); do
+            [[ $(list_steps $role) ]] || break
+            sleep 0.5 || true
+        done
+    done
     echo stopping >"$CLUSTER_STATE_FILE"
     timeout 5 scancel --signal=TERM "$SLURM_JOB_ID" || true # It hangs if the job is ending.
     # A step that was still starting has missed the signal. Slurm kills it when this script exits.

@@ -7,6 +7,8 @@ from pathlib import Path
 
 from experiments.schedulers import machines
 from tests.support.cluster import wait_until
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.ownership import read_previous_leases
 
 CONFIGURATION = """
 ClusterName=test
@@ -111,6 +113,11 @@ entries = job.audit_archive()
 assert len({entry["publisher_epoch"] for entry in entries}) == 2
 assert entries[-1]["metadata"]["signal"] == "SIGUSR1"
 login.run_script("scontrol update NodeName=node[1-2] State=RESUME")
+
+job = Job("exit of the learner", last_version=5)
+job.wait_for_state("COMPLETED")
+archive_path = Path("shared", job.name, f"weightcast-{job.id}/archive").resolve()
+assert not read_previous_leases(Bucket(archive_path.as_uri()))
 
 job = Job("preemption", launcher="srun --overlap --nodes=1 --ntasks=1")
 run_as_user("sbatch --partition=high --nodes=5 --exclusive --wrap true")

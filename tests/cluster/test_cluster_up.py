@@ -199,7 +199,9 @@ def test_stopped_cluster_leaves_no_lease_in_its_archive(tmp_path, monkeypatch):
                 monkeypatch.setenv(name, value)
             with weightcast.Publisher() as publisher:
                 publisher.publish({"weight": np.arange(1000)})
+                publisher.wait_for_fleet(1)
             wait_until(has_lease)
         finally:
             launcher.terminate()
     assert launcher.returncode == 0 and not has_lease()
+    assert not read_previous_leases(bucket)  # A host record would delay the next `revoke`.

@@ -13,15 +13,21 @@ import pytest
 
 from tests.support.cluster import find_marked_processes, wait_until
 from tests.support.operations import run_commands
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.ownership import read_previous_leases
 
 SCRIPT_PATH = Path(__file__).parents[2] / "deploy/slurm/weightcast.sbatch"
 COMMANDS = {
     "scontrol": "case $2 in hostnames) echo $3 ;; job) cat job ;; *) echo $@ >> requests ;; esac",
     # Like Slurm, these refuse new steps and signals once the job is ending.
-    "srun": "[ ! -e ending ] || exit 1; while [[ $1 == --* ]]; do shift; done; "
+    "srun": "[ ! -e ending ] || exit 1; while [[ $1 == --* ]]; do "
+    '[[ $1 != --job-name=* ]] || echo "${1#*=} $SLURM_JOB_ID.$$" >> step_names; shift; done; '
     'echo $$ >> steps; exec setsid "$@"',
-    "scancel": '[ ! -e ending ] && kill -TERM -- $(sed "s/^/-/" steps) && rm steps',
-    "squeue": "cat running_job_ids",
+    "scancel": "[ ! -e ending ] || exit 1; shift; "
+    '[[ $1 != *.* ]] || { kill -- "${@/*./-}"; exit; }; '
+    'kill -TERM -- $(sed "s/^/-/" steps); rm steps step_names',
+    "squeue": "[[ $1 == --steps ]] || exec cat running_job_ids; while read -r name id; do "
+    "[ ! -e /proc/${id#*.} ] || echo $name $id; done < step_names",
     # The run directory is like a Lustre mount without the `flock` option.
     "flock": f'[[ $2 != "$RUN_DIRECTORY"/* ]] && exec {shutil.which("flock")} "$@"',
 }
@@ -142,3 +148,14 @@ def test_a_preempted_learner_publishes_and_its_requeue_continues_the_archive(sta
     arguments = ["versions", "--json", f"--archive-url=file://{tmp_path}/run/archive"]
     entries = json.loads(run_commands([arguments], os.environ)[0].stdout)
     assert [entry["version"] for entry in entries] == [1, 2, 3, 4]
+
+
+def test_finished_job_leaves_no_host_in_its_archive(start_job, tmp_path):
+    program = (
+        "import numpy, weightcast\n"
+        "with weightcast.Publisher() as publisher:\n"
+        "    publisher.wait_for_fleet(publisher.publish({'weight': numpy.arange(9)}).version)"
+    )
+    job = start_job("127.0.0.1", sys.executable, "-c", program, is_expected_to_start=False)
+    assert job.wait(120) == 0
+    assert not read_previous_leases(Bucket((tmp_path / "run/archive").as_uri()))

@@ -113,8 +113,8 @@ def start_cluster(
     for signal_number in get_stop_signals():
         signal.signal(signal_number, lambda *_: sys.exit(0))
     with LocalCluster(spec) as cluster, contextlib.ExitStack() as stack:
-        if archive_url:  # The next cluster waits for the leases in the last heartbeats.
-            stack.callback(_stop_servers, cluster.agents, cluster.origins)
+        if archive_url:  # The next cluster waits for the hosts in the last heartbeats.
+            stack.callback(_stop_servers, cluster.workers, cluster.agents, cluster.origins)
         variables = cluster.variables | {"WEIGHTCAST_GATEWAY_URL": cluster.gateway_url}
         exports = "".join(
             f"export {name}={shlex.quote(text)}\n" for name, text in variables.items()
@@ -144,6 +144,7 @@ def _stop_servers(*groups: "list[ServerProcess]") -> None:
             process.send_signal(signal.SIGTERM)
         for process in processes:
             process.wait_for_exit(max(0.0, deadline_seconds - time.monotonic()))
+            process.kill()  # An agent removes its host record only if no worker is connected.
 
 
 USAGE = """
