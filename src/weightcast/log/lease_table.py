@@ -88,7 +88,10 @@ class LeaseTable:
         else:  # An agent's holder ID ends with @ADDRESS.
             addresses = [item.rpartition("@")[2] for item in holder_ids[:MAX_LISTED_HOLDER_COUNT]]
             cause = f"the leases of silent hosts (host_count={len(holder_ids)}, {addresses=})"
-        return f"version {version} waits at most {self._lease_seconds:g} s for {cause} to expire"
+        # A lease of an archive's earlier cluster can be longer than `lease_seconds`.
+        deadline_seconds = max(self._leases[holder_id].deadline_seconds for holder_id in holder_ids)
+        seconds = max(self._lease_seconds, round(deadline_seconds - now_seconds))
+        return f"version {version} waits at most {seconds:g} s for {cause} to expire"
 
     def merge(self, records: Iterable[LeaseRecord]) -> None:
         """Keep the latest lease of each holder."""

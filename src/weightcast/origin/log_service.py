@@ -28,6 +28,7 @@ from weightcast.log.entry import ClusterSettings, LogEntry, get_version
 from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT, EvictedEntriesError
 from weightcast.log.lease_file import consume_leases, create_table_id, save_leases
 from weightcast.log.lease_holder import USABLE_LEASE_FRACTION
+from weightcast.log.lease_table import UNKNOWN_HOLDER_ID
 from weightcast.log.reads import read_page
 from weightcast.log.recovery import Recovery, catch_up, record_checkpoint, resolve_next_version
 from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
@@ -210,9 +211,8 @@ class LogService:
 
     def summarize_leases(self) -> list[messages.LeaseRecord]:
         """Return at most one lease and one host record, which cover all and their renewals."""
-        replica, settings = self._replica, self.settings
-        assert settings is not None, "only an initialized replica has leases"
-        host_seconds = (settings.lease_seconds + settings.max_pin_seconds) / USABLE_LEASE_FRACTION
+        replica = self._replica
+        lease_seconds, host_seconds = self._compute_record_seconds()
         return [
             messages.LeaseRecord(
                 holder_id="",
@@ -221,16 +221,39 @@ class LogService:
                 remaining_seconds=max(seconds, *(record.remaining_seconds for record in records)),
             )
             for records, seconds in (
-                (replica.leases.get_records(), settings.lease_seconds),
+                (replica.leases.get_records(), lease_seconds),
                 (replica.hosts.get_records(), host_seconds),
             )
             if records
         ]
 
+    def _compute_record_seconds(self) -> tuple[float, float]:
+        """Return the longest durations of this cluster's own leases and host records."""
+        settings = self.settings
+        assert settings is not None, "only an initialized replica has leases"
+        host_seconds = (settings.lease_seconds + settings.max_pin_seconds) / USABLE_LEASE_FRACTION
+        return settings.lease_seconds, host_seconds
+
+    @property
+    def has_unknown_hosts(self) -> bool:
+        """Whether a recent recovery, here or on a peer, has found the lease tables incomplete."""
+        return any(
+            item.holder_id == UNKNOWN_HOLDER_ID for item in self._replica.hosts.get_records()
+        )
+
     def assume_unknown_hosts(self) -> None:
         self._replica.assume_unknown_hosts()
 
     def assume_leases(self, records: list[messages.LeaseRecord]) -> None:
+        """Omit the records that the unknown leases and hosts already cover."""
+        if self.has_unknown_hosts:
+            lease_seconds, host_seconds = self._compute_record_seconds()
+            records = [
+                record
+                for record in records
+                if record.remaining_seconds
+                > (host_seconds if record.version < 0 else lease_seconds)
+            ]
         self._replica.leases.merge(records)
         self._replica.hosts.merge_records(records)
 

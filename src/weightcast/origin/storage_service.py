@@ -36,6 +36,7 @@ class StorageService:
         self._origin_index = origin_index
         self._limit_bytes = limit_bytes
         self._archive: ObjectArchive | None = None
+        self._is_unprepared = log.settings is None  # Until this process handles `PrepareStorage`.
         log.import_archive = self._import_archive
         router.add(messages.PrepareStorage, self._prepare_storage, Role.PUBLISH)
         router.add(messages.BeginObjectUpload, self._begin_upload, Role.PUBLISH)
@@ -70,6 +71,11 @@ class StorageService:
     async def _import_archive(self) -> None:
         if archive := self.get_archive():
             await archive.import_archive()
+            # Leases exist only in memory, and an earlier cluster's can outlast the unknown ones.
+            log, catalog = self._log, archive.catalog
+            if log.has_unknown_hosts or (self._is_unprepared and not log.has_found_active_quorum):
+                records = await catalog.call_storage(ownership.read_previous_leases, catalog.bucket)
+                log.assume_leases(records)
 
     def _begin_upload(self, connection: Connection, message: messages.BeginObjectUpload) -> None:
         self._require_archive().begin_upload(connection, message)
@@ -108,6 +114,7 @@ class StorageService:
         await asyncio.to_thread(ownership.check_registration, bucket, message.cluster_id)
         if self._log.settings is None:
             self._log.assume_leases(await asyncio.to_thread(ownership.read_previous_leases, bucket))
+            self._is_unprepared = False
 
     async def _check_no_cluster_runs(
         self, bucket: Bucket, heartbeats: dict[str, bytes | None]
