@@ -97,10 +97,32 @@ def test_replacement_in_a_running_cluster_watches_no_heartbeat(start_archive):
     archive.wait_for_origins()
     origin = archive.origins[0]
     origin.kill()
+    heartbeat = ownership.read_heartbeat(archive.bucket, 0)
     origin.data_directory.rename(f"{origin.data_directory}.original")
     origin.start()
+
+    def has_written_heartbeat():  # A watch would refuse the origin, because of these writes.
+        if ownership.read_heartbeat(archive.bucket, 0).lease_table_id != heartbeat.lease_table_id:
+            return True
+        identity = heartbeat.cluster_id, heartbeat.addresses
+        ownership.write_heartbeat(archive.bucket, 0, *identity, [], heartbeat.lease_table_id)
+        return False
+
+    wait_until(has_written_heartbeat)
     archive.wait_for_origins()
-    assert not archive.bucket.list_objects("owners")  # A watch writes its probe there.
+    assert "stop one of the two" not in origin.read_log()
+
+
+async def test_origin_starts_after_a_reboot_on_a_storage_that_refuses_writes(bucket, monkeypatch):
+    monkeypatch.setattr(bucket, "write_object", Mock(side_effect=StorageUnavailableError("EROFS")))
+    fence = CopyFence(ObjectCatalog(bucket), "cluster", "abc", "after the reboot")
+    assert not await fence.take_ownership()
+    assert copy_fence.asyncio.sleep.call_count == ownership.HEARTBEAT_TIMEOUT_SECONDS
+
+
+async def test_origin_with_a_reordered_list_takes_no_peer_for_a_copy(bucket):
+    copy_fence.asyncio.sleep.side_effect = lambda _: write_heartbeat(bucket)
+    assert not await CopyFence(ObjectCatalog(bucket), "cluster", "bac", "b").take_ownership()
 
 
 async def test_copy_does_not_take_over_while_writes_fail(bucket, monkeypatch):

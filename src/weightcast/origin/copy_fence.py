@@ -65,7 +65,7 @@ class CopyFence:
         if heartbeats := await self._read_copy_heartbeats():
             # A peer may overwrite the owner during the watch.
             self._record_predecessors(await self._read_addresses(self._cluster_id), heartbeats)
-            await self._watch_heartbeats(heartbeats, self._read_copy_heartbeats)
+            await self._watch_heartbeats(heartbeats, self._read_copy_heartbeats, needs_writes=True)
         if not has_active_quorum:
             await self._watch_own_address()
         await self._read_owner()
@@ -106,7 +106,9 @@ class CopyFence:
     async def _watch_own_address(self) -> None:
         """A copy in another network can have the same origin list."""
         if heartbeats := await self._read_same_address_heartbeats() - self._stopped_heartbeats:
-            await self._watch_heartbeats(heartbeats, self._read_same_address_heartbeats)
+            await self._watch_heartbeats(  # After a mere reboot, a full storage must delay nothing.
+                heartbeats, self._read_same_address_heartbeats, needs_writes=self._has_copy_run
+            )
             self._stopped_heartbeats = heartbeats
 
     async def _read_same_address_heartbeats(self) -> set[ownership.Heartbeat]:
@@ -117,7 +119,7 @@ class CopyFence:
         own_directory_id = get_directory_id(self._lease_table_id or "")
         is_foreign = (
             heartbeat.cluster_id == self._cluster_id
-            and not self._is_copy(heartbeat.addresses)
+            and heartbeat.addresses == self.addresses  # In another order, it may be a peer's.
             and get_directory_id(heartbeat.lease_table_id) != own_directory_id
         )
         return {heartbeat} if is_foreign else set()
@@ -126,11 +128,14 @@ class CopyFence:
         self,
         heartbeats: set[ownership.Heartbeat],
         read_heartbeats: Callable[[], Awaitable[set[ownership.Heartbeat]]],
+        *,
+        needs_writes: bool,
     ) -> None:
-        """Each step writes and reads, so that an outage of the storage does not count as a stop."""
+        """With `needs_writes`, a storage that refuses the heartbeats does not count as a stop."""
         # After an outage, a running origin needs some seconds to repeat its write.
         for _ in range(ownership.HEARTBEAT_TIMEOUT_SECONDS * (1 + self._has_seen_running_copy)):
-            await self._try_writing_addresses(f"{self._cluster_id}.probe")
+            if needs_writes:
+                await self._try_writing_addresses(f"{self._cluster_id}.probe")
             await asyncio.sleep(1)
             if new_heartbeats := await read_heartbeats() - heartbeats:
                 self._has_seen_running_copy = self._has_copy_run = True
