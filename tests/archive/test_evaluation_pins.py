@@ -1,7 +1,7 @@
 """The archive keeps an evaluation's version between its requests, and across a restart."""
 
 import asyncio
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
 
@@ -15,6 +15,7 @@ from tests.support.cluster import wait_until_async
 from tests.support.host import install_version, open_host, run_executor, wait_for_serving_version
 from tests.support.packs import open_store
 from tests.worker.test_executor_slow_engine import start_request
+from weightcast.agent import fleet_reporter
 from weightcast.archive.retention import EVALUATION_GRACE_SECONDS
 from weightcast.config import MIB
 from weightcast.engines.standin import StandinEngine
@@ -110,6 +111,48 @@ def test_evaluation_of_a_departed_host_stays_pinned(monkeypatch, does_host_retur
         fleet.roster.record_report(HostReport("host:1", "", HostState(9)), 100.0)
     assert find_versions_at(MAX_PIN_SECONDS - 1) == (set() if does_host_return else {1})
     assert find_versions_at(MAX_PIN_SECONDS + EVALUATION_GRACE_SECONDS) == set()
+
+
+@pytest.mark.parametrize(("is_draining", "expected_versions"), [(True, set()), (False, {1})])
+def test_last_report_of_a_departed_host_replaces_the_scanned_one(
+    monkeypatch, is_draining, expected_versions
+):
+    def record_report(**fields) -> None:
+        worker = WorkerState("worker:1", evaluation_counts={1: 1}, **fields)
+        fleet.roster.record_report(HostReport("host:1", "", HostState(9, workers=(worker,))), 0.0)
+
+    monkeypatch.setattr(pinned_versions, "get_boot_seconds", get_seconds := Mock(return_value=0.0))
+    fleet = Mock(roster=Roster(), find_evaluation_versions=set, max_pin_seconds=MAX_PIN_SECONDS)
+    pins = PinnedVersions(fleet)
+    record_report()
+    assert pins.find_evaluation_versions() == {1}
+    record_report(is_draining=is_draining)
+    fleet.roster.remove_host("host:1")
+    get_seconds.return_value = EVALUATION_GRACE_SECONDS + 1
+    assert pins.find_evaluation_versions() == expected_versions
+
+
+@pytest.mark.parametrize(("does_worker_stop", "expected_versions"), [(True, set()), (False, {1})])
+async def test_stopping_agent_reports_whether_its_evaluations_continue(
+    monkeypatch, does_worker_stop, expected_versions
+):
+    def set_worker(**fields) -> None:
+        worker = WorkerState("worker:1", evaluation_counts={1: 1}, **fields)
+        host.get_state.return_value = HostState(9, workers=(worker,))
+
+    monkeypatch.setattr(fleet_reporter, "WORKER_STOP_TIMEOUT_SECONDS", 60.0 * does_worker_stop)
+    host, call = Mock(), AsyncMock()
+    origins = MagicMock(**{"__len__.return_value": 1})
+    origins[0].connection.call = call
+    reporter = fleet_reporter.FleetReporter(origins, "host:1", "", host, Mock(), Mock())
+    set_worker()
+    reporter._build_report()
+    shutdown = asyncio.create_task(reporter.send_last_heartbeat())
+    await asyncio.sleep(0)
+    set_worker(is_draining=does_worker_stop)
+    host.add_change_callback.call_args.args[0]()
+    await shutdown
+    assert call.call_args.args[0].report.state.find_running_evaluations() == expected_versions
 
 
 async def test_worker_reports_a_direct_evaluation_that_has_ended(tmp_path, monkeypatch):

@@ -26,7 +26,7 @@ from weightcast.archive.objects import holds
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.packs import parse_pack_names
 from weightcast.archive.retention import PinHorizon
-from weightcast.archive.retention_marks import RetentionMarks, encode_marks
+from weightcast.archive.retention_marks import RetentionMarks, decode_marks, encode_marks
 from weightcast.errors import (
     ConfigurationError,
     InsufficientSpaceError,
@@ -363,6 +363,29 @@ async def test_a_retry_of_the_import_adopts_the_archived_ages(tmp_path):
         await archive.import_archive()
     await archive.import_archive()
     assert horizon.first_protected_version == 5
+
+
+@pytest.mark.parametrize(
+    ("majority_result", "own_versions", "expected_versions"),
+    [
+        (OperationTimeoutError("no majority"), [], [1]),
+        (OperationTimeoutError("no majority"), [2], [1, 2]),
+        ({3, 9}, [2], [2, 3]),
+    ],
+)
+async def test_only_an_origin_with_a_majority_removes_pins_from_the_marks(
+    tmp_path, majority_result, own_versions, expected_versions
+):
+    log, horizon = Mock(chosen_version=10, head=Mock(version=10)), PinHorizon()
+    archive = create_object_archive(tmp_path, log, horizon)
+    archive._read_pinned_versions = AsyncMock(side_effect=[majority_result])
+    bucket = archive.catalog.bucket
+    bucket.write_object("retention.json", [encode_marks(RetentionMarks("cluster", 5, 10, [1]))])
+    horizon.raise_to(5)
+    horizon.record_evaluations(own_versions, 0.0)
+    horizon.has_all_pins.set()
+    await archive._store_marks()
+    assert decode_marks(bucket.read_object("retention.json")).pinned_versions == expected_versions
 
 
 async def test_an_upload_of_a_lost_epoch_supersedes_no_other(tmp_path):

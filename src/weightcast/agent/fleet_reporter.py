@@ -1,6 +1,7 @@
 """Sends a host's heartbeats to every origin, and takes its assignments from one of them."""
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Callable
@@ -22,11 +23,15 @@ from weightcast.fleet.timing import (
 )
 from weightcast.system.randomness import private_random
 from weightcast.system.runtime import wait_for_event
+from weightcast.system.tasks import run_all
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
 from weightcast.versions.state import HostState, truncate_cause
 
 logger = logging.getLogger(__name__)
+
+WORKER_STOP_TIMEOUT_SECONDS = 1.0  # For workers that get their signal together with the agent.
+LAST_HEARTBEAT_TIMEOUT_SECONDS = 1.0
 
 
 class ReportedHost(Protocol):
@@ -71,6 +76,7 @@ class FleetReporter:
         self._selection_id = 0
         self._host_count = 0
         self._newest_pinned_version = 0
+        self._has_reported_evaluation = False
         self._has_changed = asyncio.Event()
         origins.router.add(HostAssignment, self._apply_assignment)
         host.add_change_callback(self._has_changed.set)
@@ -80,6 +86,28 @@ class FleetReporter:
             tasks.create_task(self._report_changes())
             for index in range(len(self._origins)):
                 tasks.create_task(self._report_periodically(index))
+
+    async def send_last_heartbeat(self) -> None:
+        """Call it after `run`. Origins keep a departed host's running evaluations pinned."""
+        if not self._has_reported_evaluation:
+            return
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(WORKER_STOP_TIMEOUT_SECONDS):
+                while self._host.get_state().find_running_evaluations():
+                    self._has_changed.clear()
+                    await self._has_changed.wait()
+        report = self._build_report()
+
+        async def send_heartbeat(index: int) -> None:
+            if (connection := self._origins[index].connection) is not None:
+                with contextlib.suppress(WeightcastError):
+                    await connection.call(
+                        self._build_heartbeat(report, index),
+                        RosterSummary,
+                        timeout_seconds=LAST_HEARTBEAT_TIMEOUT_SECONDS,
+                    )
+
+        await run_all(map(send_heartbeat, range(len(self._origins))))
 
     async def _report_periodically(self, index: int) -> None:
         origin, is_due = self._origins[index], asyncio.Event()
@@ -149,6 +177,7 @@ class FleetReporter:
 
     def _build_report(self) -> HostReport:
         state, failed_versions = self._host.get_state(), self._get_failed_reload_versions()
+        self._has_reported_evaluation |= bool(state.find_running_evaluations())
         link_error = truncate_cause(self._get_link_error())
         return HostReport(
             self._address,

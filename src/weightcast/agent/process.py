@@ -123,9 +123,12 @@ async def serve_agent(
             origins, node, host, follower, updater
         )
         clocks = OriginClocks(origins, CLOCK_READ_INTERVAL_SECONDS, host.set_clock_offsets)
-        await run_all(
-            [follower.run(), reporter.run(), run_updater(), updater.retention.run(), clocks.run()]
-        )
+        steps = follower.run(), reporter.run(), run_updater(), updater.retention.run(), clocks.run()
+        try:
+            await run_all(steps)
+        finally:
+            if stop.is_set():
+                await reporter.send_last_heartbeat()
 
     async def follow_each_log(stored_versions: StoredVersions) -> None:
         """After a divergence, only the slots remain, and each is checked against the log again."""

@@ -98,13 +98,14 @@ class ObjectArchive:
         self._marked_state: tuple[int, list[int]] = 0, []
         self._horizon = horizon
         self._archiver = LogArchiver(log, self.catalog, settings.cluster_id, self._fence)
+        self._read_pinned_versions = partial(read_pinned_versions, peers, settings.cluster_id)
         self._retention = ObjectRetention(
             log,
             self.catalog,
             horizon,
             limit_bytes,
             removal_token=f"{settings.cluster_id}.{origin_index}",
-            read_pinned_versions=partial(read_pinned_versions, peers, settings.cluster_id),
+            read_pinned_versions=self._read_pinned_versions,
         )
         self._scrubber = ObjectScrubber(log, self.catalog, origin_index / settings.origin_count)
         self._repair = ObjectRepair(log, self.catalog, HostReader(peers, origin_index, log))
@@ -371,23 +372,43 @@ class ObjectArchive:
         """Restored origins and a cluster that continues the archive adopt them."""
         horizon = self._horizon
         state = get_version(self._log.head), horizon.list_persistent_pins()
-        if horizon.has_all_pins.is_set() and state != self._marked_state:
-            marks = RetentionMarks(self._cluster_id, horizon.first_protected_version, *state)
-            content = encode_marks(marks.add_ages(horizon, read_boot_id(), get_boot_seconds()))
-            with contextlib.suppress(InsufficientSpaceError):
-                await self.catalog.call_storage(
-                    self.catalog.bucket.write_object, MARKS_FILE_NAME, [content]
-                )
-                self._marked_state = state
+        if not horizon.has_all_pins.is_set() or state == self._marked_state:
+            return
+        try:
+            versions = await self._read_pinned_versions()
+        except WeightcastError:  # This origin may be cut off from the hosts, so it only adds pins.
+            versions = set((await self._read_marks()).pinned_versions)
+            if not versions.issuperset(horizon.list_persistent_pins()):
+                await self._write_marks(versions)
+        else:
+            await self._write_marks({v for v in versions if v < horizon.first_protected_version})
 
-    async def _import_marks(self) -> None:
+    async def _write_marks(self, other_pinned_versions: set[int]) -> None:
+        horizon, head_version = self._horizon, get_version(self._log.head)
+        versions = sorted(other_pinned_versions.union(horizon.list_persistent_pins()))
+        marks = RetentionMarks(
+            self._cluster_id, horizon.first_protected_version, head_version, versions
+        )
+        content = encode_marks(marks.add_ages(horizon, read_boot_id(), get_boot_seconds()))
+        with contextlib.suppress(InsufficientSpaceError):
+            await self.catalog.call_storage(
+                self.catalog.bucket.write_object, MARKS_FILE_NAME, [content]
+            )
+            self._marked_state = head_version, versions
+
+    async def _read_marks(self) -> RetentionMarks:
+        """Return the defaults if the object is missing or damaged."""
+        content = None
         with contextlib.suppress(ChecksumMismatchError):
             content = await self.catalog.call_storage(
                 self.catalog.bucket.read_object, MARKS_FILE_NAME
             )
-            if (marks := decode_marks(content or b"")).matches_log(self._log.chosen_version):
-                marks.restore_horizon(self._horizon, read_boot_id(), get_boot_seconds())
-                self._marked_state = marks.head_version, marks.pinned_versions
+        return decode_marks(content or b"")
+
+    async def _import_marks(self) -> None:
+        if (marks := await self._read_marks()).matches_log(self._log.chosen_version):
+            marks.restore_horizon(self._horizon, read_boot_id(), get_boot_seconds())
+            self._marked_state = marks.head_version, marks.pinned_versions
 
     async def _archive_chosen_entry(self) -> None:
         self._log.archiving_requested.clear()

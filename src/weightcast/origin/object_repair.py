@@ -18,7 +18,7 @@ from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.rebuild import PackSource
 from weightcast.codec.delta_decoder import subtract_delta
-from weightcast.errors import ChecksumMismatchError, VersionUnavailableError
+from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError, VersionUnavailableError
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
@@ -73,6 +73,7 @@ class ObjectRepair:
     async def repair_packs(self) -> None:
         """Call it repeatedly. The newest pack is first, because most readers need its version."""
         await asyncio.sleep(POLL_SECONDS)
+        await self._rewrite_corrected_segment()
         catalog, now_seconds = self._catalog, time.monotonic()
         self._attempts = {n: a for n, a in self._attempts.items() if n in catalog.damaged_indexes}
         due_names = [
@@ -98,6 +99,14 @@ class ObjectRepair:
                 self._attempts[name] = _Attempt(
                     time.monotonic(), retry_seconds, newest_copy, lost_indexes
                 )
+
+    async def _rewrite_corrected_segment(self) -> None:
+        """After a failure, the next read of the damaged payload records the segment again."""
+        catalog = self._catalog
+        if catalog.corrected_segments:
+            name, number = catalog.corrected_segments.pop()
+            with contextlib.suppress(*_UNREADABLE_ERRORS, InsufficientSpaceError):
+                await catalog.call_storage(catalog.rewrite_segment, name, number)
 
     def _find_newest_copy(self) -> PackName | None:
         return max((name for name in self._catalog.stored_packs if name.is_full_copy), default=None)

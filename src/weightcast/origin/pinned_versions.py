@@ -75,6 +75,10 @@ class PinnedVersions:
     def _scan_departed_hosts(self) -> set[int]:
         """Return their evaluations' versions: a request continues without its agent or a lease."""
         reports, previous = self._fleet.roster.reports, self._running_evaluations
+        # A stopping host leaves right after its last report, which no earlier scan has seen.
+        for report in self._fleet.roster.list_departed_reports():
+            if entry := previous.get(report.address):
+                previous[report.address] = report.state.find_running_evaluations(), entry[1]
         self._running_evaluations = {
             address: (versions, seconds)
             for address, (versions, seconds) in previous.items()
@@ -84,7 +88,6 @@ class PinnedVersions:
             v for versions, _ in self._running_evaluations.values() for v in versions
         }
         for address, report in reports.items():
-            counts = (item for w in report.state.workers for item in w.evaluation_counts.items())
-            if versions := {version for version, count in counts if count}:
+            if versions := report.state.find_running_evaluations():
                 self._running_evaluations[address] = versions, self._scan_seconds
         return departed_versions

@@ -136,6 +136,11 @@ class HostState(msgspec.Struct, frozen=True, array_like=True):
     # The leaders with which its processes have links; one that has members names itself.
     linked_leader_addresses: tuple[str, ...] = ()
 
+    def find_running_evaluations(self) -> set[int]:
+        """Return their versions. Those of a draining worker end within its drain timeout."""
+        counts = (worker.evaluation_counts for worker in self.workers if not worker.is_draining)
+        return {version for items in counts for version, count in items.items() if count}
+
     def get_service_refusal_code(self) -> str:
         """Return why nothing on this host takes new requests, or an empty string."""
         if not self.is_admitting:

@@ -20,7 +20,12 @@ from weightcast.archive.objects.packs import (
     list_pack_objects,
     parse_pack_names,
 )
-from weightcast.archive.objects.parity import correct_payload, get_parity_length, locate_parity
+from weightcast.archive.objects.parity import (
+    correct_payload,
+    correct_segment,
+    get_parity_length,
+    locate_parity,
+)
 from weightcast.archive.pack import ChunkRecord, PackIndex, encode_index, summarize_pack
 from weightcast.errors import (
     ChecksumMismatchError,
@@ -67,6 +72,8 @@ class ObjectCatalog(PackCatalog):
         self.stored_packs: dict[PackName, StoredPack] = {}  # With the replaced ones.
         # Of the corrupt packs. Any thread adds to it. A pack with a damaged index has no chunks.
         self.damaged_indexes: dict[PackName, frozenset[int]] = {}
+        # The pack and number of each segment that a read has corrected. Any thread adds to it.
+        self.corrected_segments: set[tuple[PackName, int]] = set()
         self._damage_lock = threading.Lock()
         self._repaired_indexes: dict[PackName, frozenset[int]] = {}
         self._restores_indexes = restores_indexes
@@ -158,6 +165,21 @@ class ObjectCatalog(PackCatalog):
         self.bucket.write_object(name.get_repaired_chunk_name(index), [content])
         self._repaired_indexes[name] = self._repaired_indexes.get(name, frozenset()) | {index}
 
+    def rewrite_segment(self, name: PackName, number: int) -> None:
+        """Store the corrected segment, so that its parity can correct later damage too."""
+        segment_name, records = name.get_segment_name(number), self._read_index(name).read_records()
+        used_records = [
+            record
+            for index, record in enumerate(records)
+            if record.offset // SEGMENT_STRIDE == number
+            and index not in self._repaired_indexes.get(name, ())
+        ]
+        content = self.bucket.read_object(segment_name) or b""
+        corrected = correct_segment(content, used_records, records)
+        if corrected is not None and corrected != content and not self._is_being_removed(name):
+            self.bucket.write_object(segment_name, [corrected])
+            logger.warning("rewrote a damaged segment: name=%s", segment_name)
+
     def mark_repaired(self, name: PackName, indexes: Iterable[int]) -> None:
         """The pack counts as intact again once it has no other damaged chunk."""
         with self._damage_lock:
@@ -227,6 +249,7 @@ class ObjectCatalog(PackCatalog):
                 if (corrected := correct_payload(payload, parity, header.digest)) is None:
                     raise ChecksumMismatchError(f"chunk {index=} differs from its digest")
             logger.warning("corrected a damaged payload: name=%s index=%d", object_name, index)
+            self.corrected_segments.add((name, record.offset // SEGMENT_STRIDE))
             return corrected
 
         return header, read_payload
@@ -337,8 +360,9 @@ class ObjectCatalog(PackCatalog):
             self.call_storage(list_pack_objects, self.bucket, name),
         )
         summary = index.read_summary()
-        parity_bytes = get_parity_length(summary.payload_bytes)
-        pack = StoredPack(summary, summary.payload_bytes + parity_bytes + index.size)
+        # The listed sizes include the parity, which the segments of earlier releases lack.
+        segment_bytes = max(summary.payload_bytes, sum(objects.segment_sizes.values()))
+        pack = StoredPack(summary, segment_bytes + index.size)
         with contextlib.suppress(ChecksumMismatchError, VersionUnavailableError):
             await self.call_storage(self._check_segments, name, pack, objects)
         return pack

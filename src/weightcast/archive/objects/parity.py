@@ -57,3 +57,24 @@ def correct_payload(payload: memoryview, parity: memoryview, digest: bytes) -> m
             return content.data
         stripe ^= difference[: stripe.size]
     return None
+
+
+def correct_segment(
+    content: bytes, used_records: Sequence[ChunkRecord], records: Sequence[ChunkRecord]
+) -> bytes | None:
+    """Return `content` in which the payloads and parities of `used_records` are intact.
+
+    Return None if the segment is truncated, or a payload cannot be corrected.
+    """
+    segment = memoryview(bytearray(content))
+    for record in used_records:
+        payload = segment[record.offset % SEGMENT_STRIDE :][: record.length]
+        parity = segment[locate_parity(record, records) :][: get_parity_length(record.length)]
+        if len(parity) != get_parity_length(record.length):
+            return None
+        if hash_chunk(payload) != record.payload_digest:
+            if (corrected := correct_payload(payload, parity, record.payload_digest)) is None:
+                return None
+            payload[:] = corrected
+        parity[:] = compute_parity(payload).data
+    return segment.tobytes()
