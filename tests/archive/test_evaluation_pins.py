@@ -20,9 +20,9 @@ from weightcast.archive.retention import EVALUATION_GRACE_SECONDS
 from weightcast.config import MIB
 from weightcast.engines.standin import StandinEngine
 from weightcast.fleet.evaluations import find_evaluation_versions
-from weightcast.fleet.messages import HostReport, RequestVersion
+from weightcast.fleet.messages import HostReport, RequestVersion, RosterSummary
 from weightcast.fleet.roster import Roster
-from weightcast.origin import pinned_versions
+from weightcast.origin import fleet_service, pinned_versions
 from weightcast.origin.archive_retention import ArchiveRetention
 from weightcast.origin.fleet_service import FleetService
 from weightcast.origin.pinned_versions import PinnedVersions
@@ -74,6 +74,23 @@ async def test_starting_origin_removes_no_version_until_hosts_have_reconnected(t
 
     await upload
     assert store.packs.keys() == set(log.update_ids) - {log.get_update_id(2)}
+
+
+async def test_relayed_report_ends_the_wait_for_a_hosts_pins(tmp_path, monkeypatch):
+    read_summary = AsyncMock(return_value=RosterSummary(1, True, ""))
+    monkeypatch.setattr(fleet_service, "_read_summary", read_summary)
+    monkeypatch.setattr(fleet_service, "SETTLE_INTERVAL_SECONDS", 0.01)
+    log = Mock(settings=None, head=None, is_active=True)
+    fleet = FleetService(Mock(), "origin:1", Mock(), [Mock(address="origin:2")], log, tmp_path)
+    pins, settling = PinnedVersions(fleet), asyncio.create_task(fleet._settle_roster())
+    await wait_until_async(lambda: read_summary.await_count > 1)
+    assert not pins.is_roster_settled()
+
+    fleet._record_relayed_report(HostReport("host:1", "", HostState(9)))
+
+    await wait_until_async(pins.is_roster_settled)
+    assert not fleet.get_summary().is_settled
+    settling.cancel()
 
 
 @pytest.mark.parametrize(("is_evaluation", "expected_versions"), [(True, {1}), (False, set())])

@@ -112,6 +112,7 @@ class FleetService:
         # Counts sweeps, so that hosts do not appear silent after this process was paused.
         self._clock_seconds = 0.0
         self._has_roster_settled = False
+        self._has_all_reports = False  # The same, but a relayed host counts as arrived.
         self._is_push_due = asyncio.Event()
         self._is_planning_due = asyncio.Event()
         self._roster_changed = asyncio.Event()
@@ -141,6 +142,11 @@ class FleetService:
     def get_summary(self) -> RosterSummary:
         is_settled = self._has_roster_settled and self._log.is_active
         return RosterSummary(len(self._links), is_settled, self._cluster_id)
+
+    @property
+    def has_all_reports(self) -> bool:
+        """Whether the hosts have reported since the start, directly or through another origin."""
+        return self._has_all_reports and self._log.is_active
 
     @property
     def requested_versions(self) -> Collection[int]:
@@ -389,9 +395,11 @@ class FleetService:
                 *(_read_summary(origin, self._cluster_id) for origin in self._other_origins)
             )
             host_counts += (summary.host_count for summary in summaries if summary)
-            if not is_growing and len(self._links) >= MIN_SETTLED_SHARE * max(host_counts):
+            min_host_count = math.inf if is_growing else MIN_SETTLED_SHARE * max(host_counts)
+            self._has_all_reports |= len(self.roster.reports) >= min_host_count
+            if len(self._links) >= min_host_count:
                 break
-        self._has_roster_settled = True
+        self._has_roster_settled = self._has_all_reports = True
         self._is_planning_due.set()
 
     async def _plan_forever(self) -> None:

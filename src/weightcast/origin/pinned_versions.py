@@ -36,7 +36,7 @@ class PinnedVersions:
         return set(self._evaluation_seconds)
 
     def is_roster_settled(self) -> bool:
-        return self._fleet.get_summary().is_settled
+        return self._fleet.has_all_reports
 
     def find_holder_addresses(self, version: int) -> list[str]:
         """Return a random agent for each partition of `version` that any holds."""
