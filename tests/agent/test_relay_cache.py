@@ -1,6 +1,9 @@
 """What an agent's relay keeps in its cache between transfers."""
 
 import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
 
 from tests.agent.test_updater import create_relay
 from tests.store.test_content import INDEX, SIZE, copy_chunks
@@ -33,3 +36,20 @@ async def test_idle_relay_frees_the_deltas_before_a_dense_update(monkeypatch):
         await wait_until_async(lambda: 2 not in list_cached_versions())
         await cancel_tasks([task])
         assert list_cached_versions() == [4, 5]
+
+
+async def test_idle_relay_scans_its_cache_only_after_a_change(monkeypatch):
+    relay = create_relay(ClusterConfig(("127.0.0.1:1",), 16 * "f", 16 * "p"))
+    relay._cache, scan_counts = Mock(), []
+
+    def end_interval(_):
+        scan_counts.append(relay._cache.remove_unreachable_payloads.call_count)
+        if len(scan_counts) == 4:
+            relay._served_copies["update"] = Mock()
+        elif len(scan_counts) == 7:
+            raise asyncio.CancelledError
+
+    monkeypatch.setattr(relay_module, "asyncio", Mock(sleep=AsyncMock(side_effect=end_interval)))
+    with pytest.raises(asyncio.CancelledError):
+        await relay.run()
+    assert scan_counts == [0, 1, 1, 1, 2, 2, 2]

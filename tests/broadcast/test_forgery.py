@@ -62,6 +62,12 @@ def forge_checksum_of_right_content(swarm, upload, encoding):
     return PayloadHeader(encoding, row.digest, row), bytes(upload.data.get_chunk(INDEX))
 
 
+def forge_payload_digest_of_right_content(swarm, upload, encoding):
+    """The version digest stays right, so only the table digest shows the forgery."""
+    row = upload.table.get_row(INDEX)._replace(payload_digest=bytes(range(32)))
+    return PayloadHeader(encoding, row.digest, row), bytes(upload.data.get_chunk(INDEX))
+
+
 def forge_payload(swarm, upload, encoding):
     header, payload = forge_all_columns(swarm, upload, encoding)
     return header._replace(row=upload.table.get_row(INDEX)), payload
@@ -101,6 +107,7 @@ async def start_forged_download(swarm, forge, encoding, changed_share=0.01):
         (forge_all_columns, Encoding.RAW),
         (forge_all_columns, Encoding.DELTA),
         (forge_checksum_of_right_content, Encoding.RAW),
+        (forge_payload_digest_of_right_content, Encoding.RAW),
     ],
 )
 async def test_trusted_table_replaces_self_consistent_wrong_rows(

@@ -36,7 +36,7 @@ class Relay:
 
     async def run(self) -> None:
         """Free memory between transfers. Cancellation closes every link."""
-        byte_count = 0
+        byte_count, scanned_state = 0, None
         try:
             while True:
                 await asyncio.sleep(IDLE_SECONDS)
@@ -44,7 +44,9 @@ class Relay:
                 byte_count = self.node.uploaded_bytes + self.node.downloaded_bytes
                 if byte_count == previous_count:
                     self._cache.remove_compressed_payloads()
-                    self._cache.remove_unreachable_payloads(self._served_copies)
+                    if (state := (byte_count, set(self._served_copies))) != scanned_state:
+                        self._cache.remove_unreachable_payloads(self._served_copies)
+                        scanned_state = state
         finally:
             self.node.close()
 
