@@ -113,3 +113,10 @@ async def test_later_heartbeat_in_an_equal_attempt_is_no_progress(observer, erro
         for offset in range(10, 70, 10)
     ]
     assert counts == [1, 1, 1, 0, 0, 0]
+
+
+async def test_attempt_that_ended_before_a_request_is_none_of_its_three(observer):
+    await observer.count_progress_bytes(100, OSError)
+    observer.start_request()
+    counts = [await observer.count_progress_bytes(50, OSError) for _ in range(4)]
+    assert counts == [50, 50, 50, 0]

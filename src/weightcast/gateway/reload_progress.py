@@ -112,8 +112,12 @@ class DownloadProgress:
         """An offset that decreases ends an attempt."""
         for queue, offset in downloaded_bytes.items():
             previous_offset, self._offsets[queue] = self._offsets.get(queue, offset), offset
-            end_offsets = self._end_offsets.setdefault(queue, [0] * MAX_FAILED_RELOAD_COUNT)
-            if offset < previous_offset:
+            if offset == previous_offset:
+                continue
+            if (end_offsets := self._end_offsets.get(queue)) is None:
+                # The first offset may be the end of a reload from before this request.
+                end_offsets = self._end_offsets[queue] = [0] * MAX_FAILED_RELOAD_COUNT
+            elif offset < previous_offset:
                 end_offsets[:] = sorted([*end_offsets, previous_offset])[1:]
-            if offset != previous_offset and offset > end_offsets[0]:
+            if offset > end_offsets[0]:
                 self._progress_seconds = get_boot_seconds()
