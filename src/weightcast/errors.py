@@ -132,7 +132,7 @@ class PinRevokedError(RequestAbortedError):
 
 
 class RequestConflictError(WeightcastError):
-    """The request_id has already published other content."""
+    """The request_id has already published other content, or belongs to another operation."""
 
 
 class RankFailedError(WeightcastError):

@@ -212,3 +212,28 @@ async def test_rollback_waits_for_origins_that_refill_its_version(start_cluster)
     restored_origins[0].command.pop()
     restored_origins[0].restart()
     assert weightcast.roll_back_to(1).digest == first.digest
+
+
+@pytest.mark.parametrize(
+    ("rollback_version", "request_id"), [(1, "publish"), (3, "rollback"), (None, "rollback")]
+)
+def test_request_id_of_another_operation_with_equal_content_is_refused(
+    start_cluster, rollback_version, request_id
+):
+    cluster = start_cluster(agent_count=0, gateway_count=0, origin_count=1)
+    weights = {"weight": np.frombuffer(create_weights(1), np.uint8)}
+    with weightcast.Publisher() as publisher:
+        publisher.publish(weights, request_id="publish")
+        publish_step(publisher, 2)
+        weightcast.roll_back_to(1, request_id="rollback")
+        publish_step(publisher, 4)
+        with pytest.raises(weightcast.RequestConflictError, match=request_id):
+            if rollback_version is None:
+                with weightcast.Publisher() as other_publisher:
+                    other_publisher.publish(weights, request_id=request_id)
+            else:
+                weightcast.roll_back_to(rollback_version, request_id=request_id)
+        assert publisher.publish(weights, request_id="publish").version == 1
+        assert weightcast.roll_back_to(1, request_id="rollback").version == 3
+        assert publish_step(publisher, 5).version == 5  # The refusal has fenced no publisher.
+    assert len(json.loads(cluster.run_command("versions", "--json").stdout)) == 5

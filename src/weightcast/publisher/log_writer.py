@@ -36,6 +36,19 @@ def check_retry_digest(entry: LogEntry, digest: str) -> None:
         )
 
 
+def check_retry_operation(entry: LogEntry, rollback_version: int = 0) -> None:
+    """Raise unless `entry` is a rollback to `rollback_version`, or a publish if that is 0."""
+    if entry.rollback_version != rollback_version:
+        actual, expected = (
+            f"a rollback to version {version}" if version else "a publish"
+            for version in (entry.rollback_version, rollback_version)
+        )
+        raise RequestConflictError(
+            f"request_id={entry.request_id!r} already appended version {entry.version} as "
+            f"{actual}, so {expected} needs a new request_id"
+        )
+
+
 class LogWriter:
     def __init__(self, origins: OriginConnections, archive: VersionReader) -> None:
         self._log = LogClient(origins)
@@ -104,6 +117,7 @@ class LogWriter:
             except HeadChangedError:  # An unknown outcome was a success, or the log was restored.
                 head = (await self._read_and_check(request, snapshot)).head
                 continue
+            check_retry_operation(entry)
             check_retry_digest(entry, digests.digest)
             self._has_committed = True
             self._schema_check.record_commit(entry.digest, snapshot)
@@ -141,6 +155,7 @@ class LogWriter:
                 request.request_id, timeout_seconds=request.read_timeout_seconds
             )
             if existing_entry is not None:
+                check_retry_operation(existing_entry)
                 return LogState(head, existing_entry, self._epoch, request.request_id)
         self._log.raise_if_epoch_is_reassigned()
         if head is not None and await self._is_newer_epoch(head.publisher_epoch, request):

@@ -18,7 +18,7 @@ from weightcast.errors import (
 )
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
-from weightcast.publisher.log_writer import check_retry_digest
+from weightcast.publisher.log_writer import check_retry_digest, check_retry_operation
 from weightcast.publisher.object_storage import RETRY_DELAY_SECONDS, ObjectStorage
 from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.system.loop_thread import LoopThread
@@ -68,6 +68,7 @@ async def commit_rollback(
                 entry = await log.append_rollback(
                     head, target, request.request_id, timeout_seconds=request.remaining_seconds
                 )
+        check_retry_operation(entry, target.version)
         check_retry_digest(entry, target.digest)
         if archive_url := (await log.read_settings()).archive_url:
             await ObjectStorage(archive_url, origins).archive_entry(entry, request)
