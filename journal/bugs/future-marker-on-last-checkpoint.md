@@ -6,5 +6,5 @@
 - **Fix.** It takes the time from the log's entry. An incomplete checkpoint with a marker from the future is recorded as skipped, so that it
   cannot roll the fleet back once it is complete.
 - **Cost.** None. Entries of earlier releases list no skipped checkpoints, and keep the old rule.
-- **Left.** A marker with a correct time that is written during the publish of one from the future is logged and ignored, as before.
+- **See also** [a checkpoint that is written during such a publish](checkpoint-during-a-future-markers-publish.md).
 - **Test.** `test_restart_after_a_marker_from_the_future_publishes_only_what_followed`.

@@ -309,3 +309,25 @@ def test_subdirectory_whose_marker_cannot_be_read_is_ignored(trainer):
     (trainer.directory / "lost+found/STABLE").symlink_to("STABLE")  # It fails for root too.
     trainer.save_steps(5)
     assert trainer.publish_pending() == ["step_5"]
+
+
+@pytest.mark.parametrize("restarts_watcher", [False, True])
+def test_checkpoint_that_is_written_during_the_publish_of_a_future_marker_follows_it(
+    trainer, restarts_watcher
+):
+    def save_and_append(directory, *arguments):
+        if directory.name == "step_6":
+            write_checkpoint(trainer.directory / "step_7", 7, marker_seconds=time.time())
+        return Trainer.append_entry(trainer, directory, *arguments)
+
+    for step in (5, 6):
+        marker_seconds = time.time() + 1000 * step
+        write_checkpoint(trainer.directory / f"step_{step}", step, marker_seconds=marker_seconds)
+    trainer.append_entry = save_and_append
+    trainer.restart_watcher()
+    assert trainer.watcher.publish_next().metadata["checkpoint"] == "step_6"
+    if restarts_watcher:
+        trainer.restart_watcher()
+    assert trainer.publish_pending() == ["step_7"]
+    trainer.restart_watcher()
+    assert trainer.publish_pending() == []

@@ -36,6 +36,8 @@ _SAMPLE_LENGTH = 16 * KIB
 _HASH_LENGTH = 32  # In hexadecimal digits.
 _BLOCK_SIZE = 4 * MIB  # It is part of the checksum's definition.
 _SKIPPED_KEY = "skipped_checkpoint_fingerprints"  # In a version's metadata, by name.
+# In a version's metadata if its marker was in the future: when the watcher listed the directory.
+_LISTED_TIME_KEY = "checkpoint_listed_unix_ns"
 _UNKNOWN_FINGERPRINT = ""  # Of an incomplete checkpoint that was skipped.
 _MAX_SKIPPED_BYTES = MAX_METADATA_BYTES // 2  # Later entries get the rest.
 
@@ -93,8 +95,9 @@ class CheckpointQueue:
         self._last_published = _Published("", "", "")
         self._min_sort_key: tuple[int, list[int]] | None = None
         self._superseded: set[Checkpoint] = set()
-        # In nanoseconds, from after the last publish or its marker up to the newest published one.
+        # In nanoseconds, from the last publish's listing or marker up to the newest published one.
         self._future_marker_times = range(0)
+        self._listed_time_ns = 0
         self._is_starting = True
         self._unreadable_paths: set[str] = set()
 
@@ -104,7 +107,8 @@ class CheckpointQueue:
             if entry.request_id.startswith(self._request_prefix):
                 name = str(entry.metadata.get("checkpoint"))
                 published_time_ns = int(entry.published_unix_seconds * 1e9)
-                self._record_request(entry.request_id, name, published_time_ns)
+                listed_time_ns = entry.metadata.get(_LISTED_TIME_KEY, published_time_ns)
+                self._record_request(entry.request_id, name, listed_time_ns)
                 self._record_skipped(entry.metadata)
         return self._min_sort_key is not None
 
@@ -114,6 +118,7 @@ class CheckpointQueue:
         The newest comes first at the start, and if the trainer has outpaced the watcher.
         """
         checkpoints = self._list_checkpoints()
+        self._listed_time_ns = time.time_ns()
         pending = []
         for checkpoint in checkpoints:
             if checkpoint in self._superseded:
@@ -182,7 +187,7 @@ class CheckpointQueue:
         for other in self._list_older(checkpoint):
             weights = self._get_weights(other)
             fingerprint = weights.fingerprint if weights else _UNKNOWN_FINGERPRINT
-            is_relevant = weights is not None or other.marker_time_ns > time.time_ns()
+            is_relevant = weights is not None or other.marker_time_ns > self._listed_time_ns
             if is_relevant and other.name not in self._names[fingerprint]:
                 self._names[fingerprint].add(other.name)
                 self._unrecorded_fingerprints[other.name] = fingerprint
@@ -192,7 +197,10 @@ class CheckpointQueue:
             if byte_count > _MAX_SKIPPED_BYTES:
                 break
             skipped[name] = fingerprint
-        return {"checkpoint": checkpoint.name} | ({_SKIPPED_KEY: skipped} if skipped else {})
+        metadata: dict[str, Any] = {"checkpoint": checkpoint.name}
+        if checkpoint.marker_time_ns > self._listed_time_ns:
+            metadata[_LISTED_TIME_KEY] = self._listed_time_ns
+        return metadata | ({_SKIPPED_KEY: skipped} if skipped else {})
 
     def mark_published(
         self, checkpoint: Checkpoint, request_id: str, metadata: Mapping[str, Any]
@@ -201,7 +209,7 @@ class CheckpointQueue:
         self._superseded &= self._weights.keys()
         self._superseded.update(self._list_older(checkpoint))
         self._is_starting = False
-        self._record_request(request_id, checkpoint.name, time.time_ns())
+        self._record_request(request_id, checkpoint.name, self._listed_time_ns)
         self._record_skipped(metadata)
 
     def _was_superseded_before_restart(self, checkpoint: Checkpoint) -> bool:
@@ -233,7 +241,7 @@ class CheckpointQueue:
             or self._read_head_request_id() != self._last_published.request_id
         )
 
-    def _record_request(self, request_id: str, name: str, published_time_ns: int) -> None:
+    def _record_request(self, request_id: str, name: str, listed_time_ns: int) -> None:
         hashes, _, marker_time = request_id.removeprefix(self._request_prefix).partition("-")
         self._last_published = _Published(name, hashes[_HASH_LENGTH:], request_id)
         self._published.setdefault(hashes[:_HASH_LENGTH], []).append(self._last_published)
@@ -243,7 +251,7 @@ class CheckpointQueue:
         start_ns = int(marker_time) + 1
         # Earlier releases did not record the skipped ones, which would then count as newer.
         if self._last_published.checksum:
-            marker_time_ns = min(marker_time_ns, published_time_ns)
+            marker_time_ns = min(marker_time_ns, listed_time_ns)
             start_ns = marker_time_ns + 1
         stop_ns = max(int(marker_time) + 1, self._future_marker_times.stop)
         self._future_marker_times = range(start_ns, stop_ns)
