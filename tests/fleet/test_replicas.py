@@ -371,3 +371,22 @@ def test_unlinked_leader_is_withdrawn_once_the_origin_learns_of_a_newer_head():
         planner.update_host(member, is_follower=True, adopts_plan=False, head_version=head_version)
         planner.update_plans((), is_roster_complete=False)
         assert planner.get_leader_address(member.address) == expected_address
+
+
+@pytest.mark.parametrize("has_reported_links", [True, False])
+def test_standby_needs_a_version_that_is_first_reported_with_the_leaders_death(has_reported_links):
+    leader, member = (create_report("a", index, {1: 0}) for index in range(2))
+    reports = [link_report(r, "a0:2") if has_reported_links else r for r in (leader, member)]
+    planner = create_planner(*reports, create_report("a", 0, {1: 0}, suffix="x"))
+    planner.update_plans(())
+    assert planner.get_leader_address(member.address) == "a0:2"
+    # The second publish follows the worker's death, so the standby does not need version 3.
+    for version, expected_address in ((1, ""), (2, "a0x:2")):
+        state = replace(leader.state, current_version=version + 1, workers=())
+        standby = create_report("a", 0, {version: 0}, suffix="x")
+        for report in (replace(leader, state=state), member, standby):
+            planner.update_host(
+                report, is_follower=True, adopts_plan=False, head_version=version + 1
+            )
+        planner.update_plans(())
+        assert planner.get_leader_address(member.address) == expected_address

@@ -167,8 +167,10 @@ class _Replica:
     failover: LeaderFailover = field(default_factory=LeaderFailover)
 
     def record_report(self, report: HostReport, head_version: int) -> None:
-        self.reports[report.address] = report
         state = report.state
+        if self._has_leader_stopped(report):  # Until then, it may have admitted any version there.
+            self.served_version = max(self.served_version, state.current_version)
+        self.reports[report.address] = report
         if self.is_history_unknown or self.has_lost_leader:
             self.served_version = max(self.served_version, head_version)
             self.has_lost_leader = False
@@ -181,6 +183,16 @@ class _Replica:
         if state.current_version < self.served_version:  # A restore of the log lowers all hosts.
             newest_version = max(item.state.current_version for item in self.reports.values())
             self.served_version = min(self.served_version, max(newest_version, head_version))
+
+    def _has_leader_stopped(self, report: HostReport) -> bool:
+        """Return whether the host has lost its links or the named leader since its last report."""
+        previous = self.reports.get(report.address)
+        if previous is None or previous.state.partition.index:
+            return False
+        if previous.state.linked_leader_addresses:
+            return not report.state.linked_leader_addresses
+        addresses = {*_list_responsive_addresses(previous)} - {*_list_responsive_addresses(report)}
+        return self.leader_address in addresses
 
     def remove_report(self, address: str) -> None:
         state = self.reports.pop(address).state
