@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import signal
 from pathlib import Path
 from unittest import mock
@@ -30,6 +31,7 @@ ARGUMENTS = "--threads 1 --parallel 2 --ctx-size 8192 --log-disable"
 COMMAND = f"{LLAMA_SERVER} -m {{directory}}/model.gguf --alias {{name}} {ARGUMENTS}"
 SOCKET_COMMAND = f"{COMMAND} --host {{socket}}"
 PROMPT = [1, *(260 + index % 80 for index in range(299))]
+VOCABULARY_SIZE = 342
 
 pytestmark = pytest.mark.skipif(LLAMA_SERVER is None, reason="llama-server is not installed")
 
@@ -424,3 +426,48 @@ async def test_stream_survives_a_publish_and_a_killed_worker(tmp_path, start_clu
     assert first["tokens"] == token_ids[:1]
     last = await compute_reference(directories[0], PROMPT + token_ids[:-1], 1, n_probs=3)
     assert token_ids[-1] in [c["id"] for c in last["completion_probabilities"][0]["top_logprobs"]]
+
+
+async def test_logit_bias_beyond_the_vocabulary_is_refused(tmp_path, host, executor):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    sink = await complete_request(executor, [1], 1, logit_bias={str(VOCABULARY_SIZE - 1): 100})
+    assert sink.token_ids == [VOCABULARY_SIZE - 1]
+    for token_id in (VOCABULARY_SIZE, (1 << 32) + 280):
+        sink = await complete_request(executor, [1], 1, logit_bias={"280": 1, str(token_id): 100})
+        assert sink.outcome == "invalid_request"
+    for key in ("\u0663", "280\n", "9" * 5000):
+        with pytest.raises(InvalidRequestError, match="logit_bias"):
+            start_request(executor, [1], 1, logit_bias={key: 1})
+
+
+def create_pattern_fields(pattern: str) -> dict:
+    return {"json_schema": {"type": "string", "pattern": pattern}}
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"grammar": 'root ::= "a"{5,2}'},
+        {"grammar": 'root ::= "#" ("a"{ 10 , # }\n 9 })'},
+        *map(create_pattern_fields, ["^[]]$", "^a}$", "^a{5,2}$"]),
+        {"json_schema": {"properties": {"a": {"type": "string", "minLength": 5, "maxLength": 2}}}},
+        {"json_schema": {"anyOf": [{"items": {"type": "null"}, "minItems": 5, "maxItems": 2}]}},
+    ],
+)
+async def test_grammar_that_would_hang_the_server_is_not_sent(tmp_path, host, executor, fields):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    # The real probe would exhaust the machine's memory after a regression.
+    with mock.patch.object(ServerProbes, "_sample_token", side_effect=AssertionError):
+        assert (await complete_request(executor, [1], 8, **fields)).outcome == "invalid_request"
+
+
+async def test_grammar_with_literal_braces_or_ordered_bounds_is_applied(tmp_path, host, executor):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    for fields, expected_pattern in [
+        ({"grammar": r'root ::= "\"{5,2}" [{5,2}]{2,2} # {5,2}'}, r'"\{5,2\}[{5,2}]{2}'),
+        ({"grammar": 'root ::= "a"{9,10}'}, "a{9,10}"),
+        (create_pattern_fields(r"^\]\}[}][\]]a{0,2}$"), r'"\]\}\}\]a{0,2}"\s*'),
+        ({"json_schema": {"const": {"pattern": "]"}}}, r'\{"pattern":"\]"\}\s*'),
+    ]:
+        sink = await complete_request(executor, [1], 64, **fields)
+        assert sink.outcome == "stop" and re.fullmatch(expected_pattern, sink.text), fields

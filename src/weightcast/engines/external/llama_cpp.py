@@ -98,6 +98,18 @@ class _Properties(msgspec.Struct):
     default_generation_settings: _SlotSettings
 
 
+class _ModelMetadata(msgspec.Struct):
+    n_vocab: int
+
+
+class _ModelCard(msgspec.Struct):
+    meta: _ModelMetadata
+
+
+class _ModelList(msgspec.Struct):
+    data: tuple[_ModelCard]
+
+
 class _Adapter(msgspec.Struct):
     path: str
     scale: float
@@ -157,6 +169,7 @@ class LlamaCppApi(ServerApi):
         super().__init__(client)
         self._context = ContextBudget()
         self._omissions = OmissionResolver(client)
+        self._vocabulary_size = 0  # Until the first request with `logit_bias`.
         self.probes = ServerProbes(client)
 
     async def check_files(self, directory: Path, ignored_patterns: Sequence[str]) -> None:
@@ -203,6 +216,8 @@ class LlamaCppApi(ServerApi):
         self, completion: ServerRequest, confirm_identity: Callable[[], Awaitable[None]]
     ) -> AsyncGenerator[list[Delta], None]:
         parameters = completion.parameters
+        if biases := parameters.get("logit_bias"):
+            await self._check_biased_token(max(map(int, biases)))
         # A grammar's state would not survive a new request.
         is_stateful = bool(parameters.keys() & self.grammar_fields)
         ignores_eos = "ignore_eos" in parameters
@@ -239,6 +254,16 @@ class LlamaCppApi(ServerApi):
                 prompt_ids=completion.prompt_ids + token_ids,
                 max_tokens=completion.max_tokens - len(token_ids),
                 seed=derive_seed(completion.seed, len(token_ids)),
+            )
+
+    async def _check_biased_token(self, token_id: int) -> None:
+        """The server silently drops the bias of an ID beyond its vocabulary."""
+        if not self._vocabulary_size:
+            (card,) = (await self.client.get("/v1/models", _ModelList)).data
+            self._vocabulary_size = card.meta.n_vocab
+        if token_id >= self._vocabulary_size:
+            raise InvalidRequestError(
+                f"'logit_bias' has {token_id=}, beyond vocabulary_size={self._vocabulary_size}"
             )
 
     async def _run_attempt(

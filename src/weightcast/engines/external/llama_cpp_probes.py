@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from weightcast.engines.external.client import ServerClient, ServerError
+from weightcast.engines.external.llama_cpp_grammars import check_grammar_syntax
 from weightcast.engines.external.server_api import TokenizeReply
 from weightcast.errors import InvalidRequestError
 
@@ -54,6 +55,7 @@ class ServerProbes:
         digest = hashlib.sha256(msgspec.json.encode([name, value])).digest()
         if digest in self._grammar_digests:
             return
+        await asyncio.to_thread(check_grammar_syntax, name, value)  # It can have 16 MiB.
         token_ids = (await self._client.post("/tokenize", {"content": "\0"}, TokenizeReply)).tokens
         biases = [[token_id, 1e6] for token_id in token_ids[-1:]]
         self._running_checks[check := asyncio.get_running_loop().create_future()] = digest

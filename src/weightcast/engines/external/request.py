@@ -24,7 +24,7 @@ _MAX_STOP_COUNT = 16
 _SEED_LIMIT = 1 << 31  # Every server takes these, and none reads one as "random".
 
 _StopText = Annotated[str, Meta(min_length=1, max_length=256)]
-_TokenIdText = Annotated[str, Meta(pattern=r"^\d+$")]
+_TokenIdText = Annotated[str, Meta(pattern=r"^[0-9]{1,20}\Z")]
 
 
 class _Options(msgspec.Struct, frozen=True):
