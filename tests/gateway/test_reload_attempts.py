@@ -116,7 +116,6 @@ async def test_later_heartbeat_in_an_equal_attempt_is_no_progress(observer, erro
 
 
 async def test_attempt_that_ended_before_a_request_is_none_of_its_three(observer):
-    await observer.count_progress_bytes(100, OSError)
-    observer.start_request()
+    observer._is_request_waiting(1, 100)  # The end offset of that attempt.
     counts = [await observer.count_progress_bytes(50, OSError) for _ in range(4)]
     assert counts == [50, 50, 50, 0]

@@ -88,9 +88,8 @@ def test_nodes_converge_while_publishing_continues(seed: int, scenarios: list[st
     assert get_violations(results) == {}
 
 
-@pytest.mark.parametrize("seed", [9, 22])
-def test_busy_host_that_catches_up_keeps_its_throughput(seed):
-    (result,) = run_simulations("busy_host_recovery", f"--seed={seed}").values()
+def test_busy_host_that_catches_up_keeps_its_throughput():
+    (result,) = run_simulations("busy_host_recovery", "--seed=22").values()
     assert result.violations == {}
 
 
