@@ -92,6 +92,8 @@ class LogService:
         # For a lease on the given version. Finite while a new cluster or a copy may have taken
         # over the archive, and 0 once one has.
         self.get_max_lease_seconds: Callable[[int], float] = lambda _: math.inf
+        # With an archive URL: waits until a restore would find `highest_epoch` there.
+        self.archive_epoch: Callable[[], Awaitable[None]] | None = None
         self.heartbeat_requested = asyncio.Event()
         self.heartbeat_version = 0.0  # A lease on a lower version waits for `next_heartbeat`.
         self.next_heartbeat = asyncio.Event()  # Each heartbeat replaces it, writes, and sets it.
@@ -287,6 +289,15 @@ class LogService:
         self._archived_version = version
         self._announce_changes()
 
+    async def wait_for_heartbeat(self) -> bool:
+        """Return whether one with the present leases and epoch was stored before the timeout."""
+        self.heartbeat_requested.set()
+        return await wait_for_event(self.next_heartbeat, LEASE_HEARTBEAT_TIMEOUT_SECONDS)
+
+    def adopt_epoch(self, epoch: int) -> None:
+        if epoch > self.highest_epoch:
+            self._replica.acceptor = replace(self._replica.acceptor, epoch=epoch)
+
     def learn_revocations(self, versions: Iterable[int]) -> None:
         self._replica.learn_revocations(versions)
         self._announce_changes()
@@ -344,8 +355,7 @@ class LogService:
 
     async def _reply_after_heartbeat(self, vote: messages.Vote, version: int) -> Reply:
         """A cluster that continues the archive waits only for the version that heartbeats name."""
-        self.heartbeat_requested.set()
-        if not await wait_for_event(self.next_heartbeat, LEASE_HEARTBEAT_TIMEOUT_SECONDS):
+        if not await self.wait_for_heartbeat():
             # An outage of the storage delays no later grant.
             self.heartbeat_version = min(self.heartbeat_version, version)
         return replace(vote, max_lease_seconds=self._require_lease_seconds(version))
@@ -378,9 +388,8 @@ class LogService:
 
     def _adopt_head_epoch(self) -> None:
         """A new publisher must exceed the epoch of entries that came from the archive."""
-        replica = self._replica
-        if replica.head is not None and replica.head.publisher_epoch > replica.acceptor.epoch:
-            replica.acceptor = replace(replica.acceptor, epoch=replica.head.publisher_epoch)
+        if (head := self._replica.head) is not None:
+            self.adopt_epoch(head.publisher_epoch)
 
     async def _load_entries(self, versions: range) -> list[LogEntry]:
         try:
@@ -401,6 +410,8 @@ class LogService:
         if self._replica.is_behind:
             self._repair_requested.set()
         await self._save_replica()
+        if isinstance(request, messages.AcquireEpoch) and self.archive_epoch is not None:
+            await self.archive_epoch()
         if isinstance(request, messages.RevokeVersion):  # Last, so that `/health` reports it.
             await self._require_saved_entry(request.version + 1)
         return reply

@@ -17,6 +17,7 @@ from weightcast.archive.objects.catalog import LOADING_CAUSE, ObjectCatalog
 from weightcast.archive.objects.holds import list_active_removers, write_hold
 from weightcast.archive.objects.ownership import (
     HEARTBEAT_INTERVAL_SECONDS,
+    read_granted_epoch,
     write_heartbeat,
 )
 from weightcast.archive.objects.packs import PackName
@@ -83,6 +84,7 @@ class ObjectArchive:
         self._log = log
         self._announcer = announcer
         self._origin_index = origin_index
+        self._origin_count = settings.origin_count
         self._cluster_id = settings.cluster_id
         self._fence = CopyFence(
             self.catalog,
@@ -122,6 +124,7 @@ class ObjectArchive:
             else self._pause_fence.get_max_lease_seconds(version)
         )
         log.heartbeat_version = math.inf
+        log.archive_epoch = self._archive_epoch
 
     async def run(self) -> None:
         steps = [self._write_heartbeat, self._archive_chosen_entry, self._scan_storage]
@@ -146,6 +149,7 @@ class ObjectArchive:
                 self._log.assume_unknown_hosts()
             await self._archiver.import_log()
             await self._archiver.import_revocations()
+            await self._import_epoch()
             await self._import_marks()
             if has_copy_run:  # Last, so that the retries of a failing step append no claims.
                 await self._archiver.append_claim()
@@ -334,6 +338,15 @@ class ObjectArchive:
         self._heartbeat_error = StorageUnavailableError(message)
         self._record_error(self._heartbeat_error)
 
+    async def _archive_epoch(self) -> None:
+        """In an outage or on a full storage, a later heartbeat has it."""
+        if self._heartbeat_error is None:
+            await self._log.wait_for_heartbeat()
+
+    async def _import_epoch(self) -> None:
+        arguments = self.catalog.bucket, self._cluster_id, self._origin_count
+        self._log.adopt_epoch(await self.catalog.call_storage(read_granted_epoch, *arguments))
+
     async def _store_heartbeat(self) -> None:
         start_seconds = get_boot_seconds()
         await self._archiver.import_log()
@@ -354,6 +367,7 @@ class ObjectArchive:
             self._fence.addresses,
             records,
             self._log.lease_table_id,
+            self._log.highest_epoch,
         )
         self._log.heartbeat_version = version
         self._pause_fence.finish_heartbeat(version, start_seconds)

@@ -32,6 +32,7 @@ class Heartbeat(NamedTuple):
     cluster_id: str = ""
     addresses: str = ""  # Of the origins. They tell a restored copy of a cluster from the original.
     leases: str = ""  # JSON of the records that a cluster must assume if it continues the archive.
+    epoch: str = ""  # The newest publisher's, which may be in no archived entry yet.
 
     @property
     def lease_table_id(self) -> str:
@@ -45,10 +46,11 @@ def write_heartbeat(
     addresses: str,
     leases: list[LeaseRecord],
     lease_table_id: str,
+    epoch: int = 0,
 ) -> None:
     text = msgspec.json.encode(leases).decode()
     nonce = f"{lease_table_id}.{secrets.token_hex(8)}"
-    content = " ".join(Heartbeat(nonce, cluster_id, addresses, text)).encode()
+    content = " ".join(Heartbeat(nonce, cluster_id, addresses, text, str(epoch))).encode()
     bucket.write_object(f"{_HEARTBEAT_PREFIX}/{origin_index}", [content])
 
 
@@ -56,7 +58,7 @@ def read_heartbeat(bucket: Bucket, origin_index: int) -> Heartbeat:
     content = b""
     with contextlib.suppress(ChecksumMismatchError):
         content = bucket.read_object(f"{_HEARTBEAT_PREFIX}/{origin_index}") or b""
-    return Heartbeat(*content.decode(errors="replace").split(" ", 3))
+    return Heartbeat(*content.decode(errors="replace").split(" ", 4))
 
 
 def read_heartbeats(bucket: Bucket) -> dict[str, bytes | None]:
@@ -103,6 +105,18 @@ def _select_majority_records(heartbeats: list[Heartbeat]) -> list[LeaseRecord]:
     leases = [record for record in records if record.version > 0][count - 1 : count]
     hosts = [record for record in records if record.version < 0][count - 1 :]
     return leases + hosts
+
+
+def read_granted_epoch(bucket: Bucket, cluster_id: str, origin_count: int) -> int:
+    """Return the highest epoch that the last heartbeats of a majority have reached, or 0."""
+    heartbeats = (read_heartbeat(bucket, index) for index in range(origin_count))
+    epochs = [
+        int(heartbeat.epoch)
+        if heartbeat.cluster_id == cluster_id and heartbeat.epoch.isdecimal()
+        else 0
+        for heartbeat in heartbeats
+    ]
+    return sorted(epochs)[-get_majority_count(origin_count)]
 
 
 def write_owner_addresses(bucket: Bucket, cluster_id: str, addresses: str) -> None:
