@@ -390,3 +390,34 @@ def test_standby_needs_a_version_that_is_first_reported_with_the_leaders_death(h
             )
         planner.update_plans(())
         assert planner.get_leader_address(member.address) == expected_address
+
+
+def update_reports(planner, *reports, head_version):
+    for report in reports:
+        planner.update_host(report, is_follower=True, adopts_plan=False, head_version=head_version)
+    planner.update_plans(())
+
+
+def test_lagging_standby_does_not_lead_in_the_round_after_the_leader_has_left():
+    leader, member, standby = create_replica_with_standby()
+    standby_member = create_report("a", 1, {2: 0}, suffix="x")
+    planner = create_planner(leader, member, standby, standby_member)
+    for report in (member, leader):
+        planner.remove_host(report.address, head_version=3)
+    planner.update_plans(())
+    assert planner.get_leader_address(standby_member.address) == ""
+
+
+@pytest.mark.parametrize("has_standby_led", [False, True])
+def test_last_linked_leader_is_named_again_without_the_head(has_standby_led):
+    leader, member, _ = create_replica_with_standby()
+    planner = ReplicaPlanner()  # A new record assumes that version 3 was served.
+    update_reports(planner, leader, member, head_version=3)
+    leader, member = (create_report("a", index, {1: 0, 2: 0}) for index in range(2))
+    if has_standby_led:
+        standby = create_report("a", 0, {3: 0}, suffix="x")
+        update_reports(planner, leader, link_report(member, "a0x:2"), standby, head_version=3)
+        assert planner.get_leader_address(member.address) == "a0x:2"
+        planner.remove_host(standby.address, head_version=3)
+    update_reports(planner, leader, member, head_version=3)
+    assert planner.get_leader_address(member.address) == ("" if has_standby_led else "a0:2")

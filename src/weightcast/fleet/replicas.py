@@ -164,6 +164,9 @@ class _Replica:
     # Until a link is reported, or the roster is complete: it may have served the head unobserved.
     is_history_unknown: bool = True
     has_lost_leader: bool = False  # The same until the next report: that host may only be cut off.
+    # The last host that reported a leader's links, unless another has been named since.
+    # No other has served after it, so it need not reach an assumed `served_version`.
+    last_leader_host: str = ""
     failover: LeaderFailover = field(default_factory=LeaderFailover)
 
     def record_report(self, report: HostReport, head_version: int) -> None:
@@ -179,6 +182,7 @@ class _Replica:
             versions = [worker.serving_version for worker in state.workers]
             if not state.partition.index:  # The leader may admit it before the next report.
                 versions.append(state.current_version)
+                self.last_leader_host = report.address
             self.served_version = max([self.served_version, *versions])
         if state.current_version < self.served_version:  # A restore of the log lowers all hosts.
             newest_version = max(item.state.current_version for item in self.reports.values())
@@ -194,9 +198,13 @@ class _Replica:
         addresses = {*_list_responsive_addresses(previous)} - {*_list_responsive_addresses(report)}
         return self.leader_address in addresses
 
-    def remove_report(self, address: str) -> None:
+    def remove_report(self, address: str, head_version: int) -> None:
         state = self.reports.pop(address).state
-        self.has_lost_leader |= bool(state.linked_leader_addresses) and not state.partition.index
+        if state.linked_leader_addresses and not state.partition.index:
+            self.served_version = max(self.served_version, head_version)
+            self.has_lost_leader, self.last_leader_host = True, ""
+        elif address == self.last_leader_host:
+            self.last_leader_host = ""
         self.follower_addresses.discard(address)
 
     def list_eligible_hosts(self) -> list[HostReport]:
@@ -206,6 +214,7 @@ class _Replica:
             for report in self.reports.values()
             if report.state.partition.index
             or report.state.linked_leader_addresses
+            or report.address == self.last_leader_host
             or report.state.current_version >= self.served_version
         ]
 
@@ -259,7 +268,7 @@ class ReplicaPlanner:
         address = report.address
         key = "" if report.state.partition.is_whole else f"replica {report.state.replica}"
         if self._keys.get(address, key) != key:
-            self.remove_host(address)
+            self.remove_host(address, head_version=head_version)
         self._keys[address] = key
         if not key:
             self._planner.update_host(report, is_follower=is_follower, adopts_plan=adopts_plan)
@@ -273,9 +282,9 @@ class ReplicaPlanner:
             replica.adopting_addresses.add(address)
         self._changed_keys[key] = None
 
-    def remove_host(self, address: str) -> None:
+    def remove_host(self, address: str, *, head_version: int = 0) -> None:
         if key := self._keys.pop(address):
-            self._replicas[key].remove_report(address)
+            self._replicas[key].remove_report(address, head_version)
             self._changed_keys[key] = None
         else:
             self._planner.remove_host(address)
@@ -386,6 +395,8 @@ class ReplicaPlanner:
         has_new_follower = bool(replica.adopting_addresses)
         replica.adopting_addresses.clear()
         replica.leader_address = leader_address
+        if leader is not None and leader_address and leader.address != replica.last_leader_host:
+            replica.last_leader_host = ""
         if not replica.reports:
             del self._replicas[key]
             return False

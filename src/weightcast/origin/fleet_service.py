@@ -260,7 +260,7 @@ class FleetService:
         self._shared_address_deadlines.pop(address, None)
         self._relayed_reports.pop(address, None)
         self.roster.remove_host(address)
-        self._planner.remove_host(address)
+        self._planner.remove_host(address, head_version=get_version(self._log.head))
         self._rebuild_trees()
         self._is_planning_due.set()
         self._roster_changed.set()
