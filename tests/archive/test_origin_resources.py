@@ -152,12 +152,14 @@ def test_memory_does_not_grow_with_the_model_its_chain_or_its_readers(start_arch
             for _ in range(FULL_COPY_INTERVAL + 1):
                 words[generator.integers(0, words.size, words.size // 2000)] += 1
                 head = archive.publish({"w": words}).version
+            archive.wait_for_packs(head)  # `publish` waits only for a majority.
             assert archive.read_chain_length(archive.origins[0], head) > 16
             for index in range(8):  # In zones of their own, so that each reads from the origins.
                 archive.add_host("--zone", f"zone{index}")
             archive.assert_fetchable(head)
             archive.wait_for_hosts(head)
             head = archive.publish({"w": words}).version  # Its base gets a full copy.
+            archive.wait_for_packs(head)
             wait_until(lambda: archive.read_chain_length(archive.origins[0], head) == 2)
         finally:
             is_done.set()

@@ -9,11 +9,12 @@ import pytest
 
 import weightcast
 from tests.audit.test_audit import post, write_records
+from tests.support.cluster import wait_until
 from weightcast.api.responses import assemble_stream
 from weightcast.audit.auditor import audit_file
 from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 
-TOKEN_COUNT = 1600  # At least four events, whatever the timing.
+TOKEN_COUNT = 1600
 COMPLETION = {"prompt": "a", "max_tokens": TOKEN_COUNT, "seed": 1, "return_token_ids": True}
 CHAT = {"messages": [{"role": "user", "content": "a"}], "max_tokens": TOKEN_COUNT, "seed": 1}
 STREAM = {"stream": True, "stream_options": {"include_usage": True}}
@@ -35,6 +36,17 @@ def create_record(cluster, request):
     return {"request": request, "response": post(cluster, request, path)}
 
 
+def create_divided_record(cluster, request):
+    """A busy worker can send all tokens at once, but the tests remove and change single events."""
+
+    def try_request():
+        events = (record := create_record(cluster, request))["response"]
+        counts = [len(choice["token_ids"]) for event in events for choice in event["choices"]]
+        return len(counts) >= 3 and counts[0] < TOKEN_COUNT // 4 and record
+
+    return wait_until(try_request)
+
+
 def create_resume(event):
     (choice,) = event["choices"]
     return {"resume_token": event["resume_token"], "token_ids": choice["token_ids"]}
@@ -51,9 +63,11 @@ def change_field(record, value, *path):
 
 async def test_changed_records_do_not_pass(cluster, tmp_path, monkeypatch):
     monkeypatch.setattr("weightcast.audit.report.MAX_REPORTED_FINDING_COUNT", 100)
-    stream = create_record(cluster, COMPLETION | STREAM)
+    stream = create_divided_record(cluster, COMPLETION | STREAM)
     events = stream["response"]
-    resumed = create_record(cluster, COMPLETION | STREAM | {"resume": create_resume(events[0])})
+    resumed = create_divided_record(
+        cluster, COMPLETION | STREAM | {"resume": create_resume(events[0])}
+    )
     chat = create_record(cluster, CHAT | STREAM)
     plain = create_record(cluster, COMPLETION | {"max_tokens": 4})
     group = create_record(cluster, COMPLETION | {"max_tokens": 4, "n": 3})
