@@ -16,6 +16,8 @@ MIB = 1 << 20
 GIB = 1 << 30
 
 MAX_VERSION_LAG = 3
+# An evaluation's version stays pinned this long, while its requests or its hosts reconnect.
+EVALUATION_GRACE_SECONDS = 30.0
 DEFAULT_MIN_LEASE_SECONDS = 8.0  # A host then admits through any stall of up to 5.8 s.
 MIN_SECRET_LENGTH = 16
 

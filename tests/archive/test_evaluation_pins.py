@@ -4,6 +4,7 @@ import asyncio
 from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from tests.archive.test_retention import (
     MAX_PIN_SECONDS,
@@ -16,8 +17,7 @@ from tests.support.host import install_version, open_host, run_executor, wait_fo
 from tests.support.packs import open_store
 from tests.worker.test_executor_slow_engine import start_request
 from weightcast.agent import fleet_reporter
-from weightcast.archive.retention import EVALUATION_GRACE_SECONDS
-from weightcast.config import MIB
+from weightcast.config import EVALUATION_GRACE_SECONDS, MIB
 from weightcast.engines.standin import StandinEngine
 from weightcast.fleet.evaluations import find_evaluation_versions
 from weightcast.fleet.messages import HostReport, RequestVersion, RosterSummary
@@ -188,3 +188,13 @@ async def test_worker_reports_a_direct_evaluation_that_has_ended(tmp_path, monke
 
             assert PinnedVersions(fleet).find_evaluation_versions() == expected_versions
             assert find_evaluation_versions([report], [], []) == set()  # It keeps no slot.
+
+
+@pytest.mark.parametrize(("timeout_seconds", "expected_versions"), [(10, set()), (900, {1})])
+async def test_evaluation_that_may_outlast_the_grace_period_in_a_drain_stays_pinned(
+    tmp_path, timeout_seconds, expected_versions
+):
+    async with open_host(tmp_path), run_executor(tmp_path, StandinEngine(0)) as executor:
+        await executor.drain(timeout_seconds)
+        worker = replace(executor.get_state(), evaluation_counts={1: 1})
+    assert HostState(9, workers=(worker,)).find_running_evaluations() == expected_versions

@@ -23,7 +23,7 @@ FINGERPRINTS = {
     5: "122179afdf1bbf32",
     6: "a90f9545716d0bd6",
     7: "77011b1e74702c3e",
-    8: "f04ba8a114041657",
+    8: "50ca94e35f451ec4",
 }
 OTHER_MODULES = (
     "format.chunk_table",

@@ -290,3 +290,10 @@ async def test_copy_does_not_take_the_claim_of_a_new_cluster_for_its_own(bucket,
     monkeypatch.setattr(log_archiver, "append_copy_claim", append_after_new_cluster)
     with pytest.raises(PublisherFencedError):
         await create_archiver(bucket, "def", Mock(chosen_version=0)).append_claim()
+
+
+async def test_copy_at_the_same_addresses_in_another_order_is_refused(bucket):
+    copy_fence.asyncio.sleep.side_effect = lambda _: write_heartbeat(bucket)
+    fence = CopyFence(ObjectCatalog(bucket), "cluster", "bac", "copy", origin_index=1)
+    with pytest.raises(ConfigurationError, match="stop one of the two"):
+        await fence.take_ownership()

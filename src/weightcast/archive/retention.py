@@ -16,8 +16,6 @@ MAX_LAYOUT_CHANGE_COUNT = 3  # A rebuild holds one chunk of each layout in memor
 MAX_CHAIN_LAYOUT_CHANGE_COUNT = 12
 MAX_HEAD_AGE_COUNT = 4096
 PIN_REPORT_LIFETIME_SECONDS = 2.0  # Reports are repeated twice a second.
-# An evaluation's version stays pinned this long, while its requests or its hosts reconnect.
-EVALUATION_GRACE_SECONDS = 30.0
 
 
 class PinHorizon:

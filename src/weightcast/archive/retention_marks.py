@@ -7,8 +7,8 @@ from typing import Self
 
 import msgspec
 
-from weightcast.archive.retention import EVALUATION_GRACE_SECONDS, PinHorizon
-from weightcast.config import MAX_VERSION_LAG
+from weightcast.archive.retention import PinHorizon
+from weightcast.config import EVALUATION_GRACE_SECONDS, MAX_VERSION_LAG
 
 logger = logging.getLogger(__name__)
 

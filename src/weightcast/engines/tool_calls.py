@@ -167,10 +167,10 @@ def _iterate_schemas(schema: Any, root: dict[str, Any]) -> Iterator[dict[str, An
             pending += map(item.get, ("type", "allOf", "anyOf", "oneOf"))
             if (reference := str(item.get("$ref"))) not in visited_references:
                 visited_references.add(reference)
-                pending.append(_resolve_reference(reference, root))
+                pending.append(resolve_reference(reference, root))
 
 
-def _resolve_reference(reference: str, root: dict[str, Any]) -> Any:
+def resolve_reference(reference: str, root: dict[str, Any]) -> Any:
     """Return the target of a local JSON pointer, or None."""
     document, *keys = unquote(reference).split("/")
     target: Any = root if document == "#" else None

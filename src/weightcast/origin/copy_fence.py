@@ -30,7 +30,7 @@ class CopyFence:
         self._cluster_id = cluster_id
         self._origins = frozenset(origins)
         self._lease_table_id = lease_table_id
-        self._origin_index = origin_index
+        self._own_address = origins[origin_index]
         self._stopped_heartbeats: set[ownership.Heartbeat] = set()  # With this origin's address.
         self._predecessors: set[frozenset[str]] = set()  # The origin lists that this one replaces.
         self._owner_addresses = ""  # As of the last read.
@@ -113,16 +113,16 @@ class CopyFence:
 
     async def _read_same_address_heartbeats(self) -> set[ownership.Heartbeat]:
         """Omit one from this origin's data directory: the lock shows that its writer has ended."""
-        heartbeat = await self._catalog.call_storage(
-            ownership.read_heartbeat, self._bucket, self._origin_index
-        )
         own_directory_id = get_directory_id(self._lease_table_id or "")
-        is_foreign = (
-            heartbeat.cluster_id == self._cluster_id
-            and heartbeat.addresses == self.addresses  # In another order, it may be a peer's.
+        return {
+            heartbeat
+            for index, heartbeat in enumerate(await self._read_heartbeats())
+            if heartbeat.cluster_id == self._cluster_id
+            and not self._is_copy(heartbeat.addresses)
+            # Its list may have another order.
+            and heartbeat.addresses.split(",")[index : index + 1] == [self._own_address]
             and get_directory_id(heartbeat.lease_table_id) != own_directory_id
-        )
-        return {heartbeat} if is_foreign else set()
+        }
 
     async def _watch_heartbeats(
         self,
@@ -167,14 +167,16 @@ class CopyFence:
         if start_seconds >= self._read_seconds:
             self._owner_addresses, self._read_seconds = addresses, start_seconds
 
-    async def _read_copy_heartbeats(self) -> set[ownership.Heartbeat]:
-        heartbeats = [
+    async def _read_heartbeats(self) -> list[ownership.Heartbeat]:
+        return [
             await self._catalog.call_storage(ownership.read_heartbeat, self._bucket, index)
             for index in range(len(self._origins))
         ]
+
+    async def _read_copy_heartbeats(self) -> set[ownership.Heartbeat]:
         return {
             heartbeat
-            for heartbeat in heartbeats
+            for heartbeat in await self._read_heartbeats()
             if (heartbeat.cluster_id == self._cluster_id and self._is_copy(heartbeat.addresses))
             or (heartbeat.nonce and not heartbeat.cluster_id)  # Of an earlier release.
         }

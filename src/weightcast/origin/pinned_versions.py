@@ -2,7 +2,7 @@
 
 import math
 
-from weightcast.archive.retention import EVALUATION_GRACE_SECONDS
+from weightcast.config import EVALUATION_GRACE_SECONDS
 from weightcast.origin.fleet_service import FleetService
 from weightcast.system.randomness import private_random
 from weightcast.system.runtime import get_boot_seconds

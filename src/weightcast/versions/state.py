@@ -4,6 +4,7 @@ from enum import StrEnum
 
 import msgspec
 
+from weightcast.config import EVALUATION_GRACE_SECONDS
 from weightcast.errors import ErrorCode
 from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.log.lease_table import exceeds_lag
@@ -94,6 +95,7 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     # Of any worker: the hash of its `engine_parameters`. Empty until it has opened a version.
     engine_fingerprint: bytes = b""
     is_engine_unreachable: bool = False  # In every attempt to load `error_version`.
+    drain_timeout_seconds: float = 0.0  # Set with `is_draining`.
 
     @property
     def is_silent(self) -> bool:
@@ -137,8 +139,12 @@ class HostState(msgspec.Struct, frozen=True, array_like=True):
     linked_leader_addresses: tuple[str, ...] = ()
 
     def find_running_evaluations(self) -> set[int]:
-        """Return their versions. Those of a draining worker end within its drain timeout."""
-        counts = (worker.evaluation_counts for worker in self.workers if not worker.is_draining)
+        """Return their versions. Omit those that a drain ends within the grace period."""
+        counts = (
+            worker.evaluation_counts
+            for worker in self.workers
+            if not worker.is_draining or worker.drain_timeout_seconds > EVALUATION_GRACE_SECONDS
+        )
         return {version for items in counts for version, count in items.items() if count}
 
     def get_service_refusal_code(self) -> str:

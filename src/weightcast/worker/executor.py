@@ -91,7 +91,7 @@ class Executor:
         self._stall_message = ""
         self._is_single_version = engine.max_loaded_versions == 1
         self._schedule = ReloadSchedule(reload_deadline_seconds)
-        self._is_draining = False
+        self._is_draining, self._drain_timeout_seconds = False, 0.0
         self._announced_admission: tuple[int, str] = (0, "")
         self._change_callbacks: list[Callable[[], None]] = []
         self._wakeup = asyncio.Event()
@@ -142,7 +142,7 @@ class Executor:
 
     async def drain(self, timeout_seconds: float) -> None:
         """Refuse all work, hand off what can move, and let the rest run for `timeout_seconds`."""
-        self._is_draining = True
+        self._is_draining, self._drain_timeout_seconds = True, timeout_seconds
         now = get_boot_seconds()
         handoff_deadline = now + min(timeout_seconds, _MAX_DRAIN_HANDOFF_SECONDS)
         for served in self._served:
@@ -231,6 +231,7 @@ class Executor:
             active_count=self.active_count,
             capacity=self._capacity,
             is_draining=self._is_draining,
+            drain_timeout_seconds=self._drain_timeout_seconds,
             serving_version=self._admitted_version,
             step_count=self._counters.step_count,
             completed_count=self._counters.completed_count,

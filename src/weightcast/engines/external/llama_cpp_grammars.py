@@ -8,6 +8,7 @@ import re
 from collections.abc import Iterator
 from typing import Any
 
+from weightcast.engines.tool_calls import resolve_reference
 from weightcast.errors import InvalidRequestError
 
 # Closing delimiters are optional, so that a scan is linear in the length of malformed input too.
@@ -53,14 +54,19 @@ def _check_repetition(name: str, token: str) -> None:
         )
 
 
-def _list_schemas(value: Any) -> Iterator[dict[str, Any]]:
-    if isinstance(value, list):
-        for item in value:
-            yield from _list_schemas(item)
-    elif isinstance(value, dict):
-        yield value
-        for keyword in _SCHEMA_KEYWORDS:
-            yield from _list_schemas(value.get(keyword))
-        for keyword in _SCHEMA_MAP_KEYWORDS:
-            if isinstance(schemas := value.get(keyword), dict):
-                yield from _list_schemas([*schemas.values()])
+def _list_schemas(root: Any) -> Iterator[dict[str, Any]]:
+    pending, visited_ids = [root], set()
+    while pending:
+        if id(value := pending.pop()) in visited_ids:
+            continue
+        visited_ids.add(id(value))
+        if isinstance(value, list):
+            pending += value
+        elif isinstance(value, dict):
+            yield value
+            pending += (value[keyword] for keyword in _SCHEMA_KEYWORDS if keyword in value)
+            for keyword in _SCHEMA_MAP_KEYWORDS:
+                if isinstance(schemas := value.get(keyword), dict):
+                    pending += schemas.values()
+            if isinstance(reference := value.get("$ref"), str):
+                pending.append(resolve_reference(reference, root))
