@@ -111,6 +111,7 @@ def test_replacement_in_a_running_cluster_watches_no_heartbeat(start_archive):
     wait_until(has_written_heartbeat)
     archive.wait_for_origins()
     assert "stop one of the two" not in origin.read_log()
+    assert not archive.bucket.list_objects("owners")  # It has made no takeover.
 
 
 async def test_origin_starts_after_a_reboot_on_a_storage_that_refuses_writes(bucket, monkeypatch):
