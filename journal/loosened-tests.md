@@ -32,6 +32,10 @@ A defect below was put into a copy of the product. Rows marked "read" were resto
 | | The soak judged memory by its minimum | Restored, except for origins | One low sample hid any growth. An origin's medians were 37.0, 41.2 and 37.6 MiB without a leak, so it has [two other rules](bugs/soak-reported-false-growth.md) |
 | | The long direct request's 3 s | Restored | A delay of 4 s passed the replacement, and fails now. 18 of 18 runs pass, six at a time on two cores |
 | | The stalled stop's 4 s | Restored, as idle time | A delay of 1.5 s passed the replacement, and fails now. It passed the same 18 runs |
+| | `a_starting_origin_keeps_the_archived_ages` | **Weaker** | It passes with either of the two new guards removed. The earlier form failed without its one guard |
+| | The tests of repeated reloads moved from the host to the gateway | **Slightly weaker** | They keep every case and number, and two were added. They always deliver a report between attempts, which a real host may not |
+| | Two forgeries left the test of the trusted table | Restored | A new forgery fails it if `payload_digest` is not compared |
+| | `busy_host_that_catches_up_keeps_its_throughput` | **Does not guard its fix** | Seed 22 also passes without it. `tests/agent/test_cpu_load.py` has the fix's tests |
 
 ## Cases that had not been run
 
