@@ -16,3 +16,9 @@ def test_pattern_behind_any_local_reference_is_checked():
     check_grammar_syntax("json_schema", create_recursive_schema("^a$"))
     with pytest.raises(InvalidRequestError, match="unmatched '}'"):
         check_grammar_syntax("json_schema", create_recursive_schema("^a}$"))
+
+
+@pytest.mark.parametrize("key", ["a%20b", "a~1b"])
+def test_reference_is_not_unescaped_because_the_server_does_not(key):
+    with pytest.raises(InvalidRequestError, match="unmatched '}'"):
+        check_grammar_syntax("json_schema", {"$ref": f"#/{key}", key: {"pattern": "^a}$"}})

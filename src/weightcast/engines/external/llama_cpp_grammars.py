@@ -69,4 +69,6 @@ def _list_schemas(root: Any) -> Iterator[dict[str, Any]]:
                 if isinstance(schemas := value.get(keyword), dict):
                     pending += schemas.values()
             if isinstance(reference := value.get("$ref"), str):
-                pending.append(resolve_reference(reference, root))
+                # The server decodes no escape sequence in it.
+                pointer = reference.replace("~", "~0").replace("%", "%25")
+                pending.append(resolve_reference(pointer, root))
