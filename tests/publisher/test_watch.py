@@ -10,7 +10,6 @@ import pytest
 import safetensors.numpy
 
 from tests.publisher.test_publish_command import write_checkpoint
-from weightcast.errors import OperationTimeoutError
 from weightcast.tensors.file_selection import FilePatterns
 from weightcast.watcher import checkpoint_queue, watch
 from weightcast.watcher.checkpoint_queue import CheckpointQueue
@@ -330,25 +329,5 @@ def test_checkpoint_that_is_written_during_the_publish_of_a_future_marker_follow
     if restarts_watcher:
         trainer.restart_watcher()
     assert trainer.publish_pending() == ["step_7"]
-    trainer.restart_watcher()
-    assert trainer.publish_pending() == []
-
-
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_future_marker_whose_publish_failed_precedes_a_later_checkpoint(trainer, is_deleted):
-    def fail_once(directory, *arguments):
-        if directory.name == "step_5" and not (trainer.directory / "step_6").exists():
-            write_checkpoint(trainer.directory / "step_6", 6, marker_seconds=time.time())
-            raise OperationTimeoutError("the origins are down")
-        return trainer.append_entry(directory, *arguments)
-
-    write_checkpoint(trainer.directory / "step_5", 5, marker_seconds=time.time() + 600)
-    trainer.watcher = CheckpointWatcher(trainer.watcher._queue, fail_once)
-    with pytest.raises(OperationTimeoutError):
-        trainer.publish_pending()
-    if is_deleted:
-        shutil.rmtree(trainer.directory / "step_5")
-    expected_names = ["step_6"] if is_deleted else ["step_5", "step_6"]
-    assert trainer.publish_pending() + trainer.publish_pending() == expected_names
     trainer.restart_watcher()
     assert trainer.publish_pending() == []

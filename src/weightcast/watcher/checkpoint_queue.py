@@ -139,10 +139,6 @@ class CheckpointQueue:
         is_behind = self._is_starting or len(pending) > 1 + MAX_VERSION_LAG
         return pending[::-1] if is_behind else pending
 
-    def has_future_marker(self, checkpoint: Checkpoint) -> bool:
-        """As of the last `list_pending`."""
-        return checkpoint.marker_time_ns > self._listed_time_ns
-
     def create_request_id(self, checkpoint: Checkpoint) -> str:
         """Raise InvalidWeightsError if it is incomplete. A rename does not change the result."""
         weights = self._weights[checkpoint] = self._read_weights(checkpoint, is_candidate=True)
@@ -191,7 +187,7 @@ class CheckpointQueue:
         for other in self._list_older(checkpoint):
             weights = self._get_weights(other)
             fingerprint = weights.fingerprint if weights else _UNKNOWN_FINGERPRINT
-            is_relevant = weights is not None or self.has_future_marker(other)
+            is_relevant = weights is not None or other.marker_time_ns > self._listed_time_ns
             if is_relevant and other.name not in self._names[fingerprint]:
                 self._names[fingerprint].add(other.name)
                 self._unrecorded_fingerprints[other.name] = fingerprint
@@ -202,7 +198,7 @@ class CheckpointQueue:
                 break
             skipped[name] = fingerprint
         metadata: dict[str, Any] = {"checkpoint": checkpoint.name}
-        if self.has_future_marker(checkpoint):
+        if checkpoint.marker_time_ns > self._listed_time_ns:
             metadata[_LISTED_TIME_KEY] = self._listed_time_ns
         return metadata | ({_SKIPPED_KEY: skipped} if skipped else {})
 

@@ -70,7 +70,6 @@ class CheckpointWatcher:
         self._queue = queue
         self._publish = publish
         self._attempts: dict[Checkpoint, _Attempt] = {}
-        self._interrupted: list[Checkpoint] = []  # Retried before the next listing.
 
     def publish_forever(self) -> Iterator[PublishedVersion]:
         """An outage is waited out."""
@@ -91,7 +90,7 @@ class CheckpointWatcher:
         A malformed one is retried until a newer one is published, because a shared file system may
         show the marker before the other files.
         """
-        pending, self._interrupted = self._interrupted or self._queue.list_pending(), []
+        pending = self._queue.list_pending()
         if pending:
             self._attempts = {
                 item: self._attempts[item] for item in self._attempts.keys() & pending
@@ -114,11 +113,6 @@ class CheckpointWatcher:
                     message,
                 )
                 continue
-            except WeightcastError:
-                # A new listing would order it after the checkpoints that have appeared since.
-                if self._queue.has_future_marker(checkpoint):
-                    self._interrupted = [checkpoint]
-                raise
             self._attempts[checkpoint] = _Attempt()
             if published is not None:
                 return published
