@@ -205,3 +205,19 @@ The lowest seconds, in percent. The control is over its value in the higher base
 - **Most of a low second is slower steps,** which the control mostly shares, and which also occur without an update. We did not separate other tenants, sibling hyperthreads and the clock rate.
 - **The agents add at most 3.6 points on used pages, and 5 to 9 on new ones,** where the second update allocates the third slot. [An attempt to lower that peak](bugs/p7-margin-on-saturated-hosts.md) gained nothing measurable.
 - **`d92ab57` had more left to allocate:** 3.4-3.9 of 6.3 GiB existed when the first baseline began, against 4.0-4.6. Both then allocated 44-59 MiB a second. We did not find the cause.
+
+## Runs of protocol version 8
+
+**P4 and P7 were not measured again.** Three runs of `benchmarks/consecutive_updates.py` at `b8c930f`, with order seeds 1 to 3 on a quiet 32-core AMD EPYC
+virtual machine, each reached a timeout of 900 s. We expected about 720 s. The script prints only at its end, so they left no figure, and we do not know whether updates
+had become slower or a run hung. Five updates on two hosts of an overloaded machine did finish, the slowest in 21.6 s. Two missed P7, but that run's last baseline was 251% of its first.
+
+`benchmarks/targets.py sparse-latency --version-count 2` alternated between two commits, while other tenants took CPU time:
+
+| Commit | Median of each run |
+|---|---|
+| `87b8e13`, protocol version 7 | 0.93, 0.84, 0.73 s |
+| `ed7de24`, protocol version 8 | 0.99, 1.04, 0.88 s |
+
+The later commit was slower in each pair, but the ranges overlap. The second row replaces 0.73 s (0.70-0.79), from nine runs of protocol version 5.
+The cases `namespaces` and `agent-cpu` followed in the same runs and gave no figure: a timeout of 95 s ended each run, and the last two lacked memory for `namespaces`, probably because of files that the earlier ones left.
