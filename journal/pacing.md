@@ -157,7 +157,14 @@ After the peaks were addressed, a run at `5d99648` was disturbed in its last 11 
 
 Those 11 had 3-14% steal time and the control was at 70-89%, so the benchmark counts 9 as undecided and 2 as failed. The first 49 had at most 0.1% steal time, and at least 88.8%.
 
-Three undisturbed runs at `4bf50f7` followed, and [missed none](../docs/performance.md#inference-that-saturates-every-core).
+Three undisturbed runs at `4bf50f7` followed, and missed none. Their minima were 85.4, 85.9 and 85.1%, with at most 0.1% steal time:
+
+| Update | Count | Time | Throughput | Steal time at the minimum | Control at the minimum |
+|---|---|---|---|---|---|
+| Sparse | 90 | 4.4, 19.8 s | 95, 86.9% | 0.0% | 94% |
+| Uneven | 30 | 6.4, 11.5 s | 94, 89.3% | 0.0% | 101% |
+| Dense bf16 | 30 | 17.6, 19.3 s | 92, 85.1% | 0.0% | 101% |
+| Incompressible | 30 | 17.4, 20.6 s | 92, 85.4% | 0.0% | 99% |
 
 ## Before and after the smaller allocation steps
 
@@ -172,7 +179,7 @@ Three runs of `benchmarks/consecutive_updates.py` with steps of 4 MiB and a dead
 
 All 180 kept the 85% of P7: the three minima were 89.9, 88.0 and 88.7%, and steal time was at most 0.3%.
 
-With 2 MiB and 1 s, which lower the simulated peaks, the [measured minima](../docs/performance.md#inference-that-saturates-every-core) are about 3 points lower, and the medians 1 to 2.
+With 2 MiB and 1 s, which lower the simulated peaks, the [measured minima](#what-is-left) are about 3 points lower, and the medians 1 to 2.
 Those two sets did not alternate on one machine. **Short runs that alternate show no regression** from `83abad4` (4 MiB, 2 s) to `d92ab57` (2 MiB, 1 s).
 
 They used that script's options on quiet 32-core AMD EPYC virtual machines, while we sampled the processes' CPU clocks every 50 ms. Each has an incompressible and two sparse updates,
@@ -208,9 +215,11 @@ The lowest seconds, in percent. The control is over its value in the higher base
 
 ## Runs of protocol version 8
 
-**P4 and P7 were not measured again.** Three runs of `benchmarks/consecutive_updates.py` at `b8c930f`, with order seeds 1 to 3 on a quiet 32-core AMD EPYC
-virtual machine, each reached a timeout of 900 s. We expected about 720 s. The script prints only at its end, so they left no figure, and we do not know whether updates
-had become slower or a run hung. Five updates on two hosts of an overloaded machine did finish, the slowest in 21.6 s. Two missed P7, but that run's last baseline was 251% of its first.
+Three runs of `benchmarks/consecutive_updates.py` at `b8c930f`, with order seeds 1 to 3 on a quiet 32-core AMD EPYC
+virtual machine, each reached a timeout of 900 s. We expected about 720 s. The script prints only at its end, so they left no figure.
+[Three runs of 8 updates](../docs/performance.md#inference-that-saturates-every-core) at `a252137` then finished. Their sparse updates took 7.9 s instead of 4.4 s, and uneven ones 11.3 s instead of 6.4 s,
+which by extrapolation adds about 160 s to 60 updates. So slower updates probably explain the timeouts. The two sets did not alternate.
+ Five updates on two hosts of an overloaded machine did finish, the slowest in 21.6 s. Two missed P7, but that run's last baseline was 251% of its first.
 
 `benchmarks/targets.py sparse-latency --version-count 2` alternated between two commits, while other tenants took CPU time:
 
